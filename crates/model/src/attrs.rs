@@ -1,0 +1,117 @@
+//! Modes, owners and extended attributes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// The longest name of an extended attribute.
+pub const MAX_XATTR_NAME_BYTES: usize = 255;
+/// The longest value of an extended attribute.
+pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
+
+/// The extended attributes that decide who may read a file.
+const ACCESS_XATTRS: [&[u8]; 2] = [b"system.posix_acl_access", b"security.NTACL"];
+
+/// The attributes that outlive a version. The modification time belongs to the version instead,
+/// so that old bytes are never shown with a new time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attrs {
+    /// Permission bits, at most `0o7777`.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
+    /// Extended attributes, by name.
+    pub xattrs: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+/// A change to one field, so that changes to different fields never compete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttrChange {
+    /// New permission bits.
+    Mode(u16),
+    /// A new owner.
+    Uid(u32),
+    /// A new group.
+    Gid(u32),
+    /// A new modification time, for the version that the author saw.
+    Mtime(Time),
+    /// Sets or removes an extended attribute.
+    Xattr {
+        /// Its name.
+        name: Vec<u8>,
+        /// Its value, or `None` to remove it.
+        value: Option<Vec<u8>>,
+    },
+}
+
+impl Attrs {
+    /// Attributes with no extended ones.
+    pub fn new(mode: u16, uid: u32, gid: u32) -> Self {
+        Self { mode, uid, gid, xattrs: BTreeMap::new() }
+    }
+
+    /// Whether both grant the same rights to the same people, so that merging them reveals nothing.
+    pub fn same_access(&self, other: &Self) -> bool {
+        (self.mode, self.uid, self.gid) == (other.mode, other.uid, other.gid)
+            && ACCESS_XATTRS.iter().all(|name| self.xattrs.get(*name) == other.xattrs.get(*name))
+    }
+
+    /// Makes `change`. A modification time is handed back, for the caller to put on its version.
+    #[must_use]
+    pub fn apply(&mut self, change: &AttrChange) -> Option<Time> {
+        match change {
+            AttrChange::Mode(mode) => self.mode = *mode,
+            AttrChange::Uid(uid) => self.uid = *uid,
+            AttrChange::Gid(gid) => self.gid = *gid,
+            AttrChange::Mtime(time) => return Some(*time),
+            AttrChange::Xattr { name, value: Some(value) } => {
+                drop(self.xattrs.insert(name.clone(), value.clone()))
+            }
+            AttrChange::Xattr { name, value: None } => drop(self.xattrs.remove(name)),
+        }
+        None
+    }
+
+    /// The changes that turn these attributes into `wanted`.
+    pub fn changes_to(&self, wanted: &Self) -> Vec<AttrChange> {
+        let mut changes = Vec::new();
+        changes.extend((self.mode != wanted.mode).then_some(AttrChange::Mode(wanted.mode)));
+        changes.extend((self.uid != wanted.uid).then_some(AttrChange::Uid(wanted.uid)));
+        changes.extend((self.gid != wanted.gid).then_some(AttrChange::Gid(wanted.gid)));
+        let added = wanted.xattrs.keys().filter(|name| !self.xattrs.contains_key(*name));
+        for name in self.xattrs.keys().chain(added) {
+            if self.xattrs.get(name) != wanted.xattrs.get(name) {
+                changes
+                    .push(AttrChange::Xattr { name: name.clone(), value: wanted.xattrs.get(name).cloned() });
+            }
+        }
+        changes
+    }
+
+    /// Whether every field is in range.
+    pub fn is_valid(&self) -> bool {
+        AttrChange::Mode(self.mode).is_valid()
+            && self.xattrs.iter().all(|(name, value)| xattr_is_valid(name, value))
+    }
+}
+
+impl AttrChange {
+    /// Whether the new value is in range.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Mode(mode) => *mode <= 0o7777,
+            Self::Xattr { name, value } => xattr_is_valid(name, value.as_deref().unwrap_or_default()),
+            Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) => true,
+        }
+    }
+}
+
+fn xattr_is_valid(name: &[u8], value: &[u8]) -> bool {
+    (1..=MAX_XATTR_NAME_BYTES).contains(&name.len())
+        && !name.contains(&0)
+        && value.len() <= MAX_XATTR_VALUE_BYTES
+}

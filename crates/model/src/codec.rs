@@ -1,0 +1,56 @@
+//! The encoding of every record, on disk and on the wire: a version byte, then postcard.
+//!
+//! Postcard cannot skip a field that it does not know, so any change of shape needs a new version.
+
+use std::cell::Cell;
+use std::fmt::Display;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version that this program writes, and the newest that it reads.
+pub const VERSION: u8 = 1;
+
+/// Why some bytes are not the record that was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// Written by another version of Hawser, or not by Hawser.
+    #[error("the record has format version {0}, and this program reads version {VERSION}")]
+    Version(u8),
+    /// Cut short, too long, or with an impossible value.
+    #[error("the record is malformed: {0}")]
+    Malformed(String),
+}
+
+/// Encodes `record`.
+pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.push(VERSION);
+    postcard::to_extend(record, bytes).expect("records have known lengths, and a Vec cannot fill up")
+}
+
+/// Decodes exactly one record. Safe on hostile input: it allocates in proportion to `bytes`.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let malformed = |reason: &str| DecodeError::Malformed(reason.to_owned());
+    match bytes {
+        [] => Err(malformed("it is empty")),
+        [VERSION, record @ ..] => match postcard::take_from_bytes(record) {
+            Ok((record, [])) => Ok(record),
+            Ok(_) => Err(malformed("bytes follow its end")),
+            Err(error) => {
+                let reason = REASON.take().filter(|_| error == postcard::Error::SerdeDeCustom);
+                Err(DecodeError::Malformed(reason.unwrap_or_else(|| error.to_string())))
+            }
+        },
+        [version, ..] => Err(DecodeError::Version(*version)),
+    }
+}
+
+thread_local! {
+    static REASON: Cell<Option<String>> = const { Cell::new(None) };
+}
+
+/// Postcard drops the message of a failed validation, so validators leave it here for [`decode`].
+pub(crate) fn explain(reason: &impl Display) {
+    REASON.set(Some(reason.to_string()));
+}

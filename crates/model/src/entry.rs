@@ -1,0 +1,118 @@
+//! Log entries: the unit that is numbered, sent, ordered and applied atomically.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Body, Content, EntryId, FleetChange, Lamport, MAX_SYMLINK_BYTES, ObjectId, Op, Time};
+
+/// The most operations in one entry.
+pub const MAX_OPS_PER_ENTRY: usize = 65_536;
+
+const MAX_ADDRESSES: usize = 32;
+const MAX_ADDRESS_BYTES: usize = 300;
+
+/// Counters stay far enough below overflow that adding to them needs no check.
+const MAX_COUNTER: u64 = 1 << 62;
+
+/// What one site did in one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its name.
+    pub id: EntryId,
+    /// Orders it among tentative entries.
+    pub lamport: Lamport,
+    /// The author's clock in seconds since 1970, for display only.
+    pub wall_seconds: i64,
+    /// The user who did it.
+    pub uid: u32,
+    /// Made at the primary site, which therefore holds the bytes of every version in it.
+    pub ashore: bool,
+    /// Changes to the tree, in order.
+    pub ops: Vec<Op>,
+    /// A change to the fleet.
+    pub fleet: Option<FleetChange>,
+}
+
+/// Why an entry is malformed, whatever tree it meets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    /// Zero, or absurdly large.
+    #[error("its sequence number or timestamp is out of range")]
+    Counter,
+    /// Nothing in it, or over [`MAX_OPS_PER_ENTRY`].
+    #[error("it is empty or has more than {MAX_OPS_PER_ENTRY} operations")]
+    Size,
+    /// It could collide with an id that another site makes.
+    #[error("it makes an object or version under an id that is not its own to give")]
+    ForeignId,
+    /// The root stays where it is.
+    #[error("it moves, deletes or replaces the root directory")]
+    Root,
+    /// See the message.
+    #[error("it has an impossible content: a directory as a new version, a bad link target or a bad size")]
+    Body,
+    /// See the message.
+    #[error("it has a mode or an extended attribute that is out of range")]
+    Attrs,
+    /// See the message.
+    #[error("it lists too many addresses, or one that is too long")]
+    Addresses,
+}
+
+impl Entry {
+    /// When the author's clock says that it was made.
+    pub fn time(&self) -> Time {
+        Time::from_parts(self.wall_seconds, 0)
+    }
+
+    /// Checks all that can be checked without a tree.
+    pub fn check(&self) -> Result<(), EntryError> {
+        let in_range = |counter: u64| (1..MAX_COUNTER).contains(&counter);
+        require(in_range(self.id.seq) && in_range(self.lamport.0), EntryError::Counter)?;
+        require(self.fleet.is_some() || !self.ops.is_empty(), EntryError::Size)?;
+        require(self.ops.len() <= MAX_OPS_PER_ENTRY, EntryError::Size)?;
+        let addresses = match &self.fleet {
+            Some(FleetChange::Admit(member)) => member.addresses.as_slice(),
+            Some(FleetChange::Addresses(addresses)) => addresses,
+            Some(FleetChange::OpenEpoch(_)) | None => &[],
+        };
+        let bounded = addresses.iter().all(|address| address.len() <= MAX_ADDRESS_BYTES);
+        require(bounded && addresses.len() <= MAX_ADDRESSES, EntryError::Addresses)?;
+        self.ops.iter().try_for_each(|op| self.check_op(op))
+    }
+
+    fn check_op(&self, Op { seen, action }: &Op) -> Result<(), EntryError> {
+        require(seen.object != ObjectId::ROOT || matches!(action, Action::SetAttrs(_)), EntryError::Root)?;
+        match action {
+            Action::Create { body, attrs, .. } => {
+                let own = seen.version == seen.object.0 && seen.version.origin == self.id.origin;
+                require(own, EntryError::ForeignId)?;
+                require(body.is_valid(), EntryError::Body)?;
+                require(attrs.is_valid(), EntryError::Attrs)
+            }
+            Action::Write { version, body, .. } => {
+                require(version.origin == self.id.origin, EntryError::ForeignId)?;
+                require(body.is_valid() && !body.is_directory(), EntryError::Body)
+            }
+            Action::SetAttrs(changes) => {
+                require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
+            }
+            Action::Move { .. } | Action::Delete { .. } | Action::Stored => Ok(()),
+        }
+    }
+}
+
+impl Body {
+    /// Whether a file system could hold this.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::File(content) if content.size == 0 => *content == Content::EMPTY,
+            Self::File(content) => i64::try_from(content.size).is_ok(),
+            Self::Symlink(target) => (1..=MAX_SYMLINK_BYTES).contains(&target.len()) && !target.contains(&0),
+            Self::Directory | Self::Special(_) => true,
+        }
+    }
+}
+
+fn require(holds: bool, error: EntryError) -> Result<(), EntryError> {
+    if holds { Ok(()) } else { Err(error) }
+}

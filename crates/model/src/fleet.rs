@@ -1,0 +1,100 @@
+//! Who belongs to the fleet.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NameRules, SiteId};
+
+/// Tells one fleet from another. Every signature covers it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FleetId(pub [u8; 16]);
+
+crate::id::formatted_as!(FleetId, |id| "{:032x}", u128::from_be_bytes(id.0));
+
+/// The Ed25519 public key that checks a site's signatures on its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteKey(pub [u8; 32]);
+
+impl SiteKey {
+    /// The id of a site that joins with this key. Never zero, which the root directory uses.
+    pub fn site_id(&self) -> SiteId {
+        let [a, b, c, d, ..] = *blake3::hash(&self.0).as_bytes();
+        SiteId(u32::from_be_bytes([a, b, c, d]).max(1))
+    }
+}
+
+/// What people call a site. It becomes part of file names, hence the small alphabet.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct SiteName(String);
+
+/// The text is not a [`SiteName`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a site's name is 1 to 32 ASCII letters, digits, `-` or `_`")]
+pub struct BadSiteName;
+
+impl SiteName {
+    /// The name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for SiteName {
+    type Err = BadSiteName;
+
+    fn from_str(name: &str) -> Result<Self, BadSiteName> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_';
+        let valid = (1..=32).contains(&name.len()) && name.bytes().all(allowed);
+        valid.then(|| Self(name.to_owned())).ok_or(BadSiteName)
+    }
+}
+
+impl TryFrom<String> for SiteName {
+    type Error = BadSiteName;
+
+    fn try_from(name: String) -> Result<Self, BadSiteName> {
+        name.parse().inspect_err(crate::codec::explain)
+    }
+}
+
+crate::id::formatted_as!(SiteName, |name| "{}", name.0);
+
+/// A site of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub id: SiteId,
+    /// Its name.
+    pub name: SiteName,
+    /// Checks its signatures.
+    pub key: SiteKey,
+    /// The advertised `HOST:PORT` of each of its nodes.
+    pub addresses: Vec<String>,
+}
+
+/// What is fixed when a fleet is made. A joining site is told this, and learns the rest from the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The fleet.
+    pub fleet: FleetId,
+    /// Which names are the same.
+    pub names: NameRules,
+    /// The founding site.
+    pub primary: Member,
+    /// The owner and group that the root directory starts with.
+    pub root_owner: (u32, u32),
+}
+
+/// A change to the fleet, carried by a log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FleetChange {
+    /// The primary admits a site.
+    Admit(Member),
+    /// The author's site says where its nodes now are.
+    Addresses(Vec<String>),
+    /// The primary resumes committing after a cold start.
+    OpenEpoch(u64),
+}

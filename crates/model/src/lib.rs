@@ -1,0 +1,23 @@
+//! The vocabulary that all of Hawser shares: ids, names, operations and log entries.
+//!
+//! Everything here is plain data. A value that decodes is well formed by itself; whether it makes
+//! sense against a tree is for `hawser-tree` to say.
+
+mod attrs;
+mod body;
+pub mod codec;
+mod entry;
+mod fleet;
+mod id;
+mod name;
+mod op;
+mod time;
+
+pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
+pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
+pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY};
+pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};
+pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
+pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
+pub use op::{Action, Op, Place};
+pub use time::Time;

@@ -1,0 +1,66 @@
+//! Operations on the tree. Each names one object and says what its author saw of it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttrChange, Attrs, Body, Name, ObjectId, Seen, Time, VersionId};
+
+/// Where an object wants to be. Several may want one place; the names shown are derived from that.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Place {
+    /// The directory.
+    pub parent: ObjectId,
+    /// The name wanted in it.
+    pub name: Name,
+}
+
+/// One change to one object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Op {
+    /// The object and the version that the author saw; for a create, the ones that it makes.
+    pub seen: Seen,
+    /// What the author did.
+    pub action: Action,
+}
+
+/// What an author did. `docs/conflicts.md` says what each does to a tree that has changed meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Makes a file or directory.
+    Create {
+        /// Where.
+        place: Place,
+        /// Its first content.
+        body: Body,
+        /// Its modification time.
+        mtime: Time,
+        /// Its attributes.
+        attrs: Attrs,
+    },
+    /// Saves a new version on top of the one seen.
+    Write {
+        /// The new version.
+        version: VersionId,
+        /// Its content, which is never a directory.
+        body: Body,
+        /// Its modification time.
+        mtime: Time,
+    },
+    /// Moves or renames.
+    Move {
+        /// The place seen.
+        from: Place,
+        /// The place wanted.
+        to: Place,
+        /// Nobody asked for this move: it fixes a conflict copy under the name that it was shown with.
+        pin: bool,
+    },
+    /// Removes a file, or a directory that looked empty.
+    Delete {
+        /// The place seen.
+        from: Place,
+    },
+    /// Changes attributes.
+    SetAttrs(Vec<AttrChange>),
+    /// The primary site announces that it holds the version's bytes.
+    Stored,
+}
