@@ -1,0 +1,47 @@
+//! Wrong wall clocks.
+//!
+//! Time namespaces shift only the monotonic clocks, so the lab preloads a small library instead.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::error::{Doing, Result};
+use crate::launcher::{Launcher, command};
+
+/// One machine's wall clock.
+pub struct Clock {
+    library: PathBuf,
+    offset_file: PathBuf,
+}
+
+/// Compiles the library into `dir`, and returns its path.
+pub fn build_library(dir: &Path, launcher: &Launcher) -> Result<PathBuf> {
+    let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
+    fs::write(&source, include_str!("clock.c")).doing("write the clock library's source")?;
+    let mut compile = command("cc", ["-O2", "-shared", "-fPIC", "-o"]);
+    compile.args([&library, &source]).arg("-ldl");
+    launcher.run(compile)?;
+    Ok(library)
+}
+
+impl Clock {
+    /// A clock that is right, until it is set.
+    pub fn new(library: &Path, offset_file: PathBuf) -> Result<Self> {
+        let clock = Self { library: library.to_owned(), offset_file };
+        clock.set(0)?;
+        Ok(clock)
+    }
+
+    pub fn set(&self, offset_seconds: i64) -> Result<()> {
+        // Running processes have the file mapped, so it must never be shorter.
+        let file = OpenOptions::new().create(true).write(true).truncate(false).open(&self.offset_file);
+        file.and_then(|mut file| file.write_all(&offset_seconds.to_ne_bytes())).doing("set a clock")
+    }
+
+    /// Makes `command` read this clock.
+    pub fn apply(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.library).env("HAWSER_LAB_CLOCK", &self.offset_file);
+    }
+}
