@@ -1,0 +1,177 @@
+//! Invitations. A token proves itself, so any node of the inviting site can check it without a record
+//! of it. That it is used only once is for that site to remember, by its [`TokenId`].
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use hawser_model::{FleetId, SiteId, SiteName, Time, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Credentials, TrustError, tls};
+
+const PREFIX: &str = "hawser-";
+const SEAL: &str = "hawser 1 invitation";
+const CHECKSUM_BYTES: usize = 4;
+
+/// Tells one token from every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenId(pub [u8; 16]);
+
+/// Lets one node join one site. Whoever reads it can use it, so it is not `Debug`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token {
+    terms: Terms,
+    seal: [u8; 32],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Terms {
+    id: TokenId,
+    fleet: FleetId,
+    inviter: SiteId,
+    addresses: Vec<String>,
+    site: SiteName,
+    expires_seconds: i64,
+}
+
+/// Why a token is no good.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    /// Mistyped or cut short.
+    #[error("that is not a whole token: copy all of the line that `hawser invite` printed")]
+    Malformed,
+    /// Altered, or made by somebody else.
+    #[error("the token was not issued by this site: ask for a new one with `hawser invite`")]
+    Forged,
+    /// Too old by the inviting site's clock, which is the only one consulted.
+    #[error("the token expired at {0}: ask for a new one with `hawser invite`")]
+    Expired(Time),
+}
+
+impl Token {
+    /// Where the inviting site's nodes are.
+    pub fn addresses(&self) -> &[String] {
+        &self.terms.addresses
+    }
+
+    /// The only site that may be shown this token.
+    pub fn inviter(&self) -> SiteId {
+        self.terms.inviter
+    }
+
+    /// TLS settings that trust only the fleet which issued this.
+    pub fn client(&self) -> Arc<rustls::ClientConfig> {
+        tls::joining(self.terms.fleet)
+    }
+}
+
+impl Credentials {
+    /// Invites a node to `site`. It must come to one of `addresses` before `expires`.
+    pub fn invite(&self, site: SiteName, addresses: Vec<String>, expires: Time) -> Result<Token, TrustError> {
+        self.for_site(&site)?;
+        let (id, fleet, inviter) = (TokenId(rand::random()), self.fleet(), self.site());
+        let terms = Terms { id, fleet, inviter, addresses, site, expires_seconds: expires.parts().0 };
+        Ok(Token { seal: self.seal(&terms).into(), terms })
+    }
+
+    /// Checks `token`, and returns the credentials that it earns if its id has not been seen before.
+    pub fn honour(&self, token: &Token, now: Time) -> Result<(TokenId, Self), TokenError> {
+        // A `Hash` compares in constant time.
+        if self.seal(&token.terms) != token.seal {
+            return Err(TokenError::Forged);
+        }
+        let expires = Time::from_parts(token.terms.expires_seconds, 0);
+        if now >= expires {
+            return Err(TokenError::Expired(expires));
+        }
+        Ok((token.terms.id, self.for_site(&token.terms.site).map_err(|_| TokenError::Forged)?))
+    }
+
+    fn seal(&self, terms: &Terms) -> blake3::Hash {
+        self.site_secret.authenticate(SEAL, &codec::encode(terms))
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = codec::encode(self);
+        bytes.extend(checksum(&bytes));
+        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Token {
+    type Err = TokenError;
+
+    fn from_str(text: &str) -> Result<Self, TokenError> {
+        let parse = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+            let (record, sum) = bytes.split_last_chunk()?;
+            codec::decode(record).ok().filter(|_| *sum == checksum(record))
+        };
+        parse().ok_or(TokenError::Malformed)
+    }
+}
+
+/// Catches a typing mistake before it sends the joining node to a wrong address.
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer than a checksum")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOON: Time = Time(1_800_000_000_000_000_000);
+    const MORNING: Time = Time(NOON.0 - 1);
+
+    fn name(text: &str) -> SiteName {
+        text.parse().unwrap()
+    }
+
+    fn invitation() -> (Credentials, Token) {
+        let bergen = Credentials::found_fleet(name("bergen"));
+        let token = bergen.invite(name("skarv"), vec!["bergen-1:7400".into()], NOON).unwrap();
+        (bergen, token)
+    }
+
+    #[test]
+    fn a_token_earns_its_sites_credentials_until_it_expires() {
+        let (bergen, token) = invitation();
+        let token: Token = format!("{token}\n").parse().unwrap();
+        let (_, skarv) = bergen.honour(&token, MORNING).unwrap();
+        assert_eq!((skarv.site_name(), skarv.fleet()), (&name("skarv"), bergen.fleet()));
+        assert_eq!(bergen.honour(&token, NOON).err(), Some(TokenError::Expired(NOON)));
+    }
+
+    #[test]
+    fn a_token_cannot_be_altered_or_taken_elsewhere() {
+        let (bergen, token) = invitation();
+        let mut promoted = token.clone();
+        promoted.terms.site = name("bergen");
+        assert_eq!(bergen.honour(&promoted, MORNING).err(), Some(TokenError::Forged));
+        let skarv = bergen.for_site(&name("skarv")).unwrap();
+        assert_eq!(skarv.honour(&token, MORNING).err(), Some(TokenError::Forged));
+    }
+
+    #[test]
+    fn every_typing_mistake_is_noticed() {
+        let text = invitation().1.to_string();
+        for at in 0..text.len() {
+            let wrong = if &text[at..=at] == "A" { "B" } else { "A" };
+            assert!(format!("{}{wrong}{}", &text[..at], &text[at + 1..]).parse::<Token>().is_err());
+            assert!(text[..at].parse::<Token>().is_err());
+        }
+    }
+
+    #[test]
+    fn another_site_invites_only_to_itself() {
+        let skarv = invitation().0.for_site(&name("skarv")).unwrap();
+        let token = skarv.invite(name("skarv"), Vec::new(), NOON).unwrap();
+        assert_eq!(skarv.honour(&token, MORNING).unwrap().1.site_key(), skarv.site_key());
+        assert!(skarv.invite(name("oslo"), Vec::new(), NOON).is_err());
+    }
+}
