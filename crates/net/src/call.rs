@@ -1,0 +1,165 @@
+//! Calling another node of the same site. Requests and replies are frames, each after a call number.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::NodeId;
+use hawser_trust::Identity;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::greeting::{self, Purpose};
+use crate::{Net, Stream, frame, socket, violation, within};
+
+/// The longest request or reply.
+pub const MAX_CALL_BYTES: usize = 64 << 20;
+
+/// Requests that wait to be written to one connection. More make their senders wait.
+const QUEUED_REQUESTS: usize = 64;
+const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+const GREETING_LIMIT: Duration = Duration::from_secs(5);
+
+/// What a call is about. Each service has its own connection, so that bulk never delays a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// Votes and log replication.
+    Raft,
+    /// Snapshots for a node that is far behind.
+    Snapshot,
+    /// Requests to the leader.
+    Site,
+    /// File bytes.
+    Content,
+    /// Questions for the node that holds the links to other sites.
+    Gateway,
+}
+
+/// A node, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeAddr {
+    /// A call reaches this node or none, even if another has taken its address.
+    pub id: NodeId,
+    /// `HOST:PORT`.
+    pub address: String,
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request was certainly not delivered.
+    #[error("the node cannot be reached: {0}")]
+    Unreachable(String),
+    /// The request may or may not have been carried out.
+    #[error("the connection broke before the reply came")]
+    Broken,
+    /// Over [`MAX_CALL_BYTES`].
+    #[error("the request is larger than {MAX_CALL_BYTES} bytes")]
+    TooLarge,
+}
+
+/// The reply to a request that has been queued. Dropping it does not recall the request.
+pub struct Reply(oneshot::Receiver<Result<Bytes, CallError>>);
+
+impl Future for Reply {
+    type Output = Result<Bytes, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map(|reply| reply.unwrap_or(Err(CallError::Broken)))
+    }
+}
+
+type ReplyTo = oneshot::Sender<Result<Bytes, CallError>>;
+type Request = (Bytes, ReplyTo);
+pub(crate) type Callers = Mutex<HashMap<(NodeAddr, Service), mpsc::Sender<Request>>>;
+
+impl Net {
+    /// Sends `request` and waits for the reply. It does not retry, and it waits for as long as the other
+    /// machine acknowledges packets, even if the process there is paused.
+    pub async fn call(&self, to: &NodeAddr, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        self.send(to, service, request).await?.await
+    }
+
+    /// Queues `request` behind those already sent to that service, so that calls can be pipelined.
+    pub async fn send(&self, to: &NodeAddr, service: Service, request: Bytes) -> Result<Reply, CallError> {
+        if request.len() > MAX_CALL_BYTES {
+            return Err(CallError::TooLarge);
+        }
+        let (reply_to, reply) = oneshot::channel();
+        let queued = self.queue_for(to, service).send((request, reply_to)).await;
+        queued.map(|()| Reply(reply)).map_err(|_| CallError::Unreachable("the connection closed".into()))
+    }
+
+    fn queue_for(&self, to: &NodeAddr, service: Service) -> mpsc::Sender<Request> {
+        let mut callers = self.shared.callers.lock();
+        callers.retain(|_, queue| !queue.is_closed());
+        let open = || {
+            let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
+            self.shared.spawn(connection(self.shared.identity.clone(), to.clone(), service, requests));
+            queue
+        };
+        callers.entry((to.clone(), service)).or_insert_with(open).clone()
+    }
+}
+
+async fn connection(me: Identity, to: NodeAddr, service: Service, mut requests: mpsc::Receiver<Request>) {
+    let error = match connect(me, &to, service).await {
+        Ok(stream) => exchange(stream, &mut requests).await,
+        Err(error) => error,
+    };
+    tracing::trace!(node = %to.id, address = to.address, ?service, %error, "no connection to a neighbour");
+    requests.close();
+    while let Some((_, reply_to)) = requests.recv().await {
+        let _ = reply_to.send(Err(CallError::Unreachable(error.to_string())));
+    }
+}
+
+async fn connect(identity: Identity, to: &NodeAddr, service: Service) -> io::Result<Stream> {
+    let tcp = socket::connect(&to.address, CONNECT_LIMIT).await?;
+    socket::tune_for_site(&tcp)?;
+    within(GREETING_LIMIT, async {
+        let mut stream = greeting::secure(identity.client, identity.me.site, tcp).await?;
+        greeting::greet(&mut stream, Purpose::Calls { node: to.id, service }).await?;
+        greeting::welcome(&mut stream).await.map(|()| stream)
+    })
+    .await
+}
+
+/// Runs until the connection breaks, and returns why.
+async fn exchange(stream: Stream, requests: &mut mpsc::Receiver<Request>) -> io::Error {
+    let (mut reader, writer) = tokio::io::split(stream);
+    // Bounded by the other node, which stops reading when it has too many calls in hand.
+    let unanswered = Mutex::new(HashMap::<u64, ReplyTo>::new());
+    let write = async {
+        let mut writer = BufWriter::new(writer);
+        for number in 0.. {
+            let Some((request, reply_to)) = requests.recv().await else { break };
+            unanswered.lock().insert(number, reply_to);
+            writer.write_u64(number).await?;
+            frame::write(&mut writer, &request).await?;
+            if requests.is_empty() {
+                writer.flush().await?;
+            }
+        }
+        Err(io::ErrorKind::ConnectionAborted.into())
+    };
+    let read = async {
+        loop {
+            let number = reader.read_u64().await?;
+            let reply = frame::read(&mut reader, MAX_CALL_BYTES).await?;
+            let reply_to =
+                unanswered.lock().remove(&number).ok_or_else(|| violation("a reply to nothing"))?;
+            let _ = reply_to.send(Ok(reply));
+        }
+    };
+    let Err(error): io::Result<std::convert::Infallible> = tokio::select! {
+        ended = write => ended,
+        ended = read => ended,
+    };
+    error
+}

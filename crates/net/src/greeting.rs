@@ -1,0 +1,78 @@
+//! How every connection starts: TLS, then what the client wants, then yes or no.
+
+use std::io;
+use std::sync::Arc;
+
+use hawser_model::{NodeId, SiteId, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{self, ClientConfig};
+
+use crate::link::Half;
+use crate::{Service, Stream, frame, violation};
+
+const MAX_GREETING_BYTES: usize = 256;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Calls { node: NodeId, service: Service },
+    Link { id: u64, half: Half },
+    Join,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("that needs a certificate of the right site")]
+    NotAllowed,
+    #[error("another node is at that address now")]
+    OtherNode,
+    #[error("the node is still starting")]
+    Starting,
+    #[error("the node is not its site's gateway")]
+    NotGateway,
+}
+
+/// Shakes hands with a node of `site`, and nobody else.
+pub(crate) async fn secure(config: Arc<ClientConfig>, site: SiteId, tcp: TcpStream) -> io::Result<Stream> {
+    let stream = TlsConnector::from(config).connect(hawser_trust::server_name(site), tcp).await;
+    stream.map(Stream::from).map_err(explain)
+}
+
+/// Says in plain words why a handshake failed.
+pub(crate) fn explain(error: io::Error) -> io::Error {
+    use rustls::CertificateError::{NotValidForName, NotValidForNameContext};
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    let meaning = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(InvalidCertificate(NotValidForName | NotValidForNameContext { .. })) => {
+            "the other end is a node of another site"
+        }
+        Some(InvalidCertificate(_)) => "the other end is not a node of this fleet",
+        Some(AlertReceived(_)) => "the other end does not trust us, so it may be a node of another fleet",
+        Some(_) => "the other end is not a Hawser node",
+        None => return error,
+    };
+    violation(format!("{meaning} ({error})"))
+}
+
+pub(crate) async fn greet(stream: &mut Stream, purpose: Purpose) -> io::Result<()> {
+    frame::send(stream, &codec::encode(&purpose)).await
+}
+
+pub(crate) async fn answer(stream: &mut Stream, verdict: Result<(), Refusal>) -> io::Result<()> {
+    frame::send(stream, &codec::encode(&verdict)).await
+}
+
+pub(crate) async fn purpose(stream: &mut Stream) -> io::Result<Purpose> {
+    receive(stream).await
+}
+
+pub(crate) async fn welcome(stream: &mut Stream) -> io::Result<()> {
+    receive::<Result<(), Refusal>>(stream).await?.map_err(io::Error::other)
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    codec::decode(&frame::read(stream, MAX_GREETING_BYTES).await.map_err(explain)?).map_err(violation)
+}

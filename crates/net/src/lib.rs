@@ -1,0 +1,105 @@
+//! Mutual TLS on one port: calls inside a site, and links between sites.
+//!
+//! Every connection opens with a greeting that says what it is for, and the certificate decides
+//! whether that is allowed. Calls are for nodes of the same site, links for other sites of the fleet,
+//! and a client without a certificate may only ask to join.
+
+mod call;
+mod frame;
+mod greeting;
+mod join;
+mod link;
+mod listen;
+mod serve;
+mod socket;
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+
+use hawser_model::{NodeId, SiteId};
+use hawser_trust::Identity;
+use parking_lot::Mutex;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
+pub use join::ask_to_join;
+pub use link::{Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot};
+
+type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
+type Answer = Pin<Box<dyn Future<Output = bytes::Bytes> + Send>>;
+
+/// One node's port and connections. Dropping the last clone closes them.
+#[derive(Clone)]
+pub struct Net {
+    shared: Arc<Shared>,
+    _running: Arc<DropGuard>,
+}
+
+struct Shared {
+    identity: Identity,
+    local_addr: SocketAddr,
+    stopped: CancellationToken,
+    callers: call::Callers,
+    handlers: serve::Handlers,
+    doorman: Mutex<Option<join::Doorman>>,
+    gateway: Mutex<Weak<link::Keeper>>,
+}
+
+impl Net {
+    /// Listens on `listen`, which is `HOST:PORT`.
+    pub async fn bind(listen: &str, identity: Identity) -> io::Result<Self> {
+        let listener = socket::listen(listen).await?;
+        let shared = Arc::new(Shared {
+            identity,
+            local_addr: listener.local_addr()?,
+            stopped: CancellationToken::new(),
+            callers: call::Callers::default(),
+            handlers: serve::Handlers::default(),
+            doorman: Mutex::default(),
+            gateway: Mutex::default(),
+        });
+        shared.spawn(listen::accept_all(shared.clone(), listener));
+        Ok(Self { _running: shared.stopped.clone().drop_guard().into(), shared })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.shared.local_addr
+    }
+
+    /// This node.
+    pub fn node(&self) -> NodeId {
+        self.shared.identity.me.node
+    }
+
+    /// This node's site.
+    pub fn site(&self) -> SiteId {
+        self.shared.identity.me.site
+    }
+
+    /// Closes the port and every connection, and drops the handlers.
+    pub fn shutdown(&self) {
+        self.shared.stopped.cancel();
+        let handlers = std::mem::take(&mut *self.shared.handlers.lock());
+        let doorman = self.shared.doorman.lock().take();
+        drop((handlers, doorman));
+    }
+}
+
+impl Shared {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// The other end broke the protocol.
+fn violation(what: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}
+
+async fn within<T>(limit: std::time::Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:?}"));
+    tokio::time::timeout(limit, work).await.unwrap_or_else(|_| Err(late()))
+}

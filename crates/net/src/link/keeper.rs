@@ -1,0 +1,231 @@
+//! Holds one link to each site, whichever end opened it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_model::SiteId;
+use hawser_trust::Identity;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::carry::{Carrier, Half};
+use super::pulse::{self, Health};
+use super::{Link, dial};
+use crate::greeting::{self, Refusal};
+use crate::{Net, Stream, socket};
+
+const BEAT: Duration = Duration::from_millis(200);
+/// Two links opened within this of each other were dialled from both ends at once.
+const CROSSING: Duration = Duration::from_secs(4);
+/// A link that ends sooner than this was probably closed for a reason that will recur.
+const SHORT_LIFE: Duration = Duration::from_secs(3);
+/// New links that their user has not yet taken. One more is closed, and dialled again.
+const UNCLAIMED_LINKS: usize = 256;
+
+/// How to reach a site.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The site.
+    pub site: SiteId,
+    /// Its nodes, any of which may be its gateway.
+    pub addresses: Vec<String>,
+    /// Whether to keep dialling it often, however long it has been away.
+    pub vital: bool,
+}
+
+/// A gateway's links. While this exists the node takes and dials them; dropping it closes them all.
+pub struct Links {
+    keeper: Arc<Keeper>,
+    opened: tokio::sync::Mutex<mpsc::Receiver<Link>>,
+    diallers: Mutex<BTreeMap<(SiteId, String), DropGuard>>,
+    _open: DropGuard,
+}
+
+pub(crate) struct Keeper {
+    pub(super) identity: Identity,
+    pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
+    /// Ticks, and fires when a link ends, to make diallers look again.
+    pub(super) beat: watch::Sender<()>,
+    opened: mpsc::Sender<Link>,
+    stopped: CancellationToken,
+}
+
+pub(super) struct PeerState {
+    link: Option<Held>,
+    /// The first connection of a link that is being accepted.
+    first_half: Option<(u64, Half, Stream)>,
+    pub(super) last_well: Instant,
+    pub(super) short_lives: u32,
+    pub(super) gateway_address: Option<String>,
+    pub(super) vital: bool,
+}
+
+struct Held {
+    carrier: Arc<Carrier>,
+    dialler: SiteId,
+    since: Instant,
+    closed: CancellationToken,
+}
+
+impl Default for PeerState {
+    fn default() -> Self {
+        let last_well = Instant::now();
+        Self { link: None, first_half: None, last_well, short_lives: 0, gateway_address: None, vital: false }
+    }
+}
+
+impl PeerState {
+    pub(super) fn health(&self) -> Health {
+        self.link.as_ref().map_or(Health::Dead, |held| held.carrier.pulse.lock().health(Instant::now()))
+    }
+}
+
+impl Net {
+    /// Makes this node its site's gateway.
+    pub fn open_links(&self) -> Links {
+        let (opened, unclaimed) = mpsc::channel(UNCLAIMED_LINKS);
+        let stopped = self.shared.stopped.child_token();
+        let keeper = Arc::new(Keeper {
+            identity: self.shared.identity.clone(),
+            peers: Mutex::default(),
+            beat: watch::Sender::new(()),
+            opened,
+            stopped: stopped.clone(),
+        });
+        *self.shared.gateway.lock() = Arc::downgrade(&keeper);
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(keeper.clone().keep_watch()));
+        Links { keeper, opened: unclaimed.into(), diallers: Mutex::default(), _open: stopped.drop_guard() }
+    }
+}
+
+impl Links {
+    /// Says whom to dial. Links from any other site of the fleet are taken too.
+    pub fn set_routes(&self, routes: &[Route]) {
+        let mut diallers = self.diallers.lock();
+        let mut old = std::mem::take(&mut *diallers);
+        for route in routes {
+            self.keeper.peers.lock().entry(route.site).or_default().vital = route.vital;
+            for address in &route.addresses {
+                let start = || {
+                    let wanted = self.keeper.stopped.child_token();
+                    let dialler = dial::keep_dialling(self.keeper.clone(), route.site, address.clone());
+                    tokio::spawn(wanted.clone().run_until_cancelled_owned(dialler));
+                    wanted.drop_guard()
+                };
+                let key = (route.site, address.clone());
+                diallers.entry(key).or_insert_with_key(|key| old.remove(key).unwrap_or_else(start));
+            }
+        }
+    }
+
+    /// The next link to open. Any earlier one to the same site has been closed.
+    pub async fn next(&self) -> Link {
+        self.opened.lock().await.recv().await.expect("the keeper holds the sender")
+    }
+
+    /// The sites that have a link which answers.
+    pub fn connected(&self) -> Vec<SiteId> {
+        let peers = self.keeper.peers.lock();
+        peers.iter().filter(|(_, peer)| peer.health() < Health::Missing).map(|(site, _)| *site).collect()
+    }
+}
+
+impl Keeper {
+    /// Takes one connection of a link that `site` has dialled.
+    pub(crate) async fn accept(
+        self: Arc<Self>,
+        site: SiteId,
+        id: u64,
+        half: Half,
+        mut stream: Stream,
+    ) -> io::Result<()> {
+        if self.stopped.is_cancelled() {
+            return greeting::answer(&mut stream, Err(Refusal::NotGateway)).await;
+        }
+        socket::tune_for_link(stream.get_ref().0)?;
+        let mut streams = {
+            let mut peers = self.peers.lock();
+            let waiting = &mut peers.entry(site).or_default().first_half;
+            match waiting.take().filter(|first| first.0 == id && first.1 != half) {
+                Some((_, Half::Urgent, urgent)) => [urgent, stream],
+                Some((_, Half::Bulk, bulk)) => [stream, bulk],
+                None => {
+                    *waiting = Some((id, half, stream));
+                    return Ok(());
+                }
+            }
+        };
+        greeting::answer(&mut streams[0], Ok(())).await?;
+        self.adopt(site, site, streams);
+        Ok(())
+    }
+
+    /// Puts a new link in the place of the old. When two cross, both ends keep the same one.
+    pub(super) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, streams: [Stream; 2]) {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(site).or_default();
+        if let Some(old) = &peer.link {
+            if old.dialler < dialler && old.since.elapsed() < CROSSING && peer.health() == Health::Well {
+                return;
+            }
+            old.closed.cancel();
+        }
+        let closed = self.stopped.child_token();
+        let (link, lanes) = Link::open(site, 1, &closed);
+        let (carrier, signals) = Carrier::new();
+        let carrier = Arc::new(carrier);
+        peer.link = Some(Held { carrier: carrier.clone(), dialler, since: Instant::now(), closed });
+        drop(peers);
+        let _ = self.opened.try_send(link);
+        tokio::spawn(async move {
+            let ended = carrier.run(streams, lanes, signals).await;
+            self.forget(site, &carrier, ended);
+        });
+    }
+
+    fn forget(&self, site: SiteId, carrier: &Arc<Carrier>, ended: io::Result<()>) {
+        match ended {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%site, %error, "closed a link that broke the protocol");
+            }
+            ended => tracing::debug!(%site, ?ended, "a link ended"),
+        }
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(site).or_default();
+        if let Some(held) = peer.link.take_if(|held| Arc::ptr_eq(&held.carrier, carrier)) {
+            peer.short_lives = if held.since.elapsed() < SHORT_LIFE { peer.short_lives + 1 } else { 0 };
+        }
+        drop(peers);
+        self.beat.send_replace(());
+    }
+
+    async fn keep_watch(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(BEAT).await;
+            self.take_pulses(Instant::now());
+            self.beat.send_replace(());
+        }
+    }
+
+    fn take_pulses(&self, now: Instant) {
+        let mut peers = self.peers.lock();
+        for peer in peers.values_mut().filter(|peer| peer.health() == Health::Well) {
+            peer.last_well = now;
+        }
+        let links: Vec<_> = peers.values().filter_map(|peer| peer.link.as_ref()).collect();
+        let pulses: Vec<_> = links.iter().map(|held| *held.carrier.pulse.lock()).collect();
+        for index in pulse::due_for_ping(&pulses, now) {
+            links[index].carrier.ping(now);
+        }
+        for (held, pulse) in links.iter().zip(pulses) {
+            if pulse.health(now) == Health::Dead {
+                held.closed.cancel();
+            } else if pulse.owes_answer(now) {
+                held.carrier.pong();
+            }
+        }
+    }
+}

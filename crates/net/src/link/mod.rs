@@ -1,0 +1,133 @@
+//! Links between sites.
+//!
+//! A [`Link`] is four lanes of messages, and says nothing of how they travel. `carry` moves them over
+//! TCP, `pulse` tells whether the other end is still there, `dial` opens links, and `keeper` holds one
+//! to each site.
+
+mod carry;
+mod dial;
+mod keeper;
+mod pulse;
+
+use std::array;
+
+use bytes::Bytes;
+use hawser_model::SiteId;
+use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub(crate) use carry::Half;
+pub(crate) use keeper::Keeper;
+pub use keeper::{Links, Route};
+
+/// The longest message on a lane. Sending a longer one closes the link.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+const LANES: usize = 4;
+
+/// A live connection to another site's gateway. Its lanes close together, and are listed most urgent
+/// first. Each is reliable and ordered, and there is no order between them.
+pub struct Link {
+    /// The other site, as its certificate names it.
+    pub peer: SiteId,
+    /// Small questions and answers.
+    pub control: Lane,
+    /// Requests for content.
+    pub wants: Lane,
+    /// Log entries.
+    pub log: Lane,
+    /// Content.
+    pub bulk: Lane,
+}
+
+/// Messages in both directions. A slow reader holds up its own lane and no other.
+pub struct Lane {
+    /// To the peer.
+    pub tx: LaneSender,
+    /// From the peer.
+    pub rx: LaneReceiver,
+}
+
+/// The link has ended. Messages that were on their way may be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the link has closed")]
+pub struct LinkClosed;
+
+/// The sending end of a lane.
+#[derive(Clone)]
+pub struct LaneSender {
+    queue: mpsc::Sender<Bytes>,
+    closed: CancellationToken,
+}
+
+/// Room for one message.
+pub struct Slot<'a>(mpsc::Permit<'a, Bytes>);
+
+/// The receiving end of a lane. Dropping it closes the whole link.
+pub struct LaneReceiver {
+    queue: mpsc::Receiver<Bytes>,
+    closed: CancellationToken,
+    _open: DropGuard,
+}
+
+impl LaneSender {
+    /// Waits for room, and queues `message`.
+    pub async fn send(&self, message: Bytes) -> Result<(), LinkClosed> {
+        self.ready().await.map(|slot| slot.send(message))
+    }
+
+    /// Waits for room, so that the caller can choose what to send at the last moment.
+    pub async fn ready(&self) -> Result<Slot<'_>, LinkClosed> {
+        let room = self.closed.run_until_cancelled(self.queue.reserve()).await;
+        room.and_then(Result::ok).map(Slot).ok_or(LinkClosed)
+    }
+
+    /// Waits until the link has closed.
+    pub async fn closed(&self) {
+        self.closed.cancelled().await;
+    }
+}
+
+impl Slot<'_> {
+    /// Queues `message`.
+    pub fn send(self, message: Bytes) {
+        self.0.send(message);
+    }
+}
+
+impl LaneReceiver {
+    /// The next message. Nothing is lost if the future is dropped.
+    pub async fn recv(&mut self) -> Result<Bytes, LinkClosed> {
+        self.closed.run_until_cancelled(self.queue.recv()).await.flatten().ok_or(LinkClosed)
+    }
+}
+
+impl Lane {
+    /// Both ends of a lane that holds `depth` messages each way.
+    fn pair(depth: usize, closed: &CancellationToken) -> (Self, Self) {
+        let end = |tx, rx| Self {
+            tx: LaneSender { queue: tx, closed: closed.clone() },
+            rx: LaneReceiver { queue: rx, closed: closed.clone(), _open: closed.clone().drop_guard() },
+        };
+        let ((near_tx, far_rx), (far_tx, near_rx)) = (mpsc::channel(depth), mpsc::channel(depth));
+        (end(near_tx, near_rx), end(far_tx, far_rx))
+    }
+}
+
+impl Link {
+    /// Joins two sites in memory. The first link is `a`'s, to `b`.
+    pub fn pair(a: SiteId, b: SiteId) -> (Self, Self) {
+        let (link, far_ends) = Self::open(b, 64, &CancellationToken::new());
+        (link, Self::from_lanes(a, far_ends))
+    }
+
+    /// A link, and the far ends of its lanes.
+    fn open(peer: SiteId, depth: usize, closed: &CancellationToken) -> (Self, [Lane; LANES]) {
+        let [a, b, c, d] = array::from_fn(|_| Lane::pair(depth, closed));
+        (Self::from_lanes(peer, [a.0, b.0, c.0, d.0]), [a.1, b.1, c.1, d.1])
+    }
+
+    fn from_lanes(peer: SiteId, [control, wants, log, bulk]: [Lane; LANES]) -> Self {
+        Self { peer, control, wants, log, bulk }
+    }
+}

@@ -1,0 +1,125 @@
+//! Whether the other end of a link is still there.
+//!
+//! TCP cannot say: after an outage it waits for up to minutes before it tries again. So whatever is
+//! sent must draw some answer soon, and an idle link is pinged, as rarely as the data plan demands.
+
+use std::time::{Duration, Instant};
+
+/// How long a receiver may wait for something of its own to send, before it sends a bare answer.
+const ANSWER_AFTER: Duration = Duration::from_millis(500);
+/// Without an answer for this long, a replacement is dialled. The link stays until one is ready.
+const SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// Without an answer for this long, people are told that the site is not connected.
+const MISSING_AFTER: Duration = Duration::from_secs(5);
+const DEAD_AFTER: Duration = Duration::from_secs(20);
+
+/// A gateway that hears from nobody for this long pings one site, to learn whether it is cut off.
+const ALL_QUIET_AFTER: Duration = Duration::from_secs(3);
+/// If that draws no answer by now, it pings them all.
+const ALL_LOST_AFTER: Duration = Duration::from_millis(4500);
+/// Each link is pinged after this much silence times the number of links, so that the bytes spent on
+/// idling do not grow with the fleet.
+const SILENCE_PER_LINK: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Well,
+    Suspect,
+    Missing,
+    Dead,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pulse {
+    heard: Instant,
+    expecting_since: Option<Instant>,
+    owing_since: Option<Instant>,
+}
+
+impl Pulse {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { heard: now, expecting_since: None, owing_since: None }
+    }
+
+    pub(super) fn sent(&mut self, now: Instant, expects_answer: bool) {
+        self.owing_since = None;
+        self.expecting_since = self.expecting_since.or(expects_answer.then_some(now));
+    }
+
+    pub(super) fn heard(&mut self, now: Instant, expects_answer: bool) {
+        (self.heard, self.expecting_since) = (now, None);
+        self.owing_since = self.owing_since.or(expects_answer.then_some(now));
+    }
+
+    /// Counts the wait for an answer from now, even if the question cannot be written yet.
+    pub(super) fn expect(&mut self, now: Instant) {
+        self.expecting_since.get_or_insert(now);
+    }
+
+    pub(super) fn owes_answer(&self, now: Instant) -> bool {
+        self.owing_since.is_some_and(|since| now - since >= ANSWER_AFTER)
+    }
+
+    pub(super) fn health(&self, now: Instant) -> Health {
+        match self.expecting_since.map(|since| now - since) {
+            Some(waited) if waited >= DEAD_AFTER => Health::Dead,
+            Some(waited) if waited >= MISSING_AFTER => Health::Missing,
+            Some(waited) if waited >= SUSPECT_AFTER => Health::Suspect,
+            _ => Health::Well,
+        }
+    }
+}
+
+/// Which of a gateway's links to ping now, by index.
+pub(super) fn due_for_ping(pulses: &[Pulse], now: Instant) -> Vec<usize> {
+    let silence = |index: &usize| now - pulses[*index].heard;
+    let all_quiet_for = (0..pulses.len()).map(|index| silence(&index)).min().unwrap_or_default();
+    let idle = (0..pulses.len()).filter(|&index| pulses[index].expecting_since.is_none());
+    if all_quiet_for >= ALL_LOST_AFTER {
+        idle.collect()
+    } else if all_quiet_for >= ALL_QUIET_AFTER && idle.clone().count() == pulses.len() {
+        idle.max_by_key(silence).into_iter().collect()
+    } else {
+        idle.filter(|index| silence(index) >= SILENCE_PER_LINK * pulses.len() as u32).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a gateway whose pings are answered 600 ms later until `cut`, and returns how many it sent.
+    fn idle(pulses: &mut [Pulse], start: Instant, cut: Duration, end: Duration) -> usize {
+        let mut pings = 0;
+        for elapsed in (0..end.as_millis() as u64).step_by(100).map(Duration::from_millis) {
+            let now = start + elapsed;
+            for pulse in pulses.iter_mut().filter(|_| elapsed < cut) {
+                if pulse.expecting_since.is_some_and(|since| now - since >= Duration::from_millis(600)) {
+                    pulse.heard(now, false);
+                }
+            }
+            for index in due_for_ping(pulses, now) {
+                pulses[index].expect(now);
+                pings += 1;
+            }
+        }
+        pings
+    }
+
+    #[test]
+    fn idling_costs_no_more_pings_in_a_large_fleet() {
+        let (start, hour) = (Instant::now(), Duration::from_secs(3600));
+        for links in [1, 2, 19, 100] {
+            let pings = idle(&mut vec![Pulse::new(start); links], start, hour, hour);
+            assert!((900..1500).contains(&pings), "{links} links took {pings} pings");
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_is_cut_off_soon_suspects_every_link() {
+        let (start, cut) = (Instant::now(), Duration::from_secs(100));
+        let (mut pulses, end) = ([Pulse::new(start); 19], cut + Duration::from_secs(8));
+        idle(&mut pulses, start, cut, end);
+        assert!(pulses.iter().all(|pulse| pulse.health(start + end) >= Health::Suspect));
+    }
+}

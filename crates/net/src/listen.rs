@@ -1,0 +1,104 @@
+//! The port: finds out who has connected and what for, and hands the connection on.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_trust::Peer;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::AbortHandle;
+use tokio_rustls::TlsAcceptor;
+
+use crate::greeting::{self, Purpose, Refusal};
+use crate::{Shared, Stream, join, serve, violation, within};
+
+/// Connections that have not yet proved who they are. One more pushes the oldest out, so that
+/// strangers who connect and say nothing cannot keep members from the port.
+const MAX_UNPROVEN: usize = 256;
+/// Long enough for a joining site's admission to be made durable over a slow link.
+const GREETING_LIMIT: Duration = Duration::from_secs(60);
+
+pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
+    let complaints = Arc::new(Complaints::default());
+    let mut unproven = VecDeque::<AbortHandle>::new();
+    loop {
+        let (tcp, from) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept connections");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            }
+        };
+        unproven.retain(|task| !task.is_finished());
+        if unproven.len() == MAX_UNPROVEN {
+            unproven.pop_front().inspect(AbortHandle::abort);
+        }
+        let (shared, complaints) = (shared.clone(), complaints.clone());
+        let task = tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
+            if let Err(error) = within(GREETING_LIMIT, admit(&shared, tcp)).await {
+                complaints.note(from, &error);
+            }
+        }));
+        unproven.push_back(task.abort_handle());
+    }
+}
+
+async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    let acceptor = TlsAcceptor::from(shared.identity.server.clone());
+    let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
+    let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
+    let refusal = match (greeting::purpose(&mut stream).await?, peer) {
+        (Purpose::Calls { node, service }, Some(peer)) if peer.site == me.site => {
+            if node != me.node {
+                Refusal::OtherNode
+            } else if shared.handlers.lock().contains_key(&service) {
+                greeting::answer(&mut stream, Ok(())).await?;
+                shared.spawn(serve::connection(shared.clone(), stream, peer.node, service));
+                return Ok(());
+            } else {
+                Refusal::Starting
+            }
+        }
+        (Purpose::Link { id, half }, Some(peer)) if peer.site != me.site => {
+            let gateway = shared.gateway.lock().upgrade();
+            match gateway {
+                Some(keeper) => return keeper.accept(peer.site, id, half, stream).await,
+                None => Refusal::NotGateway,
+            }
+        }
+        (Purpose::Join, _) => {
+            let doorman = shared.doorman.lock().clone();
+            match doorman {
+                Some(doorman) => return join::answer(doorman, stream).await,
+                None => Refusal::Starting,
+            }
+        }
+        (purpose, _) => {
+            greeting::answer(&mut stream, Err(Refusal::NotAllowed)).await?;
+            return Err(violation(format!("it asked for {purpose:?} without the right certificate")));
+        }
+    };
+    greeting::answer(&mut stream, Err(refusal)).await
+}
+
+/// Logs refused connections, at most ten a minute, so that a port scan cannot fill the disk.
+#[derive(Default)]
+struct Complaints(Mutex<VecDeque<Instant>>);
+
+impl Complaints {
+    fn note(&self, from: SocketAddr, error: &io::Error) {
+        let mut recent = self.0.lock();
+        recent.retain(|at| at.elapsed() < Duration::from_secs(60));
+        if error.kind() == io::ErrorKind::InvalidData && recent.len() < 10 {
+            recent.push_back(Instant::now());
+            tracing::warn!(%from, %error, "refused a connection");
+        } else {
+            tracing::debug!(%from, %error, "a connection ended before it was admitted");
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Calls, links and joining, over loopback.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{NodeId, Time};
+use hawser_net::{CallError, Link, Links, MAX_CALL_BYTES, Net, NodeAddr, Route, Service, ask_to_join};
+use hawser_trust::Credentials;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+fn fleet() -> (Credentials, Credentials) {
+    let bergen = Credentials::found_fleet("bergen".parse().unwrap());
+    let skarv = bergen.for_site(&"skarv".parse().unwrap()).unwrap();
+    (bergen, skarv)
+}
+
+async fn node(site: &Credentials, id: u64) -> (Net, NodeAddr) {
+    let net = Net::bind("127.0.0.1:0", site.identity(NodeId(id))).await.unwrap();
+    net.serve(Service::Site, |_, request| async { request });
+    let address = NodeAddr { id: NodeId(id), address: net.local_addr().to_string() };
+    (net, address)
+}
+
+async fn soon<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(60), work).await.expect("it never happened")
+}
+
+fn route(to: &Net, addresses: &[&str]) -> [Route; 1] {
+    [Route { site: to.site(), addresses: addresses.iter().map(|a| a.to_string()).collect(), vital: false }]
+}
+
+/// The first links on which a message gets through each way.
+async fn working(a: &Links, b: &Links) -> (Link, Link) {
+    let greet = async |links: &Links| loop {
+        let mut link = links.next().await;
+        let _ = link.control.tx.send("hello".into()).await;
+        let crossed = tokio::time::timeout(Duration::from_secs(1), link.log.tx.closed()).await.is_ok();
+        if !crossed && link.control.rx.recv().await.is_ok() {
+            break link;
+        }
+    };
+    soon(async { tokio::join!(greet(a), greet(b)) }).await
+}
+
+#[tokio::test]
+async fn pipelined_calls_are_handled_in_order_and_answered_in_any() {
+    let (bergen, _) = fleet();
+    let ((a, _), (b, at_b)) = (node(&bergen, 1).await, node(&bergen, 2).await);
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    let log = seen.clone();
+    b.serve(Service::Raft, move |caller, request| {
+        log.lock().push((caller, request[0]));
+        async move {
+            if request[0] == 0 {
+                std::future::pending::<()>().await;
+            }
+            request
+        }
+    });
+    let mut replies = Vec::new();
+    for number in 0..200u8 {
+        let request = Bytes::from(vec![number; 1 + 5000 * usize::from(number)]);
+        replies.push((request.clone(), a.send(&at_b, Service::Raft, request).await.unwrap()));
+    }
+    for (request, reply) in replies.drain(1..) {
+        assert_eq!(soon(reply).await, Ok(request));
+    }
+    assert_eq!(*seen.lock(), (0..200).map(|number| (NodeId(1), number)).collect::<Vec<_>>());
+    b.shutdown();
+    assert_eq!(soon(replies.remove(0).1).await, Err(CallError::Broken));
+}
+
+#[tokio::test]
+async fn a_call_reaches_only_the_named_node_of_the_same_site() {
+    let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
+    let (_server, at_server) = node(&bergen, 1).await;
+    let call = async |from: &Credentials, to: &NodeAddr, size: usize| {
+        soon(node(from, 2).await.0.call(to, Service::Site, vec![0; size].into())).await
+    };
+    assert!(call(&bergen, &at_server, 1).await.is_ok());
+    assert_eq!(call(&bergen, &at_server, MAX_CALL_BYTES + 1).await, Err(CallError::TooLarge));
+    let predecessor = NodeAddr { id: NodeId(9), ..at_server.clone() };
+    for (from, to) in [(&skarv, &at_server), (&foreign, &at_server), (&bergen, &predecessor)] {
+        assert!(matches!(call(from, to, 1).await, Err(CallError::Unreachable(_))));
+    }
+}
+
+#[tokio::test]
+async fn strangers_cannot_keep_members_from_the_port() {
+    let (bergen, _) = fleet();
+    let ((a, _), (_b, at_b)) = (node(&bergen, 1).await, node(&bergen, 2).await);
+    let mut strangers = Vec::new();
+    for _ in 0..300 {
+        strangers.push(TcpStream::connect(&at_b.address).await.unwrap());
+    }
+    strangers[299].write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(soon(a.call(&at_b, Service::Site, "x".into())).await, Ok("x".into()));
+}
+
+#[tokio::test]
+async fn a_token_is_shown_only_to_the_site_that_issued_it() {
+    let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
+    let token = bergen.invite("oslo".parse().unwrap(), Vec::new(), Time(0)).unwrap();
+    for (site, trusted) in [(&bergen, true), (&skarv, false), (&foreign, false)] {
+        let (net, at) = node(site, 1).await;
+        net.serve_joins(|request| async { request });
+        assert_eq!(ask_to_join(&token, &at.address, b"token").await.is_ok(), trusted);
+    }
+}
+
+#[tokio::test]
+async fn sites_that_dial_each_other_at_once_agree_on_one_link() {
+    let (bergen, skarv) = fleet();
+    let ((a, at_a), (b, at_b)) = (node(&bergen, 1).await, node(&skarv, 2).await);
+    let (_follower, at_follower) = node(&skarv, 3).await;
+    let (links_a, links_b) = (a.open_links(), b.open_links());
+    links_a.set_routes(&route(&b, &[&at_follower.address, &at_b.address]));
+    links_b.set_routes(&route(&a, &[&at_a.address]));
+    let (to_b, to_a) = working(&links_a, &links_b).await;
+    assert_eq!((to_b.peer, to_a.peer, links_a.connected()), (b.site(), a.site(), vec![b.site()]));
+
+    drop(to_b.log);
+    soon(to_a.bulk.tx.closed()).await;
+    working(&links_a, &links_b).await;
+}
+
+#[tokio::test]
+async fn a_lane_that_is_not_read_fills_up_and_holds_up_no_other() {
+    let (bergen, skarv) = fleet();
+    let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
+    let (links_a, links_b) = (a.open_links(), b.open_links());
+    links_b.set_routes(&route(&a, &[&at_a.address]));
+    let (near, mut far) = working(&links_a, &links_b).await;
+    let message = |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, 9 << 20][number % 4]]);
+    let log = near.log.tx.clone();
+    let flood = tokio::spawn(async move {
+        for number in 0..40 {
+            log.send(message(number)).await.unwrap();
+        }
+    });
+    for number in 0..40 {
+        near.wants.tx.send(message(number)).await.unwrap();
+        near.bulk.tx.send(message(number)).await.unwrap();
+        assert_eq!(soon(far.wants.rx.recv()).await, Ok(message(number)));
+        assert_eq!(soon(far.bulk.rx.recv()).await, Ok(message(number)));
+    }
+    assert!(!flood.is_finished());
+    for number in 0..40 {
+        assert_eq!(soon(far.log.rx.recv()).await, Ok(message(number)));
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_falls_silent_is_noticed_and_replaced() {
+    let (bergen, skarv) = fleet();
+    let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
+    // A relay whose connections go dead for good, without closing, whenever the wire changes state.
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let via = relay.local_addr().unwrap().to_string();
+    let (wire, up) = watch::channel(true);
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = relay.accept().await {
+            let (mut far, mut up) = (TcpStream::connect(&at_a.address).await.unwrap(), up.clone());
+            tokio::spawn(async move {
+                if *up.borrow_and_update() {
+                    tokio::select! {
+                        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
+                        _ = up.changed() => {}
+                    }
+                }
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    let (links_a, links_b) = (a.open_links(), b.open_links());
+    links_b.set_routes(&route(&a, &[&via]));
+    let _old = working(&links_a, &links_b).await;
+
+    wire.send_replace(false);
+    soon(async {
+        while !(links_a.connected().is_empty() && links_b.connected().is_empty()) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    wire.send_replace(true);
+    working(&links_a, &links_b).await;
+}
