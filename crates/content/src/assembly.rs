@@ -1,0 +1,197 @@
+//! Making this node hold a file that another holds, with only the blobs that it lacks.
+//!
+//! Blobs are asked for from the top down and stored from the bottom up: a list waits in memory
+//! until its children are here. Going depth first keeps the waiting lists few. An interruption
+//! loses only those, so the next attempt skips all that had arrived.
+
+use std::collections::HashMap;
+
+use hawser_model::Content;
+
+use crate::blob::Node;
+use crate::cut::MAX_CHUNK_BYTES;
+use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Store};
+
+/// What a list counts as against a limit of bytes: more than it weighs, since each brings wants.
+const LIST_COST_BYTES: u64 = 8 << 10;
+
+/// One file on its way in. The caller moves the blobs; this says which, and stores them.
+pub struct Assembly {
+    store: Store,
+    purpose: Purpose,
+    pin: Pin,
+    /// Every blob that is known to be needed and is not yet stored.
+    needs: HashMap<BlobId, Need>,
+    /// What to ask for, the most pressing last. It may name blobs that have come since.
+    stack: Vec<BlobId>,
+    asked: u64,
+}
+
+struct Need {
+    /// What the parent says of it. Unknown for the top of a repair.
+    size: Option<u64>,
+    level: Option<u8>,
+    parents: Vec<BlobId>,
+    state: State,
+}
+
+enum State {
+    Wanted,
+    /// Counts requests, so that they can be made again in the same order.
+    Requested(u64),
+    /// A list that has arrived before some of its children.
+    Waiting {
+        blob: Blob,
+        node: Node,
+        absent: usize,
+        _pins: Vec<Pin>,
+    },
+}
+
+impl Need {
+    fn cost_bytes(&self) -> u64 {
+        match self.level {
+            Some(1..) => LIST_COST_BYTES,
+            _ => self.size.unwrap_or(u64::MAX).min(MAX_CHUNK_BYTES as u64),
+        }
+    }
+}
+
+impl Assembly {
+    /// Sets out to hold `content`. It is complete at once if the store already does.
+    pub fn new(store: &Store, content: Content, purpose: Purpose) -> Result<Self> {
+        let mut assembly = Self::begin(store, content.into(), Some(content.size), purpose);
+        if store.holds(content)? {
+            assembly.needs.clear();
+        }
+        Ok(assembly)
+    }
+
+    /// Sets out to replace a blob that was reported damaged or missing, and any absent under it.
+    pub fn repair(store: &Store, id: BlobId) -> Result<Self> {
+        let mut assembly = Self::begin(store, id, None, Purpose::Repair);
+        if store.has_sound_copy(id)? {
+            assembly.needs.clear();
+        }
+        Ok(assembly)
+    }
+
+    fn begin(store: &Store, root: BlobId, size: Option<u64>, purpose: Purpose) -> Self {
+        let need = Need { size, level: None, parents: Vec::new(), state: State::Wanted };
+        let (needs, stack) = (HashMap::from([(root, need)]), vec![root]);
+        let pin = store.pin_blob(root);
+        Self { store: store.clone(), purpose, pin, needs, stack, asked: 0 }
+    }
+
+    /// Whether nothing more is needed.
+    pub fn is_complete(&self) -> bool {
+        self.needs.is_empty()
+    }
+
+    /// Takes blobs that were sent unasked, children first, and keeps those that are of use.
+    pub fn offer(&mut self, blobs: &[Blob]) -> Result<()> {
+        // From the top down, since only a parent shows that a blob is needed.
+        blobs.iter().rev().try_for_each(|blob| self.accept(blob))
+    }
+
+    /// What to fetch next: at most `max_blobs`, stopping once they may come to `max_bytes`.
+    ///
+    /// Empty when everything known to be needed has been requested.
+    pub fn request(&mut self, max_blobs: usize, max_bytes: u64) -> Vec<BlobId> {
+        let (mut ids, mut bytes) = (Vec::new(), 0);
+        while ids.len() < max_blobs && bytes < max_bytes {
+            let Some(id) = self.stack.pop() else { break };
+            if let Some(need @ Need { state: State::Wanted, .. }) = self.needs.get_mut(&id) {
+                self.asked += 1;
+                need.state = State::Requested(self.asked);
+                bytes += need.cost_bytes();
+                ids.push(id);
+            }
+        }
+        ids
+    }
+
+    /// The most that a needed blob is likely to weigh.
+    pub fn cost_bytes(&self, id: BlobId) -> u64 {
+        self.needs.get(&id).map_or(0, Need::cost_bytes)
+    }
+
+    /// Wants again everything that was requested and has not come.
+    pub fn retry(&mut self) {
+        let mut requested = Vec::new();
+        for (&id, need) in &mut self.needs {
+            if let State::Requested(order) = need.state {
+                need.state = State::Wanted;
+                requested.push((order, id));
+            }
+        }
+        requested.sort();
+        self.stack.extend(requested.iter().rev().map(|&(_, id)| id));
+    }
+
+    /// Checks and stores a blob that has come. One that is not needed is ignored.
+    ///
+    /// After an error, [`Self::retry`] asks for it again.
+    pub fn accept(&mut self, blob: &Blob) -> Result<()> {
+        let Some(need) = self.needs.get_mut(&blob.id) else { return Ok(()) };
+        if let State::Waiting { .. } = need.state {
+            return Ok(());
+        }
+        let node = blob.open()?;
+        if need.size.is_some_and(|size| size != node.size())
+            || need.level.is_some_and(|at| at != node.level())
+        {
+            return Err(Error::Invalid { blob: blob.id, reason: "it does not fit its place in the file" });
+        }
+        let (mut pins, mut absent) = (Vec::new(), Vec::new());
+        if let Node::List(list) = &node {
+            for &child in list.children() {
+                pins.push(self.store.pin_blob(child.id));
+                if self.needs.contains_key(&child.id) || !self.store.has(child.id)? {
+                    absent.push(child);
+                }
+            }
+        }
+        if absent.is_empty() {
+            return self.store_upward(blob, &node);
+        }
+        for child in absent.iter().rev() {
+            let need = self.needs.entry(child.id).or_insert_with(|| {
+                self.stack.push(child.id);
+                let (size, level) = (Some(child.size), Some(node.level() - 1));
+                Need { size, level, parents: Vec::new(), state: State::Wanted }
+            });
+            need.parents.push(blob.id);
+        }
+        let state = State::Waiting { blob: blob.clone(), node, absent: absent.len(), _pins: pins };
+        self.needs.entry(blob.id).and_modify(|need| need.state = state);
+        Ok(())
+    }
+
+    /// Stores a blob whose children are here, and then each parent that was waiting only for it.
+    fn store_upward(&mut self, blob: &Blob, node: &Node) -> Result<()> {
+        // A waiting parent pins it, or this assembly does.
+        if let Err(error) = self.store.put_opened(blob, node, self.purpose) {
+            self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested(self.asked));
+            return Err(error);
+        }
+        let mut result = Ok(());
+        for parent in self.needs.remove(&blob.id).map_or(Vec::new(), |need| need.parents) {
+            if let Some(Need { state: State::Waiting { blob, node, absent, .. }, .. }) =
+                self.needs.get_mut(&parent)
+            {
+                *absent -= 1;
+                if *absent == 0 {
+                    let (blob, node) = (blob.clone(), node.clone());
+                    result = result.and(self.store_upward(&blob, &node));
+                }
+            }
+        }
+        result
+    }
+
+    /// The pin to keep until the tree names the content. The blobs still need [`Store::sync`].
+    pub fn finish(self) -> Pin {
+        self.pin
+    }
+}

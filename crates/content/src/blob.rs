@@ -1,0 +1,144 @@
+//! Blobs: the unit that is named, stored and sent.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::{Content, ContentId};
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::cut::MAX_CHUNK_BYTES;
+use crate::list::List;
+use crate::{Error, Result};
+
+/// The most bytes in a blob, compressed or not.
+pub const MAX_BLOB_BYTES: usize = MAX_CHUNK_BYTES;
+
+/// Saves wait for compression, so it has to be quick.
+const ZSTD_LEVEL: i32 = 3;
+
+/// Lists are hashed under a key, so that no file's bytes can be mistaken for a list.
+const LIST_KEY: [u8; 32] = *b"hawser content list, version 1.\0";
+
+/// The hash that names a chunk or a list. A file's [`ContentId`] is that of its top blob.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobId(pub [u8; 32]);
+
+impl BlobId {
+    /// Names the uncompressed bytes of a blob at `level`.
+    pub(crate) fn of(level: u8, plain: &[u8]) -> Self {
+        if level == 0 {
+            return Self(blake3::hash(plain).into());
+        }
+        Self(blake3::Hasher::new_keyed(&LIST_KEY).update(&[level]).update(plain).finalize().into())
+    }
+}
+
+impl From<Content> for BlobId {
+    fn from(content: Content) -> Self {
+        Self(content.id.0)
+    }
+}
+
+impl fmt::Display for BlobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        ContentId(self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for BlobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A blob as it is stored and sent. Nothing about it is believed until it is checked against `id`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    /// Its name.
+    pub id: BlobId,
+    /// 0 for a chunk, and one more than its children's for a list.
+    pub(crate) level: u8,
+    pub(crate) compressed: bool,
+    pub(crate) data: Bytes,
+}
+
+/// A blob that has been checked and taken apart.
+#[derive(Clone)]
+pub(crate) enum Node {
+    Chunk(Bytes),
+    List(Arc<List>),
+}
+
+impl Node {
+    /// How many of the file's bytes it stands for.
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Chunk(bytes) => bytes.len() as u64,
+            Self::List(list) => list.size(),
+        }
+    }
+
+    pub fn level(&self) -> u8 {
+        match self {
+            Self::Chunk(_) => 0,
+            Self::List(list) => list.level(),
+        }
+    }
+}
+
+thread_local! {
+    // Setting a context up costs more than compressing a small file.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+impl Blob {
+    /// Compresses `plain`, if that makes it smaller.
+    pub(crate) fn seal(id: BlobId, level: u8, plain: &[u8]) -> Self {
+        let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)).ok();
+        match packed.filter(|packed| packed.len() < plain.len()) {
+            Some(packed) => Self { id, level, compressed: true, data: packed.into() },
+            None => Self { id, level, compressed: false, data: Bytes::copy_from_slice(plain) },
+        }
+    }
+
+    /// The bytes that it takes on a disk or a wire, headers aside.
+    #[expect(clippy::len_without_is_empty, reason = "no valid blob is empty")]
+    pub fn len(&self) -> usize {
+        self.data.len()
+    }
+
+    /// Checks it against its name. Safe on hostile input.
+    pub(crate) fn open(&self) -> Result<Node> {
+        let invalid = |reason| Error::Invalid { blob: self.id, reason };
+        if self.data.len() > MAX_BLOB_BYTES {
+            return Err(invalid("it is too long"));
+        }
+        let plain = if self.compressed { self.decompress() } else { Some(self.data.clone()) };
+        let plain = plain.ok_or(invalid("it does not decompress"))?;
+        if plain.is_empty() || BlobId::of(self.level, &plain) != self.id {
+            return Err(invalid("its bytes do not have that hash"));
+        }
+        if self.level == 0 {
+            return Ok(Node::Chunk(plain));
+        }
+        let list = List::decode(self.level, &plain).ok_or(invalid("it is not a well-formed list"))?;
+        Ok(Node::List(Arc::new(list)))
+    }
+
+    fn decompress(&self) -> Option<Bytes> {
+        let size = zstd::zstd_safe::get_frame_content_size(&self.data).ok()??;
+        let size = usize::try_from(size).ok().filter(|&size| size <= MAX_BLOB_BYTES)?;
+        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&self.data, size)).ok().map(Bytes::from)
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "blob {} at level {}, {} bytes", self.id, self.level, self.len())
+    }
+}

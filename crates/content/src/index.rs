@@ -1,0 +1,85 @@
+//! The index from a blob's name to its record.
+//!
+//! An entry is written only after its record is durable, together with a *checkpoint*: the position
+//! before which every record has been indexed. So the index needs no flush of its own. A crash can
+//! only cut it back to an earlier checkpoint, and the packs say what came after.
+
+use std::path::Path;
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use hawser_model::codec;
+use serde::de::DeserializeOwned;
+
+use crate::BlobId;
+use crate::record::{Location, Position};
+
+/// Shorter than any blob's name.
+const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+const CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
+
+pub struct Index {
+    blobs: Keyspace,
+    database: Database,
+}
+
+impl Index {
+    pub fn open(dir: &Path) -> fjall::Result<Self> {
+        let builder = Database::builder(dir).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
+        let database = builder.worker_threads(2).open()?;
+        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        Ok(Self { blobs: database.keyspace("blobs", options)?, database })
+    }
+
+    pub fn get(&self, id: BlobId) -> fjall::Result<Option<Location>> {
+        self.blobs.get(id.0)?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn checkpoint(&self) -> fjall::Result<Position> {
+        self.blobs.get(CHECKPOINT_KEY)?.map_or(Ok(Position::default()), |value| decode(&value))
+    }
+
+    /// Adds `entries`, and moves the checkpoint if given one, atomically.
+    pub fn insert(&self, entries: &[(BlobId, Location)], checkpoint: Option<Position>) -> fjall::Result<()> {
+        let mut batch = self.database.batch();
+        for (id, location) in entries {
+            batch.insert(&self.blobs, id.0, codec::encode(location));
+        }
+        if let Some(checkpoint) = checkpoint {
+            batch.insert(&self.blobs, CHECKPOINT_KEY, codec::encode(&checkpoint));
+        }
+        batch.commit()
+    }
+
+    pub fn remove(&self, ids: impl IntoIterator<Item = BlobId>) -> fjall::Result<()> {
+        let mut batch = self.database.batch();
+        ids.into_iter().for_each(|id| batch.remove(&self.blobs, id.0));
+        batch.commit()
+    }
+
+    /// Makes the index durable, as it must be before a pack that it used to point to is deleted.
+    pub fn persist(&self) -> fjall::Result<()> {
+        self.database.persist(PersistMode::SyncData)
+    }
+
+    /// Up to `limit` entries, in order, that come after `after`.
+    pub fn page(&self, after: Option<BlobId>, limit: usize) -> fjall::Result<Vec<(BlobId, Location)>> {
+        let from = after.map_or(Vec::new(), |id| [&id.0[..], &[0]].concat());
+        let mut page = Vec::new();
+        for entry in self.blobs.range(from..) {
+            let (key, value) = entry.into_inner()?;
+            if let Ok(id) = key[..].try_into() {
+                page.push((BlobId(id), decode(&value)?));
+            }
+            if page.len() == limit {
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
+
+fn decode<T: DeserializeOwned>(value: &[u8]) -> fjall::Result<T> {
+    codec::decode(value).map_err(|error| std::io::Error::other(error).into())
+}

@@ -1,0 +1,42 @@
+//! One node's store of file bytes.
+//!
+//! A file is a tree of *blobs*, each named by its hash: *chunks* of its bytes at the leaves, and
+//! *lists* of children above them. Both are cut where their content says, so equal bytes make the
+//! same tree however they were written, and an edit changes only the blobs around it. Blobs are
+//! appended to *packs*, which are the truth; the index over them can always be made again.
+//!
+//! Two rules hold everything together:
+//!
+//! - **A list is stored only while all that is under it is stored.** So "do we hold this file?" is
+//!   one lookup, and a transfer skips every subtree whose top it finds.
+//! - **Whatever is under a [`Pin`] stays.** Anything else stays only if the caller of
+//!   [`Store::reclaim`] names it.
+//!
+//! Every call blocks, and may be made from any thread. `docs/content.md` tells the whole story.
+
+mod assembly;
+mod blob;
+mod cut;
+mod edit;
+mod error;
+mod index;
+mod list;
+mod packs;
+mod pin;
+mod read;
+mod reclaim;
+mod record;
+mod recover;
+mod space;
+mod store;
+mod writer;
+
+pub use assembly::Assembly;
+pub use blob::{Blob, BlobId, MAX_BLOB_BYTES};
+pub use edit::Patch;
+pub use error::{Error, Result};
+pub use pin::Pin;
+pub use reclaim::{Effort, Reclaimed};
+pub use space::{Purpose, Space};
+pub use store::{Options, Store};
+pub use writer::{Saved, Writer};

@@ -1,0 +1,73 @@
+//! Pins: what is in use, or on its way into the tree, and so must not be reclaimed.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::BlobId;
+
+/// Keeps a blob, and all that is under it, from being reclaimed until dropped. Lives in memory only.
+#[must_use = "what is not pinned may be reclaimed"]
+pub struct Pin {
+    id: BlobId,
+    pins: Arc<Mutex<Pins>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pins {
+    counts: HashMap<BlobId, usize>,
+    /// While reclaiming: what has been pinned, however briefly, and is not yet marked. It may have
+    /// entered the tree after the tree was read.
+    unmarked: Option<Vec<BlobId>>,
+}
+
+impl Pins {
+    pub fn start_recording(&mut self) {
+        self.unmarked = Some(self.counts.keys().copied().collect());
+    }
+
+    pub fn take_recorded(&mut self) -> Vec<BlobId> {
+        self.unmarked.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    pub fn stop_recording(&mut self) {
+        self.unmarked = None;
+    }
+}
+
+impl Pin {
+    pub(crate) fn new(pins: &Arc<Mutex<Pins>>, id: BlobId) -> Self {
+        let mut table = pins.lock();
+        *table.counts.entry(id).or_default() += 1;
+        if let Some(unmarked) = &mut table.unmarked {
+            unmarked.push(id);
+        }
+        Self { id, pins: Arc::clone(pins) }
+    }
+}
+
+impl Clone for Pin {
+    fn clone(&self) -> Self {
+        Self::new(&self.pins, self.id)
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut count) = self.pins.lock().counts.entry(self.id) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+}
+
+impl fmt::Debug for Pin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "pin on {}", self.id)
+    }
+}

@@ -1,0 +1,92 @@
+//! Who may use the last of the disk.
+//!
+//! As it fills, other sites' work stops first, so that people here can go on saving. Then saves
+//! stop, leaving a reserve for the site log, the metadata and compaction: for all that reading and
+//! deleting need.
+
+use std::fs::File;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+
+/// Why bytes are being written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Somebody at this site saved them.
+    Save,
+    /// Another site saved them.
+    Incoming,
+    /// They replace a copy that is damaged or missing, and a read may be waiting.
+    Repair,
+}
+
+/// The state of the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// Its size, less the reserve.
+    pub total_bytes: u64,
+    /// What saves may still use.
+    pub free_bytes: u64,
+    /// What other sites' work may still use.
+    pub incoming_bytes: u64,
+    /// What is left of the reserve.
+    pub reserve_bytes: u64,
+    /// The reserve when it is whole.
+    pub whole_reserve_bytes: u64,
+}
+
+impl Space {
+    /// Measures the file system that `dir` is on.
+    pub(crate) fn measure(dir: &File, reserve_bytes: Option<u64>) -> io::Result<Self> {
+        let disk = rustix::fs::fstatvfs(dir)?;
+        Ok(Self::divide(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, reserve_bytes))
+    }
+
+    fn divide(total: u64, available: u64, reserve: Option<u64>) -> Self {
+        let reserve = reserve.unwrap_or((total / 16).clamp(32 * MIB, 2048 * MIB));
+        let kept_for_saves = (total / 10).min(4096 * MIB);
+        let free_bytes = available.saturating_sub(reserve);
+        Self {
+            total_bytes: total.saturating_sub(reserve),
+            free_bytes,
+            incoming_bytes: free_bytes.saturating_sub(kept_for_saves),
+            reserve_bytes: available.min(reserve),
+            whole_reserve_bytes: reserve,
+        }
+    }
+
+    /// What may still be written for `purpose`.
+    pub fn room(&self, purpose: Purpose) -> u64 {
+        match purpose {
+            Purpose::Incoming => self.incoming_bytes,
+            Purpose::Save => self.free_bytes,
+            Purpose::Repair => {
+                self.free_bytes + self.reserve_bytes.saturating_sub(self.whole_reserve_bytes / 4 * 3)
+            }
+        }
+    }
+
+    /// Compacting a pack needs room for a copy of it, which must fit well inside the reserve.
+    pub(crate) fn pack_bytes(&self) -> u32 {
+        (self.whole_reserve_bytes / 8).clamp(MIB, 64 * MIB) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incoming_work_stops_first_then_saves_then_repairs() {
+        let open = |available: u64| {
+            let space = Space::divide(1024 * MIB, available * MIB, None);
+            [Purpose::Incoming, Purpose::Save, Purpose::Repair].map(|purpose| space.room(purpose) > 0)
+        };
+        assert_eq!(open(200), [true, true, true]);
+        assert_eq!(open(100), [false, true, true]);
+        assert_eq!(open(60), [false, false, true]);
+        assert_eq!(open(40), [false, false, false]);
+    }
+}

@@ -1,0 +1,273 @@
+//! The store, at the level of blobs.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use hawser_model::Content;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::blob::Node;
+use crate::list::{self, Child};
+use crate::packs::Packs;
+use crate::pin::Pins;
+use crate::record::{self, Location, Position};
+use crate::recover::Mended;
+use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Space};
+
+/// A small save shares its flush with whatever else was written, so bulk writers flush this often.
+const MAX_UNFLUSHED_BYTES: u64 = 8 << 20;
+
+/// The most damaged blobs that are remembered for repair. The rest are found again when read.
+const MAX_KNOWN_DAMAGED: usize = 1 << 16;
+
+/// How a store uses memory and disk.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The bound on the cache of decompressed blobs.
+    pub cache_bytes: u64,
+    /// The disk space that saves leave alone. By default a sixteenth, from 32 MiB to 2 GiB.
+    pub reserve_bytes: Option<u64>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { cache_bytes: 64 << 20, reserve_bytes: None }
+    }
+}
+
+/// One node's file bytes. Clones share everything.
+#[derive(Clone)]
+pub struct Store(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub packs: Packs,
+    pub index: Mended,
+    pub pins: Arc<Mutex<Pins>>,
+    pub damaged: Mutex<HashSet<BlobId>>,
+    /// Held by the one thread that reclaims.
+    pub reclaiming: Mutex<()>,
+    /// Held by the one thread that flushes.
+    progress: Mutex<Progress>,
+    cache: Cache<BlobId, Node, ByBytes>,
+    reserve_bytes: Option<u64>,
+    /// Locked against other processes; last, so that it is let go after the index is closed.
+    dir: File,
+}
+
+struct Progress {
+    durable: Position,
+    indexed: Position,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<BlobId, Node> for ByBytes {
+    fn weight(&self, _: &BlobId, node: &Node) -> u64 {
+        const OVERHEAD_BYTES: usize = 200;
+        let bytes = match node {
+            Node::Chunk(bytes) => bytes.len(),
+            Node::List(list) => size_of_val(list.children()),
+        };
+        (OVERHEAD_BYTES + bytes) as u64
+    }
+}
+
+impl Store {
+    /// Opens the store in `dir`, making it if need be, and recovers from any crash.
+    pub fn open(dir: &Path, options: Options) -> Result<Self> {
+        fs::create_dir_all(dir.join("packs"))?;
+        let handle = File::open(dir)?;
+        let busy = |_| io::Error::other(format!("{} is in use by another process", dir.display()));
+        handle.try_lock().map_err(busy)?;
+        handle.sync_all()?;
+        File::open(dir.join(".."))?.sync_all()?;
+        let space = Space::measure(&handle, options.reserve_bytes)?;
+        let (index, packs) = Mended::open(dir, space.pack_bytes())?;
+        let expected_items = (options.cache_bytes >> 15) as usize;
+        Ok(Self(Arc::new(Shared {
+            progress: Mutex::new(Progress { durable: packs.end(), indexed: packs.end() }),
+            packs,
+            index,
+            pins: Arc::default(),
+            damaged: Mutex::default(),
+            reclaiming: Mutex::default(),
+            cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
+            reserve_bytes: options.reserve_bytes,
+            dir: handle,
+        })))
+    }
+
+    /// Keeps `content` from being reclaimed. Pin first, then ask whether it is here.
+    pub fn pin(&self, content: Content) -> Pin {
+        self.pin_blob(content.into())
+    }
+
+    pub(crate) fn pin_blob(&self, id: BlobId) -> Pin {
+        Pin::new(&self.0.pins, id)
+    }
+
+    /// Whether all of `content` has been stored here. Some of it may have been damaged since.
+    pub fn holds(&self, content: Content) -> Result<bool> {
+        Ok(content == Content::EMPTY || self.has(content.into())?)
+    }
+
+    /// Whether the blob is stored, and not known to be damaged.
+    pub(crate) fn has(&self, id: BlobId) -> Result<bool> {
+        Ok(!self.0.damaged.lock().contains(&id) && self.is_stored(id)?)
+    }
+
+    fn is_stored(&self, id: BlobId) -> Result<bool> {
+        Ok(list::zeros(id).is_some() || self.locate(id)?.is_some())
+    }
+
+    pub(crate) fn locate(&self, id: BlobId) -> Result<Option<Location>> {
+        let Shared { packs, index, .. } = &*self.0;
+        // In this order, because an entry reaches the index before it leaves the recent ones.
+        match packs.recent(id) {
+            Some(location) => Ok(Some(location)),
+            None => index.read(packs, |index| index.get(id)),
+        }
+    }
+
+    /// The blob as it is stored, for another node.
+    pub fn get(&self, id: BlobId) -> Result<Blob> {
+        if let Some(zeros) = list::zeros(id) {
+            return Ok(zeros.blob.clone());
+        }
+        let mut tried = None;
+        loop {
+            let location = self.locate(id)?.ok_or(Error::Missing(id))?;
+            // Compaction may have moved it meanwhile, so a record is damaged only if it stays put.
+            if tried.replace(location) == Some(location) {
+                return Err(self.note_damage(id));
+            }
+            if let Some(blob) = self.0.packs.read(location)?.filter(|blob| blob.id == id) {
+                return Ok(blob);
+            }
+        }
+    }
+
+    /// The blob, checked against its hash and against the size that its parent gives it.
+    pub(crate) fn node(&self, child: Child) -> Result<Node> {
+        let node = match list::zeros(child.id).map(|zeros| zeros.node.clone()) {
+            Some(node) => node,
+            None => self.0.cache.get_or_insert_with(&child.id, || self.load(child.id))?,
+        };
+        if node.size() != child.size {
+            return Err(Error::Invalid { blob: child.id, reason: "it is not of the size claimed for it" });
+        }
+        Ok(node)
+    }
+
+    /// Reads and checks a blob, past the cache.
+    pub(crate) fn load(&self, id: BlobId) -> Result<Node> {
+        self.get(id)?.open().map_err(|_| self.note_damage(id))
+    }
+
+    pub(crate) fn note_damage(&self, id: BlobId) -> Error {
+        let mut damaged = self.0.damaged.lock();
+        if damaged.len() < MAX_KNOWN_DAMAGED && damaged.insert(id) {
+            tracing::warn!(blob = %id, "stored content is damaged; looking for another copy");
+        }
+        Error::Damaged(id)
+    }
+
+    /// The blobs that have been found damaged and not yet replaced.
+    pub fn damaged(&self) -> Vec<BlobId> {
+        self.0.damaged.lock().iter().copied().collect()
+    }
+
+    /// Checks and stores a blob from elsewhere, in place of any damaged copy.
+    ///
+    /// A list is refused with [`Error::Missing`] until all its children are here.
+    pub fn put(&self, blob: &Blob, purpose: Purpose) -> Result<Pin> {
+        self.put_opened(blob, &blob.open()?, purpose)
+    }
+
+    pub(crate) fn put_opened(&self, blob: &Blob, node: &Node, purpose: Purpose) -> Result<Pin> {
+        let pin = self.pin_blob(blob.id);
+        let mut child_pins = Vec::new();
+        if let Node::List(list) = node {
+            for child in list.children() {
+                child_pins.push(self.pin_blob(child.id));
+                if !self.is_stored(child.id)? {
+                    return Err(Error::Missing(child.id));
+                }
+            }
+        }
+        if !self.has_sound_copy(blob.id)? {
+            self.append(blob, purpose)?;
+        }
+        Ok(pin)
+    }
+
+    /// Reads the record, because a save must not come to rest on a copy that has rotted.
+    pub(crate) fn has_sound_copy(&self, id: BlobId) -> Result<bool> {
+        if self.0.damaged.lock().contains(&id) {
+            return Ok(false);
+        }
+        match self.get(id) {
+            Ok(_) => Ok(true),
+            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Stores a blob that the caller has checked and pinned.
+    pub(crate) fn append(&self, blob: &Blob, purpose: Purpose) -> Result<()> {
+        self.admit(record::length(blob).into(), purpose)?;
+        let unflushed_bytes = self.0.packs.append(blob)?;
+        self.0.damaged.lock().remove(&blob.id);
+        if unflushed_bytes >= MAX_UNFLUSHED_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    /// Makes everything that has been written durable. Callers that overlap share one flush.
+    pub fn sync(&self) -> Result<()> {
+        let wanted = self.0.packs.end();
+        let mut progress = self.0.progress.lock();
+        if progress.durable < wanted {
+            let result = self.flush(&mut progress);
+            // Failing to index is no reason to fail a save: the packs are the truth.
+            if progress.durable < wanted {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::sync`], but also fails unless everything has reached the index.
+    pub(crate) fn sync_index(&self) -> Result<()> {
+        let wanted = self.0.packs.end();
+        let mut progress = self.0.progress.lock();
+        if progress.indexed < wanted { self.flush(&mut progress) } else { Ok(()) }
+    }
+
+    fn flush(&self, progress: &mut Progress) -> Result<()> {
+        let Shared { packs, index, .. } = &*self.0;
+        let flushed = packs.flush()?;
+        progress.durable = flushed.through;
+        if self.space()?.reserve_bytes < 1 << 20 {
+            return Err(Error::Full);
+        }
+        index.write(packs, |index| index.insert(&flushed.unindexed, Some(flushed.through)))?;
+        packs.indexed(&flushed.unindexed);
+        progress.indexed = flushed.through;
+        Ok(())
+    }
+
+    /// How full the disk is.
+    pub fn space(&self) -> Result<Space> {
+        Ok(Space::measure(&self.0.dir, self.0.reserve_bytes)?)
+    }
+
+    /// Fails with [`Error::Full`] unless `bytes` more may be written to this disk for `purpose`.
+    pub fn admit(&self, bytes: u64, purpose: Purpose) -> Result<()> {
+        if self.space()?.room(purpose) >= bytes.max(1) { Ok(()) } else { Err(Error::Full) }
+    }
+}

@@ -1,0 +1,111 @@
+//! Giving space back.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hawser_content::{Effort, Reclaimed};
+use parking_lot::Mutex;
+
+use super::*;
+
+fn reclaim(store: &Store, roots: &[Content]) -> Reclaimed {
+    let name = |keep: &mut dyn FnMut(Content)| {
+        roots.iter().for_each(|&content| keep(content));
+        Ok(())
+    };
+    store.reclaim(Effort::Thorough, name).unwrap()
+}
+
+#[test]
+fn only_what_is_named_or_pinned_stays() {
+    let (dir, store) = new_store();
+    let files = [noise(1, 3 * MIB), noise(2, 3 * MIB), [noise(1, 2 * MIB), noise(3, 5 * MIB)].concat()];
+    let [named, pinned, dead] = [0, 1, 2].map(|file| store.save(&files[file]).unwrap().content);
+    let pin = store.pin(pinned);
+    assert!(reclaim(&store, &[named]).freed_bytes >= 5 << 20);
+    assert!(pack_bytes(dir.path()) < 6 * MIB + 100 * KIB);
+    assert_reads(&store, pinned, &files[1]);
+    drop(pin);
+    reclaim(&store, &[named]);
+    drop(store);
+
+    let store = open(dir.path());
+    assert_reads(&store, named, &files[0]);
+    assert!(!store.holds(pinned).unwrap() && !store.holds(dead).unwrap());
+    reclaim(&store, &[]);
+    assert_eq!(pack_bytes(dir.path()), 0);
+}
+
+#[test]
+fn a_save_and_a_transfer_that_are_under_way_keep_what_they_have() {
+    let ((_a, from), (_b, store)) = (new_store(), new_store());
+    let (written, sent) = (noise(1, 12 * MIB), noise(2, 12 * MIB));
+    let content = from.save(&sent).unwrap().content;
+    let mut assembly = Assembly::new(&store, content, Purpose::Save).unwrap();
+    let mut writer = store.writer(Purpose::Save);
+    for piece in written.chunks(MIB) {
+        writer.write(piece).unwrap();
+        feed(&mut assembly, &from, MIB / 2);
+        assert_eq!(reclaim(&store, &[]).blobs, 0);
+    }
+    feed(&mut assembly, &from, usize::MAX);
+    assert_reads(&store, content, &sent);
+    assert_reads(&store, writer.finish().unwrap().content, &written);
+}
+
+#[test]
+fn a_file_that_enters_the_tree_after_the_tree_was_read_stays() {
+    let (_dir, store) = new_store();
+    let bytes = noise(1, MIB);
+    let content = store.save(&bytes).unwrap().content;
+    let saved_meanwhile = |_: &mut dyn FnMut(Content)| {
+        assert_eq!(store.save(&bytes).unwrap().fresh, []);
+        Ok(())
+    };
+    store.reclaim(Effort::Thorough, saved_meanwhile).unwrap();
+    assert_reads(&store, content, &bytes);
+}
+
+#[test]
+fn nothing_goes_if_the_roots_cannot_be_read() {
+    let (_dir, store) = new_store();
+    let content = store.save(b"hull").unwrap().content;
+    store.reclaim(Effort::Thorough, |_| Err(std::io::Error::other("no tree"))).unwrap_err();
+    assert_reads(&store, content, b"hull");
+}
+
+/// Writers keep returning to a few files, so that they meet blobs which are being swept or moved.
+#[test]
+fn saving_and_reading_race_safely_with_reclaiming() {
+    let (_dir, store) = new_store();
+    let files: Vec<_> =
+        (0..24).map(|file| [noise(file % 5, 200 * KIB), noise(file, 200 * KIB)].concat()).collect();
+    let tree = Mutex::new([Content::EMPTY; 3]);
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for slot in 0..3 {
+            let (store, files, tree, done) = (&store, &files, &tree, &done);
+            scope.spawn(move || {
+                for bytes in
+                    files.iter().skip(slot).step_by(3).cycle().take_while(|_| !done.load(Ordering::Relaxed))
+                {
+                    let saved = store.save(bytes).unwrap();
+                    tree.lock()[slot] = saved.content;
+                    drop(saved.pin);
+                    for _ in 0..20 {
+                        assert_reads(store, saved.content, bytes);
+                    }
+                }
+            });
+        }
+        let name = |keep: &mut dyn FnMut(Content)| {
+            let roots = *tree.lock();
+            roots.into_iter().for_each(keep);
+            Ok(())
+        };
+        let rounds = std::iter::repeat_with(|| store.reclaim(Effort::Thorough, name));
+        let busy_rounds = rounds.filter(|round| !matches!(round, Ok(Reclaimed { blobs: 0, .. })));
+        let result: Result<Vec<_>, _> = busy_rounds.take(100).collect();
+        done.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+}

@@ -1,0 +1,116 @@
+//! Crashes and damage.
+
+use hawser_content::Error;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+#[test]
+fn what_the_index_missed_is_found_in_the_packs() {
+    let (dir, store) = new_store();
+    let files = [noise(1, 5 * MIB), noise(2, 10), noise(3, MIB)];
+    let first = store.save(&files[0]).unwrap().content;
+    store.sync().unwrap();
+    let contents = [first, store.save(&files[1]).unwrap().content, store.save(&files[2]).unwrap().content];
+    drop(store);
+    for lose_index in [false, true] {
+        if lose_index {
+            fs::remove_dir_all(dir.path().join("index")).unwrap();
+        }
+        let store = open(dir.path());
+        contents.iter().zip(&files).for_each(|(&content, bytes)| assert_reads(&store, content, bytes));
+    }
+}
+
+/// Power loss may drop any of the pages that were not flushed, not only the last.
+#[test]
+fn after_power_loss_a_file_is_held_whole_or_not_at_all() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (dir, store) = new_store();
+        let files: Vec<_> = (0..6).map(|file| noise(file, 300 * KIB)).collect();
+        let mut contents = vec![store.save(&files[0]).unwrap().content];
+        store.sync().unwrap();
+        let flushed = pack_bytes(dir.path());
+        contents.extend(files[1..].iter().map(|bytes| store.save(bytes).unwrap().content));
+        drop(store);
+
+        let pack = &packs(dir.path())[0];
+        let mut bytes = fs::read(pack).unwrap();
+        let page = random.random_range(flushed..bytes.len() - 4096);
+        bytes[page..page + 4096].fill(0);
+        bytes.truncate(random.random_range(page + 1..bytes.len()));
+        fs::write(pack, bytes).unwrap();
+
+        let store = open(dir.path());
+        assert!(store.holds(contents[0]).unwrap());
+        for (&content, bytes) in contents.iter().zip(&files) {
+            if !store.holds(content).unwrap() {
+                store.save(bytes).unwrap();
+            }
+            assert_reads(&store, content, bytes);
+        }
+    }
+}
+
+#[test]
+fn a_flipped_byte_is_an_error_until_a_good_copy_is_put() {
+    let ((_a, good), (dir, store)) = (new_store(), new_store());
+    let bytes = noise(4, MIB);
+    let content = good.save(&bytes).unwrap().content;
+    store.save(&bytes).unwrap();
+    store.sync().unwrap();
+    // A header, a chunk, and the list at the top.
+    for offset in [7, 500 * KIB, pack_bytes(dir.path()) - 1] {
+        flip(&packs(dir.path())[0], offset);
+        let Err(Error::Damaged(id)) = store.read(content, 0, MIB) else { panic!("not noticed at {offset}") };
+        assert_eq!((store.damaged(), store.verify(content).unwrap()), (vec![id], vec![id]));
+        feed(&mut Assembly::repair(&store, id).unwrap(), &good, usize::MAX);
+        assert_reads(&store, content, &bytes);
+        assert_eq!(store.damaged(), []);
+    }
+    drop(store);
+    assert_reads(&open(dir.path()), content, &bytes);
+}
+
+#[test]
+fn a_save_does_not_rest_on_a_damaged_copy() {
+    let (dir, store) = new_store();
+    let bytes = noise(5, 1000);
+    store.save(&bytes).unwrap();
+    flip(&packs(dir.path())[0], 500);
+    assert_reads(&store, store.save(&bytes).unwrap().content, &bytes);
+}
+
+#[test]
+fn a_damaged_index_is_made_again() {
+    fn files_under(dir: &Path) -> Vec<PathBuf> {
+        let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+    }
+    let (dir, store) = new_store();
+    let bytes = noise(6, MIB);
+    let content = store.save(&bytes).unwrap().content;
+    store.sync().unwrap();
+    drop(store);
+    let index = dir.path().join("index");
+    drop(open(dir.path()));
+    for turn in 0..files_under(&index).len() {
+        let mut files = files_under(&index);
+        files.sort();
+        let file = &files[turn % files.len()];
+        let length = file.metadata().unwrap().len() as usize;
+        if length > 0 {
+            flip(file, length.min(600) / 2);
+        }
+        assert_reads(&open(dir.path()), content, &bytes);
+    }
+}
+
+#[test]
+fn a_second_opening_is_refused() {
+    let (dir, _store) = new_store();
+    let error = Store::open(dir.path(), Options::default()).err().unwrap();
+    assert!(error.to_string().contains("in use"), "{error}");
+}
