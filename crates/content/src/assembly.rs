@@ -116,6 +116,17 @@ impl Assembly {
         self.needs.get(&id).map_or(0, Need::cost_bytes)
     }
 
+    /// Whether a needed blob has reached the store by another way, as part of another file.
+    pub fn find(&mut self, id: BlobId) -> Result<bool> {
+        if !self.needs.contains_key(&id) {
+            return Ok(true);
+        }
+        if !self.store.has_sound_copy(id)? {
+            return Ok(false);
+        }
+        self.stored(id).map(|()| true)
+    }
+
     /// Wants again everything that was requested and has not come.
     pub fn retry(&mut self) {
         let mut requested = Vec::new();
@@ -175,8 +186,12 @@ impl Assembly {
             self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested(self.asked));
             return Err(error);
         }
+        self.stored(blob.id)
+    }
+
+    fn stored(&mut self, id: BlobId) -> Result<()> {
         let mut result = Ok(());
-        for parent in self.needs.remove(&blob.id).map_or(Vec::new(), |need| need.parents) {
+        for parent in self.needs.remove(&id).map_or(Vec::new(), |need| need.parents) {
             if let Some(Need { state: State::Waiting { blob, node, absent, .. }, .. }) =
                 self.needs.get_mut(&parent)
             {
