@@ -1,0 +1,1 @@
+//! Real fleets, used through their mounts and the `hawser` command.
