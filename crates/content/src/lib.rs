@@ -15,6 +15,7 @@
 //! Every call blocks, and may be made from any thread. `docs/content.md` tells the whole story.
 
 mod assembly;
+mod ballast;
 mod blob;
 mod cut;
 mod edit;
@@ -27,6 +28,7 @@ mod read;
 mod reclaim;
 mod record;
 mod recover;
+mod scrub;
 mod space;
 mod store;
 mod writer;
@@ -37,6 +39,7 @@ pub use edit::Patch;
 pub use error::{Error, Result};
 pub use pin::Pin;
 pub use reclaim::{Effort, Reclaimed};
+pub use scrub::Scrub;
 pub use space::{Purpose, Space};
 pub use store::{Options, Store};
 pub use writer::{Saved, Writer};

@@ -33,6 +33,10 @@ impl Pins {
         self.unmarked.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
+    pub fn contains(&self, id: BlobId) -> bool {
+        self.counts.contains_key(&id)
+    }
+
     pub fn stop_recording(&mut self) {
         self.unmarked = None;
     }
@@ -46,6 +50,11 @@ impl Pin {
             unmarked.push(id);
         }
         Self { id, pins: Arc::clone(pins) }
+    }
+
+    /// What it keeps.
+    pub fn id(&self) -> BlobId {
+        self.id
     }
 }
 

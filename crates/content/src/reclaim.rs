@@ -187,7 +187,7 @@ impl Store {
         // The emptiest first: they make the room that the others need.
         wasteful.sort();
         for (live, pack) in wasteful {
-            if live > self.space()?.reserve_bytes / 2 {
+            if live > self.space()?.available_bytes / 2 {
                 break;
             }
             packs.close(pack)?;

@@ -31,29 +31,32 @@ pub struct Space {
     pub free_bytes: u64,
     /// What other sites' work may still use.
     pub incoming_bytes: u64,
-    /// What is left of the reserve.
+    /// What the file system has left, the reserve included.
+    pub available_bytes: u64,
+    /// The size of the reserve.
     pub reserve_bytes: u64,
-    /// The reserve when it is whole.
-    pub whole_reserve_bytes: u64,
+    /// The part of `free_bytes` that other sites' work leaves alone, when there is that much.
+    pub headroom_bytes: u64,
 }
 
 impl Space {
-    /// Measures the file system that `dir` is on.
-    pub(crate) fn measure(dir: &File, reserve_bytes: Option<u64>) -> io::Result<Self> {
+    /// Measures the file system that `dir` is on, where a file holds `ballast` bytes of the reserve.
+    pub(crate) fn measure(dir: &File, ballast: u64, reserve: Option<u64>) -> io::Result<Self> {
         let disk = rustix::fs::fstatvfs(dir)?;
-        Ok(Self::divide(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, reserve_bytes))
+        Ok(Self::divide(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, ballast, reserve))
     }
 
-    fn divide(total: u64, available: u64, reserve: Option<u64>) -> Self {
-        let reserve = reserve.unwrap_or((total / 16).clamp(32 * MIB, 2048 * MIB));
-        let kept_for_saves = (total / 10).min(4096 * MIB);
-        let free_bytes = available.saturating_sub(reserve);
+    fn divide(total: u64, available_bytes: u64, ballast: u64, reserve: Option<u64>) -> Self {
+        let reserve_bytes = reserve.unwrap_or((total / 16).clamp(32 * MIB, 2048 * MIB));
+        let headroom_bytes = (total / 10).min(4096 * MIB);
+        let free_bytes = (available_bytes + ballast).saturating_sub(reserve_bytes).min(available_bytes);
         Self {
-            total_bytes: total.saturating_sub(reserve),
+            total_bytes: total.saturating_sub(reserve_bytes),
             free_bytes,
-            incoming_bytes: free_bytes.saturating_sub(kept_for_saves),
-            reserve_bytes: available.min(reserve),
-            whole_reserve_bytes: reserve,
+            incoming_bytes: free_bytes.saturating_sub(headroom_bytes),
+            available_bytes,
+            reserve_bytes,
+            headroom_bytes,
         }
     }
 
@@ -63,14 +66,14 @@ impl Space {
             Purpose::Incoming => self.incoming_bytes,
             Purpose::Save => self.free_bytes,
             Purpose::Repair => {
-                self.free_bytes + self.reserve_bytes.saturating_sub(self.whole_reserve_bytes / 4 * 3)
+                self.free_bytes.max(self.available_bytes.saturating_sub(self.reserve_bytes / 8 * 3))
             }
         }
     }
 
     /// Compacting a pack needs room for a copy of it, which must fit well inside the reserve.
     pub(crate) fn pack_bytes(&self) -> u32 {
-        (self.whole_reserve_bytes / 8).clamp(MIB, 64 * MIB) as u32
+        (self.reserve_bytes / 16).clamp(MIB, 64 * MIB) as u32
     }
 }
 
@@ -81,12 +84,12 @@ mod tests {
     #[test]
     fn incoming_work_stops_first_then_saves_then_repairs() {
         let open = |available: u64| {
-            let space = Space::divide(1024 * MIB, available * MIB, None);
+            let space = Space::divide(1024 * MIB, available * MIB, 0, None);
             [Purpose::Incoming, Purpose::Save, Purpose::Repair].map(|purpose| space.room(purpose) > 0)
         };
         assert_eq!(open(200), [true, true, true]);
         assert_eq!(open(100), [false, true, true]);
         assert_eq!(open(60), [false, false, true]);
-        assert_eq!(open(40), [false, false, false]);
+        assert_eq!(open(20), [false, false, false]);
     }
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::ballast::Ballast;
 use crate::blob::Node;
 use crate::list::{self, Child};
 use crate::packs::Packs;
@@ -21,6 +22,9 @@ use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Space};
 
 /// A small save shares its flush with whatever else was written, so bulk writers flush this often.
 const MAX_UNFLUSHED_BYTES: u64 = 8 << 20;
+
+/// The index takes a failed write badly, so none is tried with less room than this.
+const MIN_BYTES_FOR_INDEX: u64 = 1 << 20;
 
 /// The most damaged blobs that are remembered for repair. The rest are found again when read.
 const MAX_KNOWN_DAMAGED: usize = 1 << 16;
@@ -55,6 +59,7 @@ pub(crate) struct Shared {
     progress: Mutex<Progress>,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
+    pub ballast: Ballast,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
 }
@@ -87,7 +92,10 @@ impl Store {
         handle.try_lock().map_err(busy)?;
         handle.sync_all()?;
         File::open(dir.join(".."))?.sync_all()?;
-        let space = Space::measure(&handle, options.reserve_bytes)?;
+        let ballast = Ballast::open(&dir.join("ballast"))?;
+        let space = Space::measure(&handle, ballast.bytes(), options.reserve_bytes)?;
+        // Starting writes a little in several places, and has to work on a disk that is full.
+        ballast.give_way(space.available_bytes)?;
         let (index, packs) = Mended::open(dir, space.pack_bytes())?;
         let expected_items = (options.cache_bytes >> 15) as usize;
         Ok(Self(Arc::new(Shared {
@@ -99,6 +107,7 @@ impl Store {
             reclaiming: Mutex::default(),
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
+            ballast,
             dir: handle,
         })))
     }
@@ -106,6 +115,11 @@ impl Store {
     /// Keeps `content` from being reclaimed. Pin first, then ask whether it is here.
     pub fn pin(&self, content: Content) -> Pin {
         self.pin_blob(content.into())
+    }
+
+    /// Whether there is a pin on this very blob.
+    pub fn is_pinned(&self, id: BlobId) -> bool {
+        self.0.pins.lock().contains(id)
     }
 
     pub(crate) fn pin_blob(&self, id: BlobId) -> Pin {
@@ -252,7 +266,7 @@ impl Store {
         let Shared { packs, index, .. } = &*self.0;
         let flushed = packs.flush()?;
         progress.durable = flushed.through;
-        if self.space()?.reserve_bytes < 1 << 20 {
+        if self.space()?.available_bytes < MIN_BYTES_FOR_INDEX {
             return Err(Error::Full);
         }
         index.write(packs, |index| index.insert(&flushed.unindexed, Some(flushed.through)))?;
@@ -263,7 +277,12 @@ impl Store {
 
     /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
-        Ok(Space::measure(&self.0.dir, self.0.reserve_bytes)?)
+        Ok(Space::measure(&self.0.dir, self.0.ballast.bytes(), self.0.reserve_bytes)?)
+    }
+
+    /// Looks after the part of the reserve that is held in a file. Call it a few times a second.
+    pub fn tend_reserve(&self) -> Result<()> {
+        Ok(self.0.ballast.tend(&self.space()?)?)
     }
 
     /// Fails with [`Error::Full`] unless `bytes` more may be written to this disk for `purpose`.

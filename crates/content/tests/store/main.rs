@@ -17,7 +17,7 @@ const MIB: usize = 1 << 20;
 
 /// A small reserve makes small packs, and no cache makes every read go to them.
 fn open(dir: &Path) -> Store {
-    Store::open(dir, Options { cache_bytes: 0, reserve_bytes: Some(16 << 20) }).unwrap()
+    Store::open(dir, Options { cache_bytes: 0, reserve_bytes: Some(32 << 20) }).unwrap()
 }
 
 fn new_store() -> (TempDir, Store) {

@@ -1,6 +1,6 @@
 //! Crashes and damage.
 
-use hawser_content::Error;
+use hawser_content::{Error, Scrub};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -72,6 +72,18 @@ fn a_flipped_byte_is_an_error_until_a_good_copy_is_put() {
     }
     drop(store);
     assert_reads(&open(dir.path()), content, &bytes);
+}
+
+#[test]
+fn scrubbing_finds_damage_that_nobody_has_read() {
+    let (dir, store) = new_store();
+    let content = store.save(&noise(7, 5 * MIB)).unwrap().content;
+    store.sync().unwrap();
+    flip(&packs(dir.path())[1], MIB);
+    let mut scrub = Scrub::default();
+    while scrub.step(&store, 1 << 20).unwrap() {}
+    let found = store.damaged();
+    assert_eq!((found.len(), found), (1, store.verify(content).unwrap()));
 }
 
 #[test]
