@@ -1,0 +1,321 @@
+//! Applies committed entries to the user's state machine: each batch once, and eras in their places.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt};
+use hawser_model::codec;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta, alias};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
+use crate::types::{Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes};
+
+/// The keys of two notes. Every other is a session, under its node's id.
+const POSITION: u64 = u64::MAX;
+const MEMBERS: u64 = u64::MAX - 1;
+
+/// A commit takes no more entries once it is this large, so that a backlog is shown as it is applied.
+const COMMIT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Position {
+    applied: Option<LogId>,
+    /// Whose era it is.
+    leader: Option<LeaderId>,
+    /// The index at which the last cold era began.
+    cold_at: Option<u64>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    pub roster: Roster,
+    /// Former members, which must not come back: eight bytes for each node that the site ever lost.
+    pub removed: BTreeSet<u64>,
+}
+
+/// A node's last batch. It has one in flight at most, so this is all that must be remembered. The
+/// replies are here because the node may learn of its batch only from a snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub run: u64,
+    pub serial: u64,
+    pub index: Index,
+    pub replies: Vec<Bytes>,
+}
+
+/// What this node has applied.
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    pub applied: Option<LogId>,
+    pub members: Arc<Members>,
+    /// This node's own.
+    pub session: Option<Arc<Session>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct State {
+    position: Position,
+    members: Arc<Members>,
+    sessions: BTreeMap<u64, Arc<Session>>,
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    codec::decode(bytes).map_err(io::Error::other)
+}
+
+impl State {
+    fn from_notes(notes: Notes) -> io::Result<Self> {
+        let mut state = Self::default();
+        for (key, note) in notes {
+            match key {
+                POSITION => state.position = decode(&note)?,
+                MEMBERS => state.members = decode(&note)?,
+                node => drop(state.sessions.insert(node, decode(&note)?)),
+            }
+        }
+        Ok(state)
+    }
+
+    fn keys(&self) -> BTreeSet<u64> {
+        self.sessions.keys().copied().chain([POSITION, MEMBERS]).collect()
+    }
+
+    fn note(&self, key: u64) -> Option<Bytes> {
+        Some(Bytes::from(match key {
+            POSITION => codec::encode(&self.position),
+            MEMBERS => codec::encode(&self.members),
+            node => codec::encode(self.sessions.get(&node)?),
+        }))
+    }
+}
+
+struct Applier {
+    me: u64,
+    machine: Box<dyn StateMachine>,
+    state: State,
+    /// Between an error and the next `open`, `state` may be ahead of the machine.
+    failed: bool,
+    progress: watch::Sender<Progress>,
+    index: watch::Sender<Index>,
+}
+
+impl Applier {
+    fn apply(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+        let mut changed = BTreeSet::from([POSITION]);
+        for Entry { log_id, payload } in entries {
+            match payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(batch) => {
+                    changed.insert(batch.node);
+                    self.execute(log_id, batch)?;
+                }
+                EntryPayload::Membership(membership) => {
+                    changed.extend(self.state.keys());
+                    self.change_members(log_id, membership);
+                }
+            }
+            self.state.position.applied = Some(log_id);
+        }
+        self.commit(&changed)
+    }
+
+    fn execute(&mut self, log_id: LogId, batch: Batch) -> io::Result<()> {
+        let State { position, members, sessions } = &mut self.state;
+        let repeated = sessions.get(&batch.node).is_some_and(|session| batch.serial <= session.serial);
+        if repeated || members.roster.get_node(&batch.node).is_none() {
+            return Ok(());
+        }
+        let cold = batch.cold_from > position.cold_at;
+        if cold || position.leader != Some(log_id.leader_id) {
+            self.machine.begin(Era { nonce: batch.nonce, cold })?;
+            position.leader = Some(log_id.leader_id);
+            position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
+        }
+        let index = Index(log_id.index);
+        let replies = batch.commands.iter().map(|command| self.machine.execute(index, command));
+        let replies = replies.collect::<io::Result<_>>()?;
+        sessions
+            .insert(batch.node, Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));
+        Ok(())
+    }
+
+    fn change_members(&mut self, log_id: LogId, membership: Membership) {
+        let Members { roster, removed } = Arc::make_mut(&mut self.state.members);
+        removed.extend(roster.nodes().map(|(id, _)| *id).filter(|id| membership.get_node(id).is_none()));
+        self.state.sessions.retain(|id, _| membership.get_node(id).is_some());
+        *roster = Roster::new(Some(log_id), membership);
+    }
+
+    fn commit(&mut self, changed: &BTreeSet<u64>) -> io::Result<()> {
+        let notes: Vec<_> = changed.iter().map(|&key| (key, self.state.note(key))).collect();
+        self.machine.commit(self.index(), &notes)?;
+        // After a power cut, a site must not wait to hear from a node that it had removed.
+        if changed.contains(&MEMBERS) {
+            self.machine.sync()?;
+        }
+        self.publish();
+        Ok(())
+    }
+
+    fn index(&self) -> Index {
+        Index(self.state.position.applied.index().unwrap_or(0))
+    }
+
+    fn publish(&self) {
+        self.index.send_replace(self.index());
+        self.progress.send_replace(Progress {
+            applied: self.state.position.applied,
+            members: self.state.members.clone(),
+            session: self.state.sessions.get(&self.me).cloned(),
+        });
+    }
+
+    /// A snapshot is no file, but a view of the live rows. Its first piece is the notes.
+    fn snapshot(&mut self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
+        let state = self.state.clone();
+        let meta = SnapshotMeta {
+            last_log_id: state.position.applied,
+            last_membership: state.members.roster.clone(),
+        };
+        // Raft may purge whatever a snapshot covers.
+        self.machine.sync()?;
+        let notes = std::iter::once_with(move || Ok(codec::encode(&state).into()));
+        Ok(Snapshot { meta, snapshot: Box::new(notes.chain(self.machine.export()?)) })
+    }
+
+    fn install(&mut self, mut pieces: Pieces) -> io::Result<()> {
+        self.state = decode(&pieces.next().transpose()?.unwrap_or_default())?;
+        self.machine.clear()?;
+        pieces.try_for_each(|piece| self.machine.import(&piece?))?;
+        self.commit(&self.state.keys())
+    }
+}
+
+/// The state machine as openraft sees it.
+#[derive(Clone)]
+pub(crate) struct Machine {
+    /// `None` once closed.
+    applier: Arc<Mutex<Option<Applier>>>,
+    pub progress: watch::Receiver<Progress>,
+    pub index: watch::Receiver<Index>,
+}
+
+impl Machine {
+    pub fn new(me: u64, machine: Box<dyn StateMachine>) -> Self {
+        let (progress, index) = (watch::Sender::default(), watch::Sender::default());
+        let (progress_watch, index_watch) = (progress.subscribe(), index.subscribe());
+        let applier = Applier { me, machine, state: State::default(), failed: true, progress, index };
+        Self { applier: Arc::new(Mutex::new(Some(applier))), progress: progress_watch, index: index_watch }
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Option<Applier>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let applier = self.applier.clone();
+        tokio::task::spawn_blocking(move || work(&mut applier.lock())).await?
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Applier) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.blocking(|applier| match applier {
+            Some(applier) if !applier.failed => work(applier).inspect_err(|_| applier.failed = true),
+            _ => Err(io::Error::other("the state machine is not open")),
+        })
+        .await
+    }
+
+    /// Reads the notes, at start or after a failure.
+    pub async fn open(&self) -> io::Result<()> {
+        self.blocking(|applier| {
+            let applier = applier.as_mut().ok_or_else(|| io::Error::other("the state machine is closed"))?;
+            applier.state = State::from_notes(applier.machine.open()?)?;
+            applier.failed = false;
+            applier.publish();
+            Ok(())
+        })
+        .await
+    }
+
+    /// Rows without notes are what an interrupted import leaves.
+    pub async fn clear_if_new(&self) -> io::Result<()> {
+        self.with(
+            |applier| if applier.state.position.applied.is_none() { applier.machine.clear() } else { Ok(()) },
+        )
+        .await
+    }
+
+    pub async fn apply_entries(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.with(|applier| applier.apply(entries)).await
+    }
+
+    /// Syncs the user's machine, and drops it.
+    pub async fn close(&self) -> io::Result<()> {
+        self.blocking(|applier| match applier.take() {
+            Some(mut applier) if !applier.failed => applier.machine.sync(),
+            _ => Ok(()),
+        })
+        .await
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Pieces;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Roster)> {
+        let progress = self.progress.borrow();
+        Ok((progress.applied, progress.members.roster.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut entries = entries.fuse();
+        loop {
+            let (mut commit, mut responders, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < COMMIT_BYTES
+                && let Some((entry, responder)) = entries.next().await.transpose()?
+            {
+                bytes += entry_bytes(&entry);
+                commit.push(entry);
+                responders.extend(responder);
+            }
+            if commit.is_empty() {
+                return Ok(());
+            }
+            self.apply_entries(commit).await?;
+            responders.into_iter().for_each(|responder| responder.send(()));
+        }
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &alias::SnapshotMetaOf<Types>, pieces: Pieces) -> io::Result<()> {
+        self.with(|applier| applier.install(pieces)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<alias::SnapshotOf<Types, Pieces>>> {
+        self.with(|applier| applier.state.position.applied.map(|_| applier.snapshot()).transpose()).await
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Pieces;
+
+    async fn build_snapshot(&mut self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
+        self.with(Applier::snapshot).await
+    }
+}

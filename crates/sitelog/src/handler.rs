@@ -1,0 +1,157 @@
+//! Answers other nodes. `None` stands for "not now, or not here".
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use openraft::raft::{AppendError, VoteRequest};
+use openraft::{ReadPolicy, Snapshot};
+
+use crate::admission::Standing;
+use crate::contacts;
+use crate::error::Stopped;
+use crate::machine::Index;
+use crate::node::Node;
+use crate::snapshot::Spool;
+use crate::types::Types;
+use crate::wire::{Probe, Request, Response, SnapshotPart};
+
+/// A candidate must show this node's ticket to get its vote, and the ticket changes whenever a node
+/// that has restarted first asks for a report.
+///
+/// That node may have voted and forgotten it. Either the report tells it of the campaign, or the
+/// campaign can no longer get this node's vote.
+pub(crate) struct Ticket {
+    number: u64,
+    runs: BTreeMap<u64, u64>,
+}
+
+impl Ticket {
+    pub fn new() -> Self {
+        Self { number: rand::random(), runs: BTreeMap::new() }
+    }
+}
+
+impl Node {
+    pub async fn handle(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
+        if self.machine.progress.borrow().members.removed.contains(&from) {
+            return Some(Response::Removed);
+        }
+        let from_voter = match &request {
+            Request::Probe(probe) => probe.voter,
+            Request::Append(_) | Request::PreVote(_) | Request::Vote { .. } | Request::Snapshot { .. } => {
+                true
+            }
+            _ => false,
+        };
+        if from_voter && self.has_run_apart() {
+            if let Err(error) = contacts::mark_outdated(&self.config.dir) {
+                tracing::error!("cannot mark the site log as outdated: {error}");
+            }
+            self.stop(Stopped::Outdated);
+            return None;
+        }
+
+        match request {
+            Request::Probe(probe) => Some(self.answer_probe(from, probe).await),
+            Request::Append(request) => Some(match self.raft()?.append_entries(request).await.ok()? {
+                Ok(last) => Response::Appended(last),
+                Err(AppendError::Conflict { log_id, .. }) => Response::Conflict(log_id),
+                Err(AppendError::HigherVote(vote)) => Response::Follows(vote),
+            }),
+            Request::PreVote(request) => self.vote(request, None).await,
+            // On its own task, so that a caller who hangs up cannot release the ticket early.
+            Request::Vote { request, ticket } => {
+                let node = self.clone();
+                tokio::spawn(async move { node.vote(request, Some(ticket)).await }).await.ok()?
+            }
+            Request::Transfer(request) => {
+                // This makes its target campaign, which only a trusted node may.
+                let raft = self.raft().filter(|_| self.standing() == Standing::Trusted)?;
+                raft.handle_transfer_leader(request).await.ok().map(Response::Transferred)
+            }
+            Request::Snapshot { transfer, part } => {
+                tokio::spawn(self.clone().receive_snapshot(transfer, part)).await.ok()?
+            }
+            Request::Recover(plan) => Some(match self.carry_on(plan).await {
+                Ok(()) => Response::Done,
+                Err(error) => Response::NotRecovered(error),
+            }),
+            request => self.lead(from, request).await,
+        }
+    }
+
+    /// Whether this node has acted as its site's only one.
+    fn has_run_apart(&self) -> bool {
+        self.is_alone() && self.admitted_alone.load(Ordering::Relaxed)
+    }
+
+    /// Answers what only the leader can.
+    pub async fn lead(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
+        let raft = self.raft()?;
+        match request {
+            Request::Propose(mut batch) if batch.node == from => {
+                batch.nonce = rand::random();
+                batch.cold_from = batch.cold_from.max(self.link.peers.lock().cold_from);
+                raft.client_write(batch).await.ok().map(|_| Response::Done)
+            }
+            // A majority confirms the leadership anew. No lease is involved, so no clock or pause matters.
+            Request::ReadIndex => {
+                let (read, _) = raft.get_read_log_id(ReadPolicy::ReadIndex).await.ok()?;
+                Some(Response::ReadIndex(Index(read.index())))
+            }
+            Request::Change(change) => tokio::spawn(self.clone().change(raft, from, change)).await.ok()?,
+            _ => None,
+        }
+    }
+
+    async fn answer_probe(&self, from: u64, probe: Probe) -> Response {
+        self.link.peers.lock().introduce(from, probe.address);
+        if self.ticket.read().await.runs.get(&from) != Some(&probe.run) {
+            let mut ticket = self.ticket.write().await;
+            ticket.number = rand::random();
+            ticket.runs.insert(from, probe.run);
+        }
+        let ticket = self.ticket.read().await.number;
+        Response::Report { report: Box::new(self.report()), ticket }
+    }
+
+    /// Without a ticket it is a pre-vote, which binds nobody.
+    async fn vote(&self, request: VoteRequest<Types>, shown: Option<u64>) -> Option<Response> {
+        let raft = self.raft().filter(|_| self.standing().may_vote_for(request.last_log_id))?;
+        let ticket = self.ticket.read().await;
+        let response = match shown {
+            None => raft.pre_vote(request).await.ok()?,
+            Some(shown) if shown == ticket.number => raft.vote(request).await.ok()?,
+            Some(_) => return None,
+        };
+        Some(Response::Voted { response, ticket: ticket.number, cold_from: self.link.peers.lock().cold_from })
+    }
+
+    async fn receive_snapshot(self: Arc<Self>, id: u64, part: SnapshotPart) -> Option<Response> {
+        let raft = self.raft()?;
+        let mut spool = self.spool.clone().lock_owned().await;
+        match part {
+            SnapshotPart::Chunk { offset, bytes } => {
+                let added =
+                    tokio::task::spawn_blocking(move || spool.add(&self.config.dir, id, offset, &bytes));
+                let added =
+                    added.await.ok()?.inspect_err(|error| tracing::warn!("cannot spool a snapshot: {error}"));
+                added.ok()?.then_some(Response::Done)
+            }
+            SnapshotPart::Install { bytes, vote, meta } => {
+                if let Some(snapshot) = spool.take(id, bytes) {
+                    let response =
+                        raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?;
+                    *spool = Spool::Installed { transfer: id, follows: response.vote };
+                }
+                match *spool {
+                    Spool::Installed { transfer, follows } if transfer == id => {
+                        Some(Response::Follows(follows))
+                    }
+                    _ => None,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The site log: one order of commands for the one, three or five nodes of a site.
+//!
+//! Consensus is openraft's. This crate adds what a file server needs around it:
+//!
+//! - a log on disk (`wal`, `store`), which is also the write-ahead log of the [`StateMachine`];
+//! - calls that take effect once (`submit`, `applier`) and reads that are never stale (`barrier`),
+//!   from any node, both of which wait rather than fail;
+//! - the restart rule (`admission`), because Raft assumes that a disk never forgets;
+//! - changes of membership (`membership`), and a way out when a majority is gone (`recovery`).
+
+mod admission;
+mod applier;
+mod barrier;
+mod contacts;
+mod error;
+mod group;
+mod handler;
+mod link;
+mod machine;
+mod membership;
+mod node;
+mod peers;
+mod recovery;
+mod sitelog;
+mod snapshot;
+mod store;
+mod submit;
+mod supervisor;
+mod types;
+mod upkeep;
+mod wal;
+mod wire;
+
+pub use error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
+pub use group::{Group, Member, NodeStatus, Role};
+pub use link::{Reply, Transport};
+pub use machine::{Era, Index, Notes, Pieces, StateMachine};
+pub use recovery::{RecoveryPlan, Survivor};
+pub use sitelog::{Config, SiteLog, found};
+pub use submit::Applied;
+
+/// The longest command, and the longest piece of a snapshot.
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+/// The longest request or reply that a [`Transport`] must carry.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;

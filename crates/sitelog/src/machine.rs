@@ -1,0 +1,63 @@
+//! What the log asks of the state that it drives.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The log's own bookkeeping: a handful of rows that the machine stores atomically with its own.
+pub type Notes = BTreeMap<u64, Bytes>;
+
+/// A machine's rows, in pieces of at most [`MAX_COMMAND_BYTES`](crate::MAX_COMMAND_BYTES).
+pub type Pieces = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
+
+/// A position in the site log. Commands that were batched share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Index(pub u64);
+
+/// A stretch of the log that one leader wrote, in one run.
+///
+/// Whatever disks are brought back, an era is never continued in two different ways. So names that
+/// are counted within an era are never given out twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Era {
+    /// Random, and the same on every node.
+    pub nonce: u64,
+    /// The site as a whole may have forgotten something just before this point: a majority of its
+    /// nodes were restarted together, or it was recovered by force.
+    pub cold: bool,
+}
+
+/// Deterministic state that every node keeps, and that need not sync what it writes.
+///
+/// Calls come one at a time, on a thread that may block. After any error the log calls
+/// [`open`](Self::open) until it succeeds, and carries on from the notes that it returns.
+pub trait StateMachine: Send + 'static {
+    /// Drops uncommitted work, and returns the stored notes: none if the machine is new.
+    fn open(&mut self) -> io::Result<Notes>;
+
+    /// Comes before the first command of each era, and counts as a command.
+    fn begin(&mut self, era: Era) -> io::Result<()>;
+
+    /// Executes a command on top of all earlier ones. The reply is kept in a note until the
+    /// submitting node submits again.
+    fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes>;
+
+    /// Atomically writes everything since the last commit together with `notes`, where `None`
+    /// deletes a note, and shows it to readers.
+    fn commit(&mut self, index: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()>;
+
+    /// Makes every commit durable. The log drops no entry that a sync has not covered.
+    fn sync(&mut self) -> io::Result<()>;
+
+    /// The rows as of the last commit, without the notes. This must be cheap: the pieces are read
+    /// later, on another thread, or never.
+    fn export(&mut self) -> io::Result<Pieces>;
+
+    /// Durably removes the notes, and then the rows. Readers must stay off until the next commit.
+    fn clear(&mut self) -> io::Result<()>;
+
+    /// Adds a piece of another node's export. The order is: clear, every import, commit, sync.
+    fn import(&mut self, piece: &[u8]) -> io::Result<()>;
+}

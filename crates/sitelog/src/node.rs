@@ -1,0 +1,179 @@
+//! What all of one node's tasks share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use openraft::BasicNode;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::admission::{Report, Standing};
+use crate::applier::Machine;
+use crate::error::Stopped;
+use crate::group::{Group, Member};
+use crate::handler::Ticket;
+use crate::link::Link;
+use crate::recovery::Order;
+use crate::sitelog::Config;
+use crate::snapshot::Spool;
+use crate::store::Store;
+use crate::types::{LeaderId, Raft, Roster};
+use crate::wire::{Request, Response};
+
+/// The pause before asking a leader again.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+
+pub(crate) struct Node {
+    pub config: Config,
+    /// Random, and new at each start.
+    pub run: u64,
+    pub store: Store,
+    pub machine: Machine,
+    pub link: Arc<Link>,
+
+    pub standing: Mutex<Standing>,
+    /// Whether this run began without having heard of any other voter.
+    pub admitted_alone: AtomicBool,
+    /// `None` until the node is admitted, and while its state machine is failing.
+    pub raft: Mutex<Option<Raft>>,
+    /// The leader that the running Raft follows, or is.
+    pub leader: watch::Sender<Option<LeaderId>>,
+    /// Whether the state machine holds all that this run has acknowledged, and all before that.
+    pub ready: watch::Sender<bool>,
+    pub group: watch::Sender<Group>,
+    pub stopped: watch::Sender<Option<Stopped>>,
+
+    pub ticket: tokio::sync::RwLock<Ticket>,
+    pub spool: Arc<tokio::sync::Mutex<Spool>>,
+    /// Held by the leader for the length of a change of membership.
+    pub changing: tokio::sync::Mutex<()>,
+    pub recoveries: mpsc::Sender<Order>,
+}
+
+pub(crate) fn member((&id, node): (&u64, &BasicNode)) -> Member {
+    Member { id: NodeId(id), address: node.addr.clone() }
+}
+
+impl Node {
+    pub fn id(&self) -> u64 {
+        self.config.me.id.0
+    }
+
+    pub fn raft(&self) -> Option<Raft> {
+        self.raft.lock().clone()
+    }
+
+    pub fn standing(&self) -> Standing {
+        *self.standing.lock()
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.borrow().is_some_and(|leader| leader.node_id == self.id())
+    }
+
+    /// The newest membership, committed or not.
+    pub fn roster(&self) -> Roster {
+        let members = self.machine.progress.borrow().members.clone();
+        self.store.log().roster(&members.roster).clone()
+    }
+
+    /// Whether the site has no other node, not even one in an entry that is still uncommitted.
+    pub fn is_alone(&self) -> bool {
+        let members = self.machine.progress.borrow().members.clone();
+        let only_me = |roster: &Roster| roster.nodes().map(|(id, _)| *id).eq([self.id()]);
+        only_me(&members.roster)
+            && self.store.log().roster(&members.roster).log_id() == members.roster.log_id()
+    }
+
+    /// Read from the store and not from Raft, which may be stopped, or stuck behind a full disk.
+    pub fn report(&self) -> Report {
+        // First, because what follows is only as good as the standing that the node already had.
+        let (standing, leader, ready) = (self.standing(), *self.leader.borrow(), *self.ready.borrow());
+        let cold_from = self.link.peers.lock().cold_from;
+        let members = self.machine.progress.borrow().members.clone();
+        let log = self.store.log();
+        Report {
+            run: self.run,
+            standing,
+            incomplete: log.head.incomplete,
+            ready: ready && !self.store.writer().is_stalled(),
+            leading: log.head.vote.is_some_and(|vote| {
+                vote.committed && Some(vote.leader_id) == leader && vote.leader_id.node_id == self.id()
+            }),
+            vote: log.head.vote,
+            last: log.last(),
+            roster: log.roster(&members.roster).clone(),
+            applied_roster: members.roster.clone(),
+            cold_from,
+        }
+    }
+
+    /// The address of every other node that this one knows of, or has been told of.
+    pub fn contacts(&self) -> BTreeMap<u64, Member> {
+        let (members, roster) = (self.machine.progress.borrow().members.clone(), self.roster());
+        let mut contacts = self.config.seeds.clone();
+        let peers = self.link.peers.lock();
+        for report in peers.reports().values() {
+            contacts.extend(report.applied_roster.nodes().chain(report.roster.nodes()).map(member));
+        }
+        contacts.extend(members.roster.nodes().chain(roster.nodes()).map(member));
+        contacts.extend(peers.addresses().map(|(id, address)| Member { id: NodeId(id), address }));
+        contacts.retain(|contact| contact.id.0 != self.id() && !members.removed.contains(&contact.id.0));
+        contacts.into_iter().map(|contact| (contact.id.0, contact)).collect()
+    }
+
+    /// Keeps the first reason.
+    pub fn stop(&self, reason: Stopped) {
+        self.stopped.send_if_modified(|stopped| stopped.is_none() && stopped.replace(reason).is_none());
+    }
+
+    pub async fn until_stopped(&self) -> Stopped {
+        let mut stopped = self.stopped.subscribe();
+        stopped.wait_for(Option::is_some).await.ok().and_then(|reason| *reason).unwrap_or(Stopped::ShutDown)
+    }
+
+    pub async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
+        tokio::select! {
+            biased;
+            reason = self.until_stopped() => Err(reason),
+            outcome = work => Ok(outcome),
+        }
+    }
+
+    /// Asks whoever leads, for as long as it takes. A new leader is asked at once, without waiting
+    /// for the old one's `patience` to run out.
+    pub async fn ask_leader(self: &Arc<Self>, request: &Request, patience: Duration) -> Response {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = *leaders.borrow_and_update();
+            let attempt = async {
+                let response = match leader {
+                    None => std::future::pending().await,
+                    Some(leader) if leader.node_id == self.id() => {
+                        self.lead(self.id(), request.clone()).await
+                    }
+                    Some(leader) => match self.roster().get_node(&leader.node_id) {
+                        Some(node) => {
+                            self.link.call(&member((&leader.node_id, node)), request, patience).await
+                        }
+                        None => None,
+                    },
+                };
+                match response {
+                    None | Some(Response::Busy | Response::Removed) => {
+                        tokio::time::sleep(RETRY_AFTER).await;
+                        None
+                    }
+                    response => response,
+                }
+            };
+            tokio::select! {
+                response = attempt => if let Some(response) = response { return response },
+                _ = leaders.changed() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The way out when a majority is gone for good, or when a restarted site waits for a node that
+//! will never come: the survivor with the longest log declares itself the only voter.
+//!
+//! This is the one place where the log is changed without a majority, so it is never automatic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use openraft::{BasicNode, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::admission::{self, Report, Standing};
+use crate::error::RecoverError;
+use crate::group::{Member, is_majority};
+use crate::machine::Index;
+use crate::node::{Node, member};
+use crate::types::{LeaderId, Membership, Vote, membership_entry};
+use crate::wal::Record;
+use crate::wire::{Request, Response};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A node that answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    /// Who it is.
+    pub member: Member,
+    /// Where its log ends.
+    pub last: Option<Index>,
+    /// Whether it is known to have lost part of its log.
+    pub incomplete: bool,
+}
+
+/// What a recovery would do, and what it may cost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    /// The nodes that stay. The site carries on from the log of the first.
+    pub survivors: Vec<Survivor>,
+    /// The nodes that are removed, and can never come back with their present disks.
+    pub lost: Vec<Member>,
+    /// Whether the lost and the incomplete nodes were a majority, and so may have acknowledged
+    /// commands that no survivor has. If not, only an old copy of a disk can have hidden any.
+    pub may_lose: bool,
+}
+
+impl RecoveryPlan {
+    /// Logs may grow a little while an administrator reads the plan; that changes nothing.
+    fn is_as_good_as(&self, agreed: &Self) -> bool {
+        let heir = |plan: &Self| plan.survivors.first().map(|heir| heir.member.id);
+        (heir(self), &self.lost, self.may_lose) == (heir(agreed), &agreed.lost, agreed.may_lose)
+    }
+}
+
+/// A request to the supervisor, which alone may stop Raft.
+pub(crate) struct Order {
+    pub plan: RecoveryPlan,
+    pub done: oneshot::Sender<()>,
+}
+
+fn plan(reports: &BTreeMap<u64, Report>) -> Result<RecoveryPlan, RecoverError> {
+    let electorates = admission::electorates(reports);
+    let best =
+        reports.values().filter(|report| report.roster.log_id().is_some()).max_by_key(|report| report.last);
+    let best = best.ok_or(RecoverError::NothingLeft)?;
+    let takes_part = |id| reports.get(&id).is_some_and(|report| report.standing != Standing::Asking);
+    if electorates.iter().all(|voters| is_majority(voters, takes_part)) {
+        return Err(RecoverError::NotNeeded);
+    }
+
+    let nodes: BTreeMap<_, _> = best.applied_roster.nodes().chain(best.roster.nodes()).collect();
+    let (mut survivors, lost): (Vec<_>, Vec<_>) =
+        nodes.into_iter().map(member).partition(|member| reports.contains_key(&member.id.0));
+    survivors.sort_by_key(|member| std::cmp::Reverse(reports[&member.id.0].last));
+    let survivors = survivors.into_iter().map(|member| {
+        let report = &reports[&member.id.0];
+        Survivor { member, last: report.last.index().map(Index), incomplete: report.incomplete }
+    });
+    let is_gone = |id| reports.get(&id).is_none_or(|report| report.incomplete);
+    let may_lose = electorates.iter().any(|voters| is_majority(voters, is_gone));
+    Ok(RecoveryPlan { survivors: survivors.collect(), lost, may_lose })
+}
+
+impl Node {
+    fn all_reports(&self) -> BTreeMap<u64, Report> {
+        let mut reports = self.link.peers.lock().reports();
+        reports.insert(self.id(), self.report());
+        reports
+    }
+
+    pub fn plan_recovery(&self) -> Result<RecoveryPlan, RecoverError> {
+        plan(&self.all_reports())
+    }
+
+    pub async fn recover(&self, plan: &RecoveryPlan) -> Result<(), RecoverError> {
+        let heir = &plan.survivors.first().ok_or(RecoverError::NothingLeft)?.member;
+        if heir.id == NodeId(self.id()) {
+            return self.carry_on(plan.clone()).await;
+        }
+        match self.link.call(heir, &Request::Recover(plan.clone()), PATIENCE).await {
+            Some(Response::Done) => Ok(()),
+            Some(Response::NotRecovered(error)) => Err(error),
+            _ => Err(RecoverError::NoAnswer),
+        }
+    }
+
+    /// Runs on the heir, which must see the site as the administrator did.
+    pub async fn carry_on(&self, agreed: RecoveryPlan) -> Result<(), RecoverError> {
+        let plan = self.plan_recovery()?;
+        if !plan.is_as_good_as(&agreed)
+            || plan.survivors.first().is_none_or(|heir| heir.member.id.0 != self.id())
+        {
+            return Err(RecoverError::PlanChanged);
+        }
+        let (done, outcome) = oneshot::channel();
+        self.recoveries.try_send(Order { plan, done }).map_err(|_| RecoverError::NoAnswer)?;
+        outcome.await.map_err(|_| RecoverError::NoAnswer)
+    }
+
+    /// With Raft stopped: adds the new membership to the log, and takes all of the log as committed.
+    pub async fn take_over(&self, plan: &RecoveryPlan) -> io::Result<()> {
+        let term = self.all_reports().values().filter_map(Report::promise).map(|vote| vote.term).max();
+        let leader = LeaderId { term: term.unwrap_or(0) + 1, node_id: self.id() };
+        let nodes =
+            plan.survivors.iter().map(|node| (node.member.id.0, BasicNode::new(&node.member.address)));
+        let membership =
+            Membership::new(vec![BTreeSet::from([self.id()])], nodes.collect::<BTreeMap<_, _>>());
+        let index = self.store.log().last().next_index();
+        tracing::warn!("recovering the site by force, from entry {index} on: {plan:?}");
+
+        self.link.peers.lock().note_cold(Some(index));
+        let entry = membership_entry(leader, index, membership.map_err(io::Error::other)?);
+        let vote = Vote::new(leader.term, self.id());
+        self.store.write(vec![Record::Vote(vote), Record::Append(entry), Record::Incomplete(false)]).await?;
+        loop {
+            let next = self.machine.progress.borrow().applied.next_index();
+            let Some(entry) = self.store.log().entries.get(&next).cloned() else { break };
+            self.machine.apply_entries(vec![entry]).await?;
+        }
+        *self.standing.lock() = Standing::Trusted;
+        Ok(())
+    }
+}

@@ -1,0 +1,345 @@
+//! The handle through which a node uses its site's log.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{NodeId, codec};
+use openraft::BasicNode;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use crate::admission::Standing;
+use crate::applier::Machine;
+use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
+use crate::group::{Group, Member};
+use crate::handler::Ticket;
+use crate::link::{Link, SLOW, Transport};
+use crate::machine::{Index, StateMachine};
+use crate::membership::{self, is_voter};
+use crate::node::{Node, member};
+use crate::peers::DOWN_AFTER;
+use crate::recovery::RecoveryPlan;
+use crate::store::Store;
+use crate::submit::{self, Applied, Submission};
+use crate::types::{LeaderId, Vote, membership_entry};
+use crate::wal::{self, Files, Found, Log, Record, Writer};
+use crate::wire::{Change, Request, Response};
+use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, contacts, supervisor, upkeep};
+
+/// How long a leader that is shutting down waits for its successor.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How to run one node's log.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A directory for the log alone.
+    pub dir: PathBuf,
+    /// This node.
+    pub me: Member,
+    /// Other nodes of the site, for a node that does not know any yet.
+    pub seeds: Vec<Member>,
+    /// How much applied log to keep, on disk and in memory. Up to 64 times as much is kept while
+    /// another node needs it.
+    pub retain_bytes: u64,
+}
+
+impl Config {
+    /// The usual settings.
+    pub fn new(dir: impl Into<PathBuf>, me: Member, seeds: Vec<Member>) -> Self {
+        Self { dir: dir.into(), me, seeds, retain_bytes: 8 << 20 }
+    }
+}
+
+/// Creates the log of a new site, with `me` as its only node.
+///
+/// This is apart from [`SiteLog::open`] so that a node which has lost its log never founds its site
+/// a second time. A node that joins a site just opens an empty directory.
+pub fn found(dir: &Path, me: &Member) -> Result<(), OpenError> {
+    if !wal::list(dir)?.is_empty() {
+        return Err(OpenError::Exists(dir.to_owned()));
+    }
+    let membership = BTreeMap::from([(me.id.0, BasicNode::new(&me.address))]).into();
+    let entry = membership_entry(LeaderId { term: 0, node_id: me.id.0 }, 0, membership);
+    Ok(Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Append(entry)])?)
+}
+
+/// One node's part in its site's log. Clones share it, and it stops when the last is dropped.
+///
+/// Without a majority its calls wait. Every one of them may be dropped at any time.
+#[derive(Clone)]
+pub struct SiteLog(Arc<Handle>);
+
+struct Handle {
+    node: Arc<Node>,
+    submissions: mpsc::Sender<Submission>,
+    readers: mpsc::Sender<oneshot::Sender<Index>>,
+    serves: watch::Sender<bool>,
+    /// Closed once the files are.
+    closed: watch::Receiver<()>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.node.stop(Stopped::ShutDown);
+    }
+}
+
+/// Reads what is on disk. A loss is repaired from the other nodes; without any, nothing is changed.
+async fn load(config: &mut Config, machine: &Machine) -> Result<Store, OpenError> {
+    let dir = config.dir.clone();
+    if contacts::is_outdated(&dir) {
+        return Err(OpenError::Outdated);
+    }
+    let found =
+        tokio::task::spawn_blocking(move || wal::read(&dir)).await.map_err(std::io::Error::from)??;
+    machine.open().await?;
+    let progress = machine.progress.borrow().clone();
+
+    let dir = &config.dir;
+    let remembered = contacts::read(dir);
+    let mut known: Vec<Member> = progress.members.roster.nodes().map(member).collect();
+    if known.is_empty() {
+        config.seeds.extend(remembered);
+        known.clone_from(&config.seeds);
+    }
+    let loss = match &found {
+        Found::Unusable(reason) => Some(reason.as_str()),
+        Found::Sound(log, _) if !log.continues(progress.applied) && log.last() > progress.applied => {
+            Some("the state that it was applied to is missing or older")
+        }
+        Found::Sound(..) => None,
+    };
+    if let Some(reason) = loss {
+        if known.iter().all(|other| other.id == config.me.id) {
+            return Err(OpenError::Damaged { dir: dir.clone(), reason: reason.to_owned() });
+        }
+        if !wal::list(dir)?.is_empty() {
+            tracing::warn!("the site log is damaged ({reason}); this node will catch up from the others");
+        }
+    }
+    let (log, files) = match found {
+        Found::Sound(log, files) => (log, files),
+        Found::Unusable(_) => {
+            wal::set_aside(dir)?;
+            let mut log = Log::default();
+            log.head.incomplete = true;
+            (log, Files::default())
+        }
+    };
+    Ok(Store::start(dir, log, files)?)
+}
+
+impl SiteLog {
+    /// Opens the log and the machine, and returns without waiting for any other node.
+    pub async fn open(
+        mut config: Config,
+        machine: impl StateMachine,
+        transport: impl Transport,
+    ) -> Result<Self, OpenError> {
+        let machine = Machine::new(config.me.id.0, Box::new(machine));
+        let store = load(&mut config, &machine).await?;
+        let (recoveries, orders) = mpsc::channel(1);
+        let node = Arc::new(Node {
+            config,
+            run: rand::random(),
+            store,
+            machine,
+            link: Arc::new(Link::new(Box::new(transport))),
+            standing: Mutex::new(Standing::Asking),
+            admitted_alone: false.into(),
+            raft: Mutex::default(),
+            leader: watch::Sender::default(),
+            ready: watch::Sender::default(),
+            group: watch::Sender::default(),
+            stopped: watch::Sender::default(),
+            ticket: Ticket::new().into(),
+            spool: Arc::default(),
+            changing: tokio::sync::Mutex::default(),
+            recoveries,
+        });
+        node.publish_group();
+
+        let (submissions, submission_queue) = mpsc::channel(submit::QUEUE_COMMANDS);
+        let (readers, reader_queue) = mpsc::channel(barrier::QUEUE_READERS);
+        let serves = watch::Sender::new(false);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(supervisor::run(node.clone(), orders));
+        tasks.spawn(upkeep::watch_peers(node.clone()));
+        tasks.spawn(membership::enlist(node.clone(), serves.subscribe()));
+        tasks.spawn(submit::run(node.clone(), submission_queue));
+        tasks.spawn(barrier::run(node.clone(), reader_queue));
+        let (closing, closed) = watch::channel(());
+        tokio::spawn(close_when_stopped(node.clone(), tasks, closing));
+        Ok(Self(Arc::new(Handle { node, submissions, readers, serves, closed })))
+    }
+
+    fn node(&self) -> &Arc<Node> {
+        &self.0.node
+    }
+
+    /// Answers a request that the [`Transport`] of another node sent. `from` must be authenticated,
+    /// and a node of this site.
+    pub async fn handle(&self, from: NodeId, request: Bytes) -> Bytes {
+        let node = self.node();
+        let response = match (request.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(&request)) {
+            Some(Ok(request)) => node.unless_stopped(node.handle(from.0, request)).await.ok().flatten(),
+            _ => {
+                tracing::warn!("node {from} sent the site log a request that it cannot read");
+                None
+            }
+        };
+        codec::encode(&response.unwrap_or(Response::Busy)).into()
+    }
+
+    /// Waits until this node has caught up. From then on, no command that an earlier run of it
+    /// submitted can take effect.
+    pub async fn ready(&self) -> Result<(), Stopped> {
+        let mut ready = self.node().ready.subscribe();
+        self.node().unless_stopped(async { drop(ready.wait_for(|ready| *ready).await) }).await
+    }
+
+    /// Says that this node serves, and waits until it counts toward the majority.
+    pub async fn promote(&self) -> Result<(), Stopped> {
+        self.0.serves.send_replace(true);
+        self.ready().await?;
+        let node = self.node();
+        node.unless_stopped(node.until_applied(|progress| {
+            let roster = &progress.members.roster;
+            roster.get_joint_config().len() == 1 && is_voter(roster, node.id())
+        }))
+        .await?;
+        node.publish_group();
+        Ok(())
+    }
+
+    /// Executes `command` exactly once on every node, and returns when this one has committed it.
+    ///
+    /// A node's commands take effect in the order of their submission. One whose call is dropped
+    /// takes effect in its turn, or never.
+    pub async fn submit(&self, command: Bytes) -> Result<Applied, SubmitError> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(SubmitError::TooLarge(command.len()));
+        }
+        Ok(self.ask(&self.0.submissions, |done| Submission { command, done }).await?)
+    }
+
+    /// Waits until this node has applied all that any node had applied when it was called, and
+    /// returns an index that covers it.
+    pub async fn barrier(&self) -> Result<Index, Stopped> {
+        let node = self.node();
+        if *node.ready.borrow() && node.is_alone() {
+            return Ok(*node.machine.index.borrow());
+        }
+        self.ready().await?;
+        let index = self.ask(&self.0.readers, |done| done).await?;
+        let applied = node.until_applied(|progress| progress.applied.is_some_and(|id| id.index >= index.0));
+        node.unless_stopped(applied).await?;
+        Ok(index)
+    }
+
+    async fn ask<Q, A>(
+        &self,
+        queue: &mpsc::Sender<Q>,
+        question: impl FnOnce(oneshot::Sender<A>) -> Q,
+    ) -> Result<A, Stopped> {
+        let (done, answer) = oneshot::channel();
+        // Either fails only if the task behind the queue was ended.
+        queue.send(question(done)).await.ok();
+        match answer.await {
+            Ok(answer) => Ok(answer),
+            Err(_) => Err(self.stopped().await),
+        }
+    }
+
+    /// How far this node has applied the log.
+    pub fn applied(&self) -> watch::Receiver<Index> {
+        self.node().machine.index.clone()
+    }
+
+    /// The site's nodes and their roles.
+    pub fn group(&self) -> watch::Receiver<Group> {
+        self.node().group.subscribe()
+    }
+
+    /// Removes a node for good. If it is running, it stops with [`Stopped::Removed`].
+    pub async fn remove(&self, id: NodeId) -> Result<(), RemoveError> {
+        let node = self.node();
+        let removal = async {
+            if let Response::NotRemoved(error) =
+                node.ask_leader(&Request::Change(Change::Remove(id.0)), SLOW).await
+            {
+                return Err(error);
+            }
+            if id.0 != node.id() {
+                node.until_applied(|progress| progress.members.removed.contains(&id.0)).await;
+                node.publish_group();
+            }
+            Ok(())
+        };
+        match node.unless_stopped(removal).await {
+            Ok(outcome) => outcome,
+            Err(Stopped::Removed) if id.0 == node.id() => Ok(()),
+            Err(_) => Err(RemoveError::Stopped),
+        }
+    }
+
+    /// Says what [`recover`](Self::recover) would do, and changes nothing.
+    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoverError> {
+        // Long enough to tell the living from the dead, however recent the start or the loss.
+        tokio::time::sleep(DOWN_AFTER + Duration::from_millis(200)).await;
+        self.node().plan_recovery()
+    }
+
+    /// Carries on without the plan's lost nodes, which must really be gone: if they still form a
+    /// majority somewhere, the site splits in two.
+    pub async fn recover(&self, plan: &RecoveryPlan) -> Result<(), RecoverError> {
+        self.node().recover(plan).await
+    }
+
+    /// Waits until the log has stopped for good.
+    pub async fn stopped(&self) -> Stopped {
+        self.node().until_stopped().await
+    }
+
+    /// Hands the leadership over, stops, syncs the machine and drops it.
+    pub async fn shutdown(&self) {
+        let node = self.node();
+        let mut leaders = node.leader.subscribe();
+        let hand_over = async {
+            if let Some(raft) = node.raft()
+                && node.hand_over(&raft).await
+            {
+                leaders
+                    .wait_for(|leader| leader.is_some_and(|leader| leader.node_id != node.id()))
+                    .await
+                    .ok();
+            }
+        };
+        tokio::time::timeout(HAND_OVER_PATIENCE, hand_over).await.ok();
+        node.stop(Stopped::ShutDown);
+        self.0.closed.clone().changed().await.ok();
+    }
+}
+
+async fn close_when_stopped(node: Arc<Node>, mut tasks: JoinSet<()>, _closing: watch::Sender<()>) {
+    node.until_stopped().await;
+    tasks.shutdown().await;
+    let close_files = || {
+        let store = node.store.clone();
+        tokio::task::spawn_blocking(move || store.writer().close())
+    };
+    // Raft cannot stop while it waits for a disk that takes nothing.
+    if node.store.writer().is_stalled() {
+        close_files().await.ok();
+    }
+    node.stop_raft().await;
+    node.publish_group();
+    close_files().await.ok();
+    if let Err(error) = node.machine.close().await {
+        tracing::warn!("cannot sync the state machine, so the next start will replay the log: {error}");
+    }
+}

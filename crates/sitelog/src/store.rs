@@ -1,0 +1,121 @@
+//! The log as openraft sees it: changes show in memory at once, and are acknowledged when durable.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use crate::types::{Entry, LogId, Types, Vote, entry_bytes};
+use crate::wal::{Files, Log, Record, Writer};
+
+/// One request to a follower takes no more entries once it is this large.
+const APPEND_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Store {
+    log: Arc<Mutex<Log>>,
+    writer: Arc<Writer>,
+}
+
+impl Store {
+    pub fn start(dir: &Path, log: Log, files: Files) -> io::Result<Self> {
+        let writer = Arc::new(Writer::start(dir, log.head.clone(), files)?);
+        Ok(Self { log: Arc::new(Mutex::new(log)), writer })
+    }
+
+    pub fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock()
+    }
+
+    pub fn writer(&self) -> &Writer {
+        &self.writer
+    }
+
+    fn enqueue(&self, records: Vec<Record>, done: impl FnOnce() + Send + 'static) {
+        // Held until they are queued, so that memory and disk see one order.
+        let mut log = self.log();
+        records.iter().for_each(|record| log.play(record.clone()));
+        self.writer.write(records, Box::new(done));
+    }
+
+    /// Makes a change now. The future tells when it is durable, and fails only at shutdown.
+    pub fn write(&self, records: Vec<Record>) -> impl Future<Output = io::Result<()>> + use<> {
+        let (done, durable) = oneshot::channel();
+        self.enqueue(records, move || done.send(()).unwrap_or(()));
+        async { durable.await.map_err(|_| io::Error::other("the site log is closed")) }
+    }
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let from = (range.start_bound().cloned(), std::ops::Bound::Unbounded);
+        let log = self.log();
+        let entries = log.entries.range(from).take_while(|(index, _)| range.contains(index));
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (&index, entry) in self.log().entries.range(start..) {
+            if index >= end || bytes >= APPEND_BYTES {
+                break;
+            }
+            bytes += entry_bytes(entry);
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.log().head.vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let log = self.log();
+        Ok(LogState { last_purged_log_id: log.head.purged, last_log_id: log.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(vec![Record::Vote(*vote)]).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.enqueue(entries.into_iter().map(Record::Append).collect(), move || {
+            callback.io_completed(Ok(()))
+        });
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(vec![Record::Truncate(last.next_index())]).await
+    }
+
+    /// Raft is not kept waiting: if a crash undoes a purge, the log is merely longer.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.enqueue(vec![Record::Purge(last)], || {});
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

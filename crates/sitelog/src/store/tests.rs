@@ -1,0 +1,145 @@
+use std::fs;
+
+use bytes::Bytes;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, StorageError};
+use tempfile::TempDir;
+
+use super::*;
+use crate::applier::Machine;
+use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
+use crate::types::{Batch, LeaderId};
+use crate::wal::{self, Found};
+
+/// Openraft's suite looks only at what this crate keeps for the machine.
+struct Rowless;
+
+impl StateMachine for Rowless {
+    fn open(&mut self) -> io::Result<Notes> {
+        Ok(Notes::new())
+    }
+    fn begin(&mut self, _: Era) -> io::Result<()> {
+        Ok(())
+    }
+    fn execute(&mut self, _: Index, _: &[u8]) -> io::Result<Bytes> {
+        Ok(Bytes::new())
+    }
+    fn commit(&mut self, _: Index, _: &[(u64, Option<Bytes>)]) -> io::Result<()> {
+        Ok(())
+    }
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+    fn export(&mut self) -> io::Result<Pieces> {
+        Ok(Box::new(std::iter::empty()))
+    }
+    fn clear(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+    fn import(&mut self, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn new_store() -> (TempDir, Store) {
+    let dir = TempDir::new().unwrap();
+    let store = Store::start(dir.path(), Log::default(), Files::default()).unwrap();
+    (dir, store)
+}
+
+struct Builder;
+
+impl StoreBuilder<Types, Store, Machine, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, Store, Machine), StorageError<Types>> {
+        let ((dir, store), machine) = (new_store(), Machine::new(1, Box::new(Rowless)));
+        machine.open().await.unwrap();
+        Ok((dir, store, machine))
+    }
+}
+
+#[tokio::test]
+async fn openraft_storage_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+fn id(term: u64, index: u64) -> LogId {
+    LogId::new(LeaderId { term, node_id: 1 }, index)
+}
+
+async fn append(store: &Store, term: u64, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        let commands = vec![Bytes::from(vec![0xee; 300_000])];
+        let batch = Batch { node: 1, run: 1, serial: index, commands, nonce: 0, cold_from: None };
+        let entry = Entry { log_id: id(term, index), payload: EntryPayload::Normal(batch) };
+        store.write(vec![Record::Append(entry)]).await.unwrap();
+    }
+}
+
+fn reopen(dir: &TempDir) -> Result<Store, String> {
+    match wal::read(dir.path()).unwrap() {
+        Found::Sound(log, files) => Ok(Store::start(dir.path(), log, files).unwrap()),
+        Found::Unusable(reason) => Err(reason),
+    }
+}
+
+fn segments(dir: &TempDir) -> Vec<std::path::PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+#[tokio::test]
+async fn votes_truncations_and_purges_outlive_the_files_that_held_them() {
+    let (dir, mut store) = new_store();
+    store.save_vote(&Vote::new(2, 1)).await.unwrap();
+    append(&store, 1, 0..20).await;
+    store.truncate_after(Some(id(1, 16))).await.unwrap();
+    append(&store, 2, 17..19).await;
+    let before = segments(&dir).len();
+    store.purge(id(1, 14)).await.unwrap();
+    drop(store);
+    assert!(segments(&dir).len() < before);
+
+    let store = reopen(&dir).unwrap();
+    let log = store.log();
+    assert_eq!((log.head.vote, log.head.purged), (Some(Vote::new(2, 1)), Some(id(1, 14))));
+    let ids: Vec<_> = log.entries.values().map(|entry| entry.log_id).collect();
+    assert_eq!(ids, [id(1, 15), id(1, 16), id(2, 17), id(2, 18)]);
+}
+
+#[tokio::test]
+async fn a_torn_write_is_dropped_and_leaves_nothing_behind() {
+    let (dir, store) = new_store();
+    append(&store, 1, 0..2).await;
+    drop(store);
+    let path = &segments(&dir)[0];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[100 * 4096..101 * 4096].fill(0);
+    fs::write(path, bytes).unwrap();
+
+    let mut store = reopen(&dir).unwrap();
+    assert_eq!(store.log().last(), Some(id(1, 0)));
+    store.save_vote(&Vote::new(3, 1)).await.unwrap();
+    drop(store);
+    assert_eq!(reopen(&dir).unwrap().log().head.vote, Some(Vote::new(3, 1)));
+}
+
+#[tokio::test]
+async fn missing_and_shortened_files_are_damage() {
+    let (dir, store) = new_store();
+    append(&store, 1, 0..15).await;
+    drop(store);
+    let paths = segments(&dir);
+    for path in &paths {
+        let bytes = fs::read(path).unwrap();
+        fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+        assert!(reopen(&dir).is_err(), "{path:?} was cut short");
+        // Without its last file, a log is just an older log: a case for the restart rule.
+        if Some(path) != paths.last() {
+            fs::remove_file(path).unwrap();
+            assert!(reopen(&dir).is_err(), "{path:?} was deleted");
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    assert_eq!(reopen(&dir).unwrap().log().last(), Some(id(1, 14)));
+}

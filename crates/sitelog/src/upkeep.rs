@@ -1,0 +1,192 @@
+//! Periodic work: probing the other nodes, publishing their roles, and keeping the log short.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use hawser_model::NodeId;
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use tokio::task::JoinSet;
+
+use crate::admission::{Report, Standing};
+use crate::contacts;
+use crate::error::Stopped;
+use crate::group::{Group, Member, NodeStatus, Role, is_majority};
+use crate::link::QUICK;
+use crate::membership::is_voter;
+use crate::node::{Node, member};
+use crate::peers::DOWN_AFTER;
+use crate::types::{Raft, entry_bytes};
+use crate::wire::{Probe, Request, Response};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// A leader that no majority has answered for this long falls silent.
+const DEAF_AFTER: Duration = Duration::from_millis(900);
+
+/// How many times its usual length the log may grow for a node that lags, and for one that is being
+/// sent a snapshot and will need all that came since.
+const FOR_LAGGARD: u64 = 16;
+const FOR_SNAPSHOT: u64 = 64;
+/// Covers the gaps in a transfer, and the time until the receiver's reports show its new position.
+const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
+
+/// Never returns.
+pub(crate) async fn watch_peers(node: Arc<Node>) {
+    let (mut probes, mut probing) = (JoinSet::new(), BTreeSet::new());
+    let mut remembered = contacts::read(&node.config.dir);
+    loop {
+        while let Some(Ok(id)) = probes.try_join_next() {
+            probing.remove(&id);
+        }
+        for (id, contact) in node.contacts() {
+            if probing.insert(id) {
+                probes.spawn(probe(node.clone(), contact));
+            }
+        }
+        let members = node.machine.progress.borrow().members.clone();
+        if members.removed.contains(&node.id()) && !node.is_leading() {
+            node.stop(Stopped::Removed);
+        }
+        let known: Vec<Member> = members.roster.nodes().map(member).collect();
+        if !known.is_empty() && known != remembered {
+            let (dir, members) = (node.config.dir.clone(), known.clone());
+            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || contacts::write(&dir, &members)).await {
+                remembered = known;
+            }
+        }
+        if let Ok(mut spool) = node.spool.try_lock() {
+            spool.drop_if_abandoned();
+        }
+        node.link.deaf.store(!node.hears_majority(DEAF_AFTER), Ordering::Relaxed);
+        node.publish_group();
+        tokio::time::sleep(if node.standing() == Standing::Trusted { PERIOD } else { PERIOD / 4 }).await;
+    }
+}
+
+async fn probe(node: Arc<Node>, to: Member) -> u64 {
+    let asked = Instant::now();
+    let voter = is_voter(&node.roster(), node.id());
+    let request = Request::Probe(Probe { address: node.config.me.address.clone(), run: node.run, voter });
+    match node.link.call(&to, &request, QUICK).await {
+        Some(Response::Report { report, ticket }) => {
+            let mut peers = node.link.peers.lock();
+            peers.note_ticket(to.id.0, ticket);
+            peers.note_report(to.id.0, *report, asked);
+        }
+        Some(Response::Removed) => node.stop(Stopped::Removed),
+        _ => {}
+    }
+    to.id.0
+}
+
+/// The chores of a node that is trusted.
+pub(crate) async fn tend(node: &Node, raft: &Raft) -> Infallible {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let stalled = node.store.writer().is_stalled();
+        raft.runtime_config().elect(!stalled);
+        if stalled {
+            node.hand_over(raft).await;
+        } else if node.is_leading() {
+            node.finish_change(raft).await;
+        }
+        if let Some(index) = node.purgeable() {
+            // The first syncs the state machine. Raft purges only what that covers, so the second
+            // may come to nothing until the next round.
+            let synced = raft.metrics().borrow_watched().snapshot.index();
+            if synced < Some(index) {
+                raft.trigger().snapshot().await.ok();
+            }
+            raft.trigger().purge_log(index).await.ok();
+        }
+    }
+}
+
+impl Node {
+    fn hears_majority(&self, within: Duration) -> bool {
+        let roster = self.roster();
+        let peers = self.link.peers.lock();
+        let answers = |id| id == self.id() || peers.answered_within(id, within);
+        roster.get_joint_config().iter().all(|voters| is_majority(voters, answers))
+    }
+
+    pub fn publish_group(&self) {
+        // Inside the watch's lock, so that an older opinion cannot overwrite a newer one.
+        self.group.send_if_modified(|published| {
+            let group = self.observe_group();
+            group != *published && {
+                *published = group;
+                true
+            }
+        });
+    }
+
+    fn observe_group(&self) -> Group {
+        let own = self.report();
+        let leader = self.leader.borrow().map(|leader| leader.node_id);
+        let leader = leader.filter(|&id| id != self.id() || self.hears_majority(DOWN_AFTER));
+        let peers = self.link.peers.lock();
+        let status = |mut member: Member| {
+            let id = member.id.0;
+            let voter = own.roster.voter_ids().any(|voter| voter == id);
+            let role = match if id == self.id() { Some(&own) } else { peers.report(id) } {
+                None => Role::Down,
+                Some(_) if leader == Some(id) => Role::Leader,
+                Some(report) if voter && serves(report) => Role::Follower,
+                Some(_) => Role::CatchingUp,
+            };
+            member.address = peers.address(id).unwrap_or(member.address);
+            NodeStatus { member, role, voter }
+        };
+        Group {
+            leader: leader.map(NodeId),
+            term: own.promise().map_or(0, |promise| promise.term),
+            nodes: own.roster.nodes().map(member).map(status).collect(),
+            voters: own.roster.get_joint_config().clone(),
+        }
+    }
+
+    /// If this node leads, asks the fittest other voter to. Returns whether it did.
+    pub async fn hand_over(&self, raft: &Raft) -> bool {
+        let (roster, reports) = (self.roster(), self.link.peers.lock().reports());
+        let fit = reports.into_iter().filter(|(id, report)| is_voter(&roster, *id) && serves(report));
+        match fit.max_by_key(|(_, report)| report.last) {
+            Some((heir, _)) if self.is_leading() => raft.trigger().transfer_leader(heir).await.is_ok(),
+            _ => false,
+        }
+    }
+
+    /// The index up to which to purge, once the log is twice as long as it should be.
+    fn purgeable(&self) -> Option<u64> {
+        let retain = self.config.retain_bytes;
+        if (self.store.log().bytes() as u64) < 2 * retain {
+            return None;
+        }
+        let (roster, applied) = (self.roster(), self.machine.progress.borrow().applied.index()?);
+        let peers = self.link.peers.lock();
+        let others = roster.nodes().filter(|(id, _)| **id != self.id());
+        let needed = others.map(|(id, _)| peers.last_known(*id).next_index()).min().unwrap_or(u64::MAX);
+        let sending = peers.snapshot_active.is_some_and(|at| at.elapsed() < SNAPSHOT_LINGERS);
+        drop(peers);
+        let limit = retain * if sending { FOR_SNAPSHOT } else { FOR_LAGGARD };
+
+        let log = self.store.log();
+        let within_reach = sending || needed >= log.head.purged.next_index();
+        let mut kept = 0;
+        for (&index, entry) in log.entries.range(..=applied).rev() {
+            kept += entry_bytes(entry) as u64;
+            let wanted = within_reach && index >= needed && (log.bytes() as u64) < limit;
+            if kept > retain && !wanted {
+                return Some(index);
+            }
+        }
+        None
+    }
+}
+
+fn serves(report: &Report) -> bool {
+    report.ready && report.standing == Standing::Trusted
+}

@@ -1,0 +1,144 @@
+//! Frames: what one round of writing adds to a segment, and how to tell where they end.
+//!
+//! ```text
+//! length: u32 | check of the length: u32 | body, padded to 8 bytes | check of the body: u64
+//! ```
+//!
+//! Both checks also cover the frame's address. A segment is filled with zeros before it is used,
+//! and a frame is synced before the next is written. So a crash can spoil only the last frame, and
+//! only by leaving some of its sectors zero. Anything else is damage.
+
+const HEADER_BYTES: usize = 8;
+const TRAILER_BYTES: usize = 8;
+const ALIGN: usize = 8;
+const SECTOR_BYTES: usize = 512;
+
+/// How a segment's run of frames ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum End {
+    /// Only zeros follow.
+    Clean,
+    /// A write was interrupted. It was never acknowledged.
+    Torn,
+    /// Something that was written whole has changed.
+    Damaged,
+}
+
+fn check(segment: u64, offset: usize, bytes: &[u8]) -> [u8; 8] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&segment.to_le_bytes()).update(&(offset as u64).to_le_bytes()).update(bytes);
+    let mut check = [0; 8];
+    hasher.finalize_xof().fill(&mut check);
+    // A frame's last sector must not look unwritten.
+    check[0] |= 1;
+    check
+}
+
+/// The length of the frame around a body.
+pub(super) fn length(body_bytes: usize) -> usize {
+    HEADER_BYTES + body_bytes.next_multiple_of(ALIGN) + TRAILER_BYTES
+}
+
+/// Frames `body`, which must not be empty, for one place in one segment.
+pub(super) fn encode(segment: u64, offset: usize, body: &[u8]) -> Vec<u8> {
+    let body_bytes = u32::try_from(body.len()).expect("a round is far below 4 GiB").to_le_bytes();
+    let mut frame = Vec::with_capacity(length(body.len()));
+    frame.extend(body_bytes);
+    frame.extend(&check(segment, offset, &body_bytes)[..4]);
+    frame.extend(body);
+    frame.resize(length(body.len()) - TRAILER_BYTES, 0);
+    frame.extend(check(segment, offset, &frame));
+    frame
+}
+
+/// The length of the body at `offset`, if a sound header is there.
+fn header(segment: u64, bytes: &[u8], offset: usize) -> Option<usize> {
+    let (length_bytes, stored) = bytes.get(offset..offset + HEADER_BYTES)?.split_first_chunk::<4>()?;
+    let body_bytes = u32::from_le_bytes(*length_bytes) as usize;
+    let fits = body_bytes > 0 && offset + length(body_bytes) <= bytes.len();
+    (fits && stored == &check(segment, offset, length_bytes)[..4]).then_some(body_bytes)
+}
+
+/// The body of the frame at `offset`, if a sound one is there.
+pub(super) fn decode(segment: u64, bytes: &[u8], offset: usize) -> Option<&[u8]> {
+    let body_bytes = header(segment, bytes, offset)?;
+    let (covered, stored) = bytes[offset..][..length(body_bytes)].split_last_chunk::<TRAILER_BYTES>()?;
+    (*stored == check(segment, offset, covered)).then(|| &covered[HEADER_BYTES..][..body_bytes])
+}
+
+/// Explains why there is no sound frame at `offset`.
+pub(super) fn diagnose(segment: u64, bytes: &[u8], offset: usize) -> End {
+    let is_zero = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+    if is_zero(&bytes[offset..]) {
+        return End::Clean;
+    }
+    let followed = (offset..bytes.len()).step_by(ALIGN).any(|later| decode(segment, bytes, later).is_some());
+    let end = bytes.len().min(offset + header(segment, bytes, offset).map_or(HEADER_BYTES, length));
+    let unwritten = (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).any(|sector| {
+        is_zero(&bytes[offset.max(sector * SECTOR_BYTES)..end.min((sector + 1) * SECTOR_BYTES)])
+    });
+    if unwritten && !followed { End::Torn } else { End::Damaged }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// A segment of two frames, and where the second starts and ends.
+    fn segment(first: usize, second: usize) -> (Vec<u8>, usize, usize) {
+        let mut bytes = encode(7, 0, &vec![0xa5; first]);
+        let start = bytes.len();
+        bytes.extend(encode(7, start, &vec![0x5a; second]));
+        let end = bytes.len();
+        bytes.resize(16 << 10, 0);
+        (bytes, start, end)
+    }
+
+    fn read(bytes: &[u8]) -> (usize, End) {
+        let mut offset = 0;
+        while let Some(body) = decode(7, bytes, offset) {
+            offset += length(body.len());
+        }
+        (offset, diagnose(7, bytes, offset))
+    }
+
+    proptest! {
+        #[test]
+        fn any_flipped_bit_is_damage(first in 1..3000usize, second in 1..3000usize, bit: usize) {
+            let (mut bytes, _, end) = segment(first, second);
+            prop_assert_eq!(read(&bytes), (end, End::Clean));
+            bytes[bit / 8 % end] ^= 1 << (bit % 8);
+            prop_assert_eq!(read(&bytes).1, End::Damaged);
+        }
+
+        #[test]
+        fn any_unwritten_sectors_of_the_last_frame_are_not(
+            first in 1..3000usize, second in 1..3000usize, unwritten: u8,
+        ) {
+            let (mut bytes, start, end) = segment(first, second);
+            for (at, byte) in (start..end).zip(&mut bytes[start..end]) {
+                if unwritten >> (at / SECTOR_BYTES - start / SECTOR_BYTES) & 1 == 1 {
+                    *byte = 0;
+                }
+            }
+            let (offset, found) = read(&bytes);
+            prop_assert!(offset >= start && found != End::Damaged);
+        }
+    }
+
+    #[test]
+    fn a_zeroed_sector_before_the_last_frame_is_damage() {
+        let (mut bytes, ..) = segment(2000, 10);
+        bytes[512..1024].fill(0);
+        assert_eq!(read(&bytes), (0, End::Damaged));
+    }
+
+    #[test]
+    fn a_frame_is_sound_only_where_it_was_written() {
+        let frame = encode(7, 0, b"body");
+        assert_eq!(decode(7, &frame, 0), Some(&b"body"[..]));
+        assert_eq!(decode(8, &frame, 0), None);
+    }
+}

@@ -1,0 +1,207 @@
+//! The thread that writes the log: everything that is waiting goes into one frame, with one sync.
+//!
+//! It never gives up. While the disk is full or failing, it keeps the round and tries again, so
+//! the node acknowledges nothing, and carries on by itself afterwards.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use hawser_model::codec;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+
+use super::{Files, Head, Opening, Record, Segment, frame, path, sync_dir};
+
+/// Small, because a segment is filled with zeros while a round waits.
+const SEGMENT_BYTES: usize = 2 << 20;
+/// A round takes no more jobs once it is this large.
+const ROUND_BYTES: usize = 1 << 20;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Called once the records are durable. Dropped instead if the writer is closed first.
+type Done = Box<dyn FnOnce() + Send>;
+
+struct Job {
+    records: Vec<Record>,
+    done: Done,
+}
+
+#[derive(Default)]
+struct Flags {
+    stalled: AtomicBool,
+    closed: AtomicBool,
+}
+
+pub(crate) struct Writer {
+    /// The queue holds only what the log in memory also holds, and so shares its bound.
+    running: Mutex<Option<(mpsc::Sender<Job>, thread::JoinHandle<()>)>>,
+    flags: Arc<Flags>,
+}
+
+impl Writer {
+    /// Carries on after `files`, whose records add up to `head`.
+    pub fn start(dir: &Path, head: Head, files: Files) -> io::Result<Self> {
+        let tail = Tail::open(dir, head, files)?;
+        let (jobs, queue) = mpsc::channel();
+        let flags = Arc::<Flags>::default();
+        let thread = thread::Builder::new().name("sitelog-writer".into()).spawn({
+            let flags = flags.clone();
+            move || run(tail, &queue, &flags)
+        })?;
+        Ok(Self { running: Mutex::new(Some((jobs, thread))), flags })
+    }
+
+    /// Makes a log of `records` in a directory that has none.
+    pub fn create(dir: &Path, records: &[Record]) -> io::Result<()> {
+        Tail::open(dir, Head::default(), Files::default())?.write(records)
+    }
+
+    pub fn write(&self, records: Vec<Record>, done: Done) {
+        if let Some((jobs, _)) = &*self.running.lock() {
+            jobs.send(Job { records, done }).ok();
+        }
+    }
+
+    /// Whether the disk is refusing the current round.
+    pub fn is_stalled(&self) -> bool {
+        self.flags.stalled.load(Ordering::Relaxed)
+    }
+
+    /// Writes what is queued, if the disk allows, and waits for the thread.
+    pub fn close(&self) {
+        self.flags.closed.store(true, Ordering::Relaxed);
+        let running = self.running.lock().take();
+        if let Some((jobs, thread)) = running {
+            drop(jobs);
+            thread.join().ok();
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
+    while let Ok(first) = queue.recv() {
+        let (mut records, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for job in std::iter::once(first).chain(queue.try_iter()) {
+            bytes += job.records.iter().map(Record::bytes).sum::<usize>();
+            records.extend(job.records);
+            waiting.push(job.done);
+            if bytes >= ROUND_BYTES {
+                break;
+            }
+        }
+        while let Err(error) = tail.write(&records) {
+            if !flags.stalled.swap(true, Ordering::Relaxed) {
+                tracing::error!("cannot write the site log, and will keep trying: {error}");
+            }
+            if flags.closed.load(Ordering::Relaxed) {
+                return;
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+        if flags.stalled.swap(false, Ordering::Relaxed) {
+            tracing::info!("the site log can be written again");
+        }
+        waiting.into_iter().for_each(|done| done());
+        if let Err(error) = tail.delete_purged() {
+            tracing::warn!("cannot delete an old file of the site log: {error}");
+        }
+    }
+}
+
+/// The end of the log on disk.
+struct Tail {
+    dir: PathBuf,
+    head: Head,
+    segments: VecDeque<Segment>,
+    /// The last segment and its length, once there is one.
+    file: Option<(File, usize)>,
+    end: usize,
+}
+
+impl Tail {
+    fn open(dir: &Path, head: Head, Files { segments, end, torn }: Files) -> io::Result<Self> {
+        let mut tail = Self { dir: dir.to_owned(), head, segments, file: None, end };
+        let Some(last) = tail.segments.back() else {
+            fs::create_dir_all(dir)?;
+            sync_dir(&dir.join(".."))?;
+            return Ok(tail);
+        };
+        let file = File::options().write(true).open(path(dir, last.number))?;
+        let file_bytes = file.metadata()?.len() as usize;
+        if torn {
+            tracing::info!("dropping an interrupted write from the end of the site log");
+            file.write_all_at(&vec![0; file_bytes - end], end as u64)?;
+        }
+        // What was just read may have been in the page cache alone, if the last run was killed.
+        file.sync_data()?;
+        sync_dir(dir)?;
+        tail.file = Some((file, file_bytes));
+        Ok(tail)
+    }
+
+    /// After an error, call again with the same records. Writing them anew matters: the kernel may
+    /// have forgotten the pages of a failed sync.
+    fn write(&mut self, records: &[Record]) -> io::Result<()> {
+        let body = codec::encode(records);
+        let frame_bytes = frame::length(body.len());
+        if self.file.as_ref().is_none_or(|(_, file_bytes)| self.end + frame_bytes > *file_bytes) {
+            self.add_segment(frame_bytes)?;
+        }
+        let (Some((file, _)), Some(segment)) = (&self.file, self.segments.back_mut()) else {
+            unreachable!("a segment was just added");
+        };
+        file.write_all_at(&frame::encode(segment.number, self.end, &body), self.end as u64)?;
+        file.sync_data()?;
+        self.end += frame_bytes;
+        for record in records {
+            segment.last_index = segment.last_index.max(record.index());
+            self.head.play(record);
+        }
+        Ok(())
+    }
+
+    /// Real zeros, not a hole: later syncs then touch no metadata, and need no free space.
+    fn add_segment(&mut self, frame_bytes: usize) -> io::Result<()> {
+        const OPENING_BYTES: usize = 4096;
+        let number = self.segments.back().map_or(1, |last| last.number + 1);
+        let file_bytes = SEGMENT_BYTES.max((OPENING_BYTES + frame_bytes).next_multiple_of(OPENING_BYTES));
+        let opening = Opening { file_bytes, previous_end: self.end, head: self.head.clone() };
+        let mut bytes = frame::encode(number, 0, &codec::encode(&opening));
+        let end = bytes.len();
+        bytes.resize(file_bytes, 0);
+
+        let draft = self.dir.join("next");
+        let file = File::create(&draft)?;
+        if let Err(error) = file.write_all_at(&bytes, 0).and_then(|()| file.sync_all()) {
+            fs::remove_file(&draft).ok();
+            return Err(error);
+        }
+        fs::rename(&draft, path(&self.dir, number))?;
+        sync_dir(&self.dir)?;
+        self.segments.push_back(Segment { number, last_index: None });
+        (self.file, self.end) = (Some((file, file_bytes)), end);
+        Ok(())
+    }
+
+    /// Oldest first, and one at a time, so that a crash leaves no gap.
+    fn delete_purged(&mut self) -> io::Result<()> {
+        while self.segments.len() > 1 && self.segments[0].last_index <= self.head.purged.index() {
+            fs::remove_file(path(&self.dir, self.segments[0].number))?;
+            self.segments.pop_front();
+            sync_dir(&self.dir)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! What the nodes of a site say to each other.
+
+use bytes::Bytes;
+use openraft::alias::SnapshotMetaOf;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse};
+use openraft::raft::{VoteRequest, VoteResponse};
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Report;
+use crate::error::{RecoverError, RemoveError};
+use crate::machine::Index;
+use crate::recovery::RecoveryPlan;
+use crate::types::{Batch, LogId, Types, Vote};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Probe(Probe),
+
+    // Raft's own.
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote {
+        request: VoteRequest<Types>,
+        ticket: u64,
+    },
+    Transfer(TransferLeaderRequest<Types>),
+    Snapshot {
+        transfer: u64,
+        part: SnapshotPart,
+    },
+
+    // To the leader.
+    Propose(Batch),
+    ReadIndex,
+    Change(Change),
+
+    /// To the survivor that is to carry on.
+    Recover(RecoveryPlan),
+}
+
+/// Asks for a [`Report`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub address: String,
+    pub run: u64,
+    /// Whether the sender takes itself for a voter.
+    pub voter: bool,
+}
+
+/// A snapshot travels as numbered chunks of one stream of bytes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum SnapshotPart {
+    Chunk { offset: u64, bytes: Bytes },
+    Install { bytes: u64, vote: Vote, meta: SnapshotMetaOf<Types> },
+}
+
+/// A change of membership. Each can be repeated without harm.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Makes the sender a learner, or records its new address.
+    Admit {
+        address: String,
+    },
+    /// Makes the sender a voter.
+    Promote,
+    Remove(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Done,
+    /// Not now, or not here: try again.
+    Busy,
+    /// The sender is no longer a member.
+    Removed,
+    Report {
+        report: Box<Report>,
+        ticket: u64,
+    },
+    Appended(Option<LogId>),
+    Conflict(LogId),
+    /// The receiver's vote, which deposes a leader with a lower one.
+    Follows(Vote),
+    Voted {
+        response: VoteResponse<Types>,
+        ticket: u64,
+        cold_from: Option<u64>,
+    },
+    Transferred(TransferLeaderResponse<Types>),
+    ReadIndex(Index),
+    NotRemoved(RemoveError),
+    NotRecovered(RecoverError),
+}

@@ -1,0 +1,218 @@
+//! Disks that are old, empty, damaged or full, and sites that start cold.
+
+use std::fs;
+
+use hawser_sitelog::{OpenError, Role, Stopped};
+
+use crate::ledger::Disk;
+use crate::site::{Backup, Site, until};
+
+fn back_up(site: &mut Site, id: u64) -> Backup {
+    site.kill(id);
+    let backup = site.back_up(id);
+    site.start(id);
+    site.settle();
+    backup
+}
+
+/// Only the leader and one follower have a command. The follower forgets it while the leader is
+/// down. Plain Raft would now let the two followers elect each other, and lose it.
+fn forgetting_while_the_leader_is_down(forget: impl FnOnce(&mut Site, u64, &Backup)) {
+    let mut site = Site::of(3);
+    let forgetful = 3;
+    let backup = back_up(&mut site, forgetful);
+    site.isolate(2);
+    site.write(1).wait();
+    site.kill(1);
+    site.kill(forgetful);
+    forget(&mut site, forgetful, &backup);
+    site.heal();
+    site.start(forgetful);
+
+    let (write, read) = (site.write(2), site.read(forgetful).stays_waiting());
+    assert_eq!(site.roles(2)[&forgetful], Role::CatchingUp);
+    site.start(1);
+    write.wait();
+    read.wait();
+    site.check();
+}
+
+#[test]
+fn an_old_disk_does_not_vote() {
+    forgetting_while_the_leader_is_down(Site::restore);
+}
+
+#[test]
+fn an_empty_disk_does_not_vote() {
+    forgetting_while_the_leader_is_down(|site, id, _| site.wipe(id));
+}
+
+#[test]
+fn a_damaged_disk_does_not_vote() {
+    forgetting_while_the_leader_is_down(|site, id, _| site.damage(id));
+}
+
+#[test]
+fn a_forgotten_vote_does_not_revive_a_deposed_leader() {
+    let mut site = Site::of(3);
+    let [leader, successor, forgetful] = site.settle()[..] else { panic!() };
+    let backup = back_up(&mut site, forgetful);
+    let frozen = site.pause(leader);
+    site.write(successor).wait();
+    site.isolate(successor);
+    site.kill(forgetful);
+    site.restore(forgetful, &backup);
+    site.start(forgetful);
+    drop(frozen);
+
+    let (write, read) = (site.write(leader), site.read(leader).stays_waiting());
+    site.heal();
+    write.wait();
+    read.wait();
+    site.check();
+}
+
+#[test]
+fn of_five_nodes_one_catches_up_while_another_is_down() {
+    let mut site = Site::of(5);
+    site.fill(1, 10, 0);
+    site.kill(4);
+    site.kill(5);
+    site.wipe(5);
+    site.start(5);
+    site.settle();
+    site.kill(1);
+    site.write(5).wait();
+    site.check();
+}
+
+#[test]
+fn a_site_that_is_killed_whole_comes_back_cold() {
+    let mut site = Site::of(3);
+    for round in 1..=3 {
+        site.fill(round, 10, 0);
+        let before = site.disks[&round].lock().eras().len();
+        (1..=3).for_each(|id| site.kill(id));
+        (1..=3).for_each(|id| site.start(id));
+        site.check();
+        assert!(site.disks[&1].lock().eras()[before].starts_with("era cold"));
+    }
+}
+
+#[test]
+fn a_site_restored_from_old_disks_begins_an_era_never_seen_before() {
+    let mut site = Site::of(3);
+    (1..=3).for_each(|id| site.kill(id));
+    let backups: Vec<_> = (1..=3).map(|id| site.back_up(id)).collect();
+    let mut last_eras = Vec::new();
+    for _ in 0..2 {
+        site.forget_history();
+        for id in 1..=3 {
+            site.restore(id, &backups[id as usize - 1]);
+        }
+        (1..=3).for_each(|id| site.start(id));
+        site.write(2).wait();
+        site.check();
+        last_eras.extend(site.disks[&2].lock().eras().into_iter().rfind(|era| era.starts_with("era cold")));
+        (1..=3).for_each(|id| site.kill(id));
+    }
+    assert_ne!(last_eras[0], last_eras[1]);
+}
+
+#[test]
+fn one_current_disk_among_old_ones_is_enough() {
+    let mut site = Site::of(3);
+    let backups = [back_up(&mut site, 1), back_up(&mut site, 2)];
+    site.fill(3, 10, 0);
+    (1..=3).for_each(|id| site.kill(id));
+    site.restore(1, &backups[0]);
+    site.restore(2, &backups[1]);
+    (1..=3).for_each(|id| site.start(id));
+    site.check();
+}
+
+#[test]
+fn a_lost_machine_is_refilled_from_a_snapshot() {
+    let mut site = Site::retaining(3, 100_000);
+    site.fill(1, 100, 100_000);
+    let files = |site: &Site| fs::read_dir(site.dir(1)).unwrap().count();
+    until("old files are deleted", || files(&site) <= 3);
+    site.kill(1);
+    *site.disks[&1].lock() = Disk::default();
+    site.start(1);
+    site.check();
+    assert!(site.disks[&1].lock().imports >= 100);
+}
+
+#[test]
+fn a_lone_node_refuses_a_damaged_log_and_leaves_it_as_it_is() {
+    let mut site = Site::of(1);
+    site.fill(1, 5, 0);
+    site.kill(1);
+    site.damage(1);
+    let error = site.open(1).unwrap_err();
+    assert!(matches!(error, OpenError::Damaged { .. }) && error.to_string().contains("checksum"), "{error}");
+    site.damage(1);
+    site.start(1);
+    site.check();
+
+    site.kill(1);
+    site.wipe(1);
+    assert!(matches!(site.open(1), Err(OpenError::Damaged { .. })));
+}
+
+#[test]
+fn a_disk_from_when_the_site_had_one_node_rejoins_or_stops() {
+    let mut site = Site::of(1);
+    let backup = back_up(&mut site, 1);
+    (2..=3).for_each(|id| site.start(id));
+    site.settle();
+    site.fill(2, 5, 0);
+    site.kill(1);
+    site.restore(1, &backup);
+    site.start(1);
+    site.check();
+
+    // Cut off, it cannot tell. It must at least never mix its history with the site's.
+    site.kill(1);
+    site.restore(1, &backup);
+    site.isolate(1);
+    site.start(1);
+    site.on(1, |client| async move { client.log.ready().await }).wait().unwrap();
+    site.heal();
+    assert_eq!(site.on(1, |client| async move { client.log.stopped().await }).wait(), Stopped::Outdated);
+    site.kill(1);
+    assert!(matches!(site.open(1), Err(OpenError::Outdated)));
+    site.check();
+}
+
+#[test]
+fn a_machine_that_fails_stops_only_its_node_and_only_for_a_time() {
+    let site = Site::of(3);
+    let [leader, follower, _] = site.settle()[..] else { panic!() };
+    site.disks[&leader].lock().full = true;
+    let write = site.write(leader);
+    site.fill(follower, 10, 0);
+    let write = write.stays_waiting();
+    site.fill(follower, 10, 0);
+    site.disks[&leader].lock().full = false;
+    write.wait();
+    site.check();
+}
+
+#[test]
+fn a_log_that_cannot_grow_stops_only_its_node_and_only_for_a_time() {
+    let site = Site::of(3);
+    for place in [0, 1] {
+        let nodes = site.settle();
+        // With this in the way no new file can be made, just as on a full disk.
+        let obstacle = site.dir(nodes[place]).join("next");
+        fs::create_dir(&obstacle).unwrap();
+        site.fill(nodes[2], 30, 100_000);
+        until("it no longer serves", || site.roles(nodes[2])[&nodes[place]] == Role::CatchingUp);
+        site.fill(nodes[2], 5, 0);
+        fs::remove_dir(obstacle).unwrap();
+        site.write(nodes[place]).wait();
+    }
+    site.check();
+}

@@ -1,0 +1,94 @@
+//! A state machine that lists its commands, and replies with each one's place in the list.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_sitelog::{Era, Index, Notes, Pieces, StateMachine};
+use parking_lot::Mutex;
+
+#[derive(Clone, Default)]
+pub struct Image {
+    pub rows: Vec<Bytes>,
+    notes: Notes,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub committed: Image,
+    synced: Image,
+    pub full: bool,
+    pub imports: usize,
+}
+
+impl Disk {
+    pub fn lose_power(&mut self) {
+        self.committed = self.synced.clone();
+    }
+
+    /// The rows that `begin` wrote.
+    pub fn eras(&self) -> Vec<String> {
+        let rows = self.committed.rows.iter().filter(|row| row.starts_with(b"era "));
+        rows.map(|row| String::from_utf8_lossy(row).into_owned()).collect()
+    }
+}
+
+pub struct Ledger {
+    pub disk: Arc<Mutex<Disk>>,
+    pub pending: Vec<Bytes>,
+}
+
+impl StateMachine for Ledger {
+    fn open(&mut self) -> io::Result<Notes> {
+        self.pending.clear();
+        Ok(self.disk.lock().committed.notes.clone())
+    }
+
+    fn begin(&mut self, era: Era) -> io::Result<()> {
+        self.pending.push(format!("era {} {}", if era.cold { "cold" } else { "warm" }, era.nonce).into());
+        Ok(())
+    }
+
+    fn execute(&mut self, _: Index, command: &[u8]) -> io::Result<Bytes> {
+        let place = self.disk.lock().committed.rows.len() + self.pending.len();
+        self.pending.push(Bytes::copy_from_slice(command));
+        Ok(place.to_string().into())
+    }
+
+    fn commit(&mut self, _: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
+        let mut disk = self.disk.lock();
+        if disk.full {
+            disk.lose_power();
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        disk.committed.rows.append(&mut self.pending);
+        for (key, note) in notes {
+            match note {
+                Some(note) => disk.committed.notes.insert(*key, note.clone()),
+                None => disk.committed.notes.remove(key),
+            };
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let mut disk = self.disk.lock();
+        disk.synced = disk.committed.clone();
+        Ok(())
+    }
+
+    fn export(&mut self) -> io::Result<Pieces> {
+        Ok(Box::new(self.disk.lock().committed.rows.clone().into_iter().map(Ok)))
+    }
+
+    fn clear(&mut self) -> io::Result<()> {
+        self.disk.lock().committed = Image::default();
+        self.sync()
+    }
+
+    fn import(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.disk.lock().imports += 1;
+        self.pending.push(Bytes::copy_from_slice(piece));
+        Ok(())
+    }
+}
