@@ -54,6 +54,10 @@ impl Node {
 
         match request {
             Request::Probe(probe) => Some(self.answer_probe(from, probe).await),
+            // Otherwise each of the leader's retries would wait here, for as long as the disk is full.
+            Request::Append(request) if !request.entries.is_empty() && self.store.writer().is_stalled() => {
+                None
+            }
             Request::Append(request) => Some(match self.raft()?.append_entries(request).await.ok()? {
                 Ok(last) => Response::Appended(last),
                 Err(AppendError::Conflict { log_id, .. }) => Response::Conflict(log_id),

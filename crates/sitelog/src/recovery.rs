@@ -4,8 +4,8 @@
 //! This is the one place where the log is changed without a majority, so it is never automatic.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::time::Duration;
+use std::{fmt, io};
 
 use hawser_model::NodeId;
 use openraft::{BasicNode, LogIdOptionExt};
@@ -51,6 +51,30 @@ impl RecoveryPlan {
     fn is_as_good_as(&self, agreed: &Self) -> bool {
         let heir = |plan: &Self| plan.survivors.first().map(|heir| heir.member.id);
         (heir(self), &self.lost, self.may_lose) == (heir(agreed), &agreed.lost, agreed.may_lose)
+    }
+}
+
+/// For the administrator who must agree to it.
+impl fmt::Display for RecoveryPlan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "The site would carry on from the log of the first of these nodes:")?;
+        for Survivor { member, last, incomplete } in &self.survivors {
+            let log = last.map_or("its log is empty".into(), |last| format!("its log ends at {}", last.0));
+            let note = if *incomplete { ", and it is known to have lost entries" } else { "" };
+            writeln!(f, "  {} ({}): {log}{note}", member.address, member.id)?;
+        }
+        if !self.lost.is_empty() {
+            writeln!(f, "These would be removed for good. Make sure that none of them is still running:")?;
+            for member in &self.lost {
+                writeln!(f, "  {} ({})", member.address, member.id)?;
+            }
+        }
+        f.write_str(if self.may_lose {
+            "SAVES MAY BE MISSING. A majority has lost its data, and may have acknowledged saves that no node\n\
+             above has, or whose bytes none has. Those that had reached another site will come back from there."
+        } else {
+            "No save will be missing, unless a node above was started from an old copy of its disk."
+        })
     }
 }
 

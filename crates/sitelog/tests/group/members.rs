@@ -90,7 +90,7 @@ fn a_lost_majority_is_recovered_by_force_and_says_what_it_may_lose() {
 
     let plan = plan(&site, 4).unwrap();
     assert_eq!(plan.survivors.iter().map(|node| node.member.id.0).collect::<Vec<_>>(), [5, 4]);
-    assert!(plan.may_lose && plan.lost.len() == 3);
+    assert!(plan.may_lose && plan.lost.len() == 3 && plan.to_string().contains("MAY BE MISSING"));
     recover(&site, 4, plan).unwrap();
     write.wait();
     site.settle();
