@@ -7,9 +7,6 @@ use crate::{Action, Body, Content, EntryId, FleetChange, Lamport, MAX_SYMLINK_BY
 /// The most operations in one entry.
 pub const MAX_OPS_PER_ENTRY: usize = 65_536;
 
-const MAX_ADDRESSES: usize = 32;
-const MAX_ADDRESS_BYTES: usize = 300;
-
 /// Counters stay far enough below overflow that adding to them needs no check.
 const MAX_COUNTER: u64 = 1 << 62;
 
@@ -33,7 +30,7 @@ pub struct Entry {
 }
 
 /// Why an entry is malformed, whatever tree it meets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum EntryError {
     /// Zero, or absurdly large.
     #[error("its sequence number or timestamp is out of range")]
@@ -70,13 +67,7 @@ impl Entry {
         require(in_range(self.id.seq) && in_range(self.lamport.0), EntryError::Counter)?;
         require(self.fleet.is_some() || !self.ops.is_empty(), EntryError::Size)?;
         require(self.ops.len() <= MAX_OPS_PER_ENTRY, EntryError::Size)?;
-        let addresses = match &self.fleet {
-            Some(FleetChange::Admit(member)) => member.addresses.as_slice(),
-            Some(FleetChange::Addresses(addresses)) => addresses,
-            Some(FleetChange::OpenEpoch(_)) | None => &[],
-        };
-        let bounded = addresses.iter().all(|address| address.len() <= MAX_ADDRESS_BYTES);
-        require(bounded && addresses.len() <= MAX_ADDRESSES, EntryError::Addresses)?;
+        require(self.fleet.as_ref().is_none_or(FleetChange::is_valid), EntryError::Addresses)?;
         self.ops.iter().try_for_each(|op| self.check_op(op))
     }
 

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NameRules, SiteId};
 
+const MAX_ADDRESSES: usize = 32;
+const MAX_ADDRESS_BYTES: usize = 300;
+
 /// Tells one fleet from another. Every signature covers it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FleetId(pub [u8; 16]);
@@ -97,4 +100,16 @@ pub enum FleetChange {
     Addresses(Vec<String>),
     /// The primary resumes committing after a cold start.
     OpenEpoch(u64),
+}
+
+impl FleetChange {
+    /// Whether its addresses are within bounds.
+    pub fn is_valid(&self) -> bool {
+        let addresses = match self {
+            Self::Admit(member) => member.addresses.as_slice(),
+            Self::Addresses(addresses) => addresses,
+            Self::OpenEpoch(_) => &[],
+        };
+        addresses.len() <= MAX_ADDRESSES && addresses.iter().all(|address| address.len() <= MAX_ADDRESS_BYTES)
+    }
 }

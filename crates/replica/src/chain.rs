@@ -1,0 +1,58 @@
+//! Hash chains and their signatures.
+//!
+//! Each origin's entries form a chain, and so do the commits. One signature on a chain's head covers
+//! all before it, so a relay can neither alter, drop nor reorder what it passes on.
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use hawser_model::{Csn, Entry, EntryId, FleetId, SiteKey, codec};
+use serde::{Deserialize, Serialize};
+
+/// The hash of a sequence. The empty one is all zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain(pub [u8; 32]);
+
+impl Chain {
+    /// An origin's chain after one more entry.
+    pub(crate) fn with_entry(self, entry: &Entry) -> Self {
+        self.with(&codec::encode(entry))
+    }
+
+    /// The commit chain after one more commit, given that entry's chain at its origin.
+    pub(crate) fn with_commit(self, entry: Chain) -> Self {
+        self.with(&entry.0)
+    }
+
+    fn with(self, link: &[u8]) -> Self {
+        Self(*blake3::keyed_hash(&self.0, link).as_bytes())
+    }
+}
+
+/// An Ed25519 signature, in halves because serde stops at arrays of 32.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(pub [[u8; 32]; 2]);
+
+/// What a site vouches for.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum Statement {
+    /// "These are my entries up to this one."
+    Entries(EntryId, Chain),
+    /// "This is the commit order up to here."
+    Commits(Csn, Chain),
+}
+
+impl Statement {
+    pub fn sign(self, fleet: FleetId, key: &SigningKey) -> Signature {
+        let signature = key.sign(&self.text(fleet));
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+
+    pub fn is_signed(self, fleet: FleetId, key: &SiteKey, Signature([r, s]): Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(r, s);
+        VerifyingKey::from_bytes(&key.0)
+            .is_ok_and(|key| key.verify_strict(&self.text(fleet), &signature).is_ok())
+    }
+
+    fn text(self, fleet: FleetId) -> Vec<u8> {
+        codec::encode(&("hawser log", fleet, self))
+    }
+}

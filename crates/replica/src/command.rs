@@ -1,0 +1,202 @@
+//! Every way in which a replica changes.
+
+use hawser_model::{
+    Action, FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time,
+};
+use hawser_tree::storage::{Changes, Rows};
+use hawser_tree::{Call, CallError, Event, Item, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::ingest::{ingest, may_admit};
+use crate::log::OriginRow;
+use crate::writer::Writer;
+use crate::{Batch, BatchError};
+
+/// One step of a replica. The same commands in the same order give the same rows on every node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// The first command of a site. It does nothing to one that has started.
+    Start {
+        /// The fleet.
+        genesis: Genesis,
+        /// This site.
+        site: Member,
+        /// Random, for its first origin.
+        nonce: u32,
+    },
+    /// The rows may be older than what this site has told others. It takes a new origin, and if it
+    /// is the primary, stops committing until [`Self::OpenEpoch`].
+    Restart {
+        /// Random.
+        nonce: u32,
+    },
+    /// Has the primary resume committing. Repeat it until [`crate::Log::is_committing`].
+    OpenEpoch,
+    /// A program's call.
+    Call {
+        /// The user.
+        uid: u32,
+        /// The call.
+        call: Call,
+    },
+    /// Time has passed for the drafts.
+    Tick {
+        /// How much, by a monotonic clock.
+        elapsed_ms: u64,
+    },
+    /// Seals every draft now, except for content that is held open.
+    Seal,
+    /// A node has died or restarted, and has no files open any more.
+    NodeGone(NodeId),
+    /// A peer sent this.
+    Ingest(Batch),
+    /// The bytes of these versions are durable at this site.
+    Land(Vec<Seen>),
+    /// This site gives up the bytes of these objects' deleted versions.
+    Discard(Vec<ObjectId>),
+    /// Admits a site, or publishes this site's addresses.
+    Fleet(FleetChange),
+}
+
+/// What a command returns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Nothing.
+    Done,
+    /// What a call made, saved, moved or changed.
+    Item(Item),
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// A call failed.
+    #[error(transparent)]
+    Call(#[from] CallError),
+    /// A peer's batch is not acceptable.
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    /// A change to the fleet is not allowed.
+    #[error(transparent)]
+    Fleet(#[from] FleetError),
+    /// There has been no [`Command::Start`].
+    #[error("this site has not been started")]
+    NotStarted,
+}
+
+/// Why a change to the fleet is not allowed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FleetError {
+    /// See the message.
+    #[error("only the primary site can do that")]
+    NotPrimary,
+    /// See the message.
+    #[error("the fleet already has a site called {0}")]
+    NameTaken(SiteName),
+    /// See the message.
+    #[error("the change has too many addresses or too long a one, or is not one that can be asked for")]
+    Invalid,
+}
+
+/// The result of a command.
+#[derive(Debug)]
+pub struct Executed {
+    /// For whoever submitted it.
+    pub reply: Result<Reply, Refusal>,
+    /// To be made atomically. Empty after a refusal.
+    pub changes: Changes,
+    /// What changed in the tree.
+    pub events: Vec<Event>,
+    /// There may be something new to tell peers.
+    pub log_grew: bool,
+}
+
+/// Whether `rows` have had a [`Command::Start`].
+pub fn is_started(rows: &dyn Rows) -> bool {
+    Tree::exists(rows)
+}
+
+/// Works out what `command` does to `rows`. `now` is only ever shown to people.
+pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
+    let unchanged =
+        |reply| Executed { reply, changes: Changes::default(), events: Vec::new(), log_grew: false };
+    let mut tree = match (command, is_started(rows)) {
+        (Command::Start { genesis, site, nonce }, false) => {
+            Tree::create(rows, now, genesis, Origin { site: site.id, nonce: *nonce })
+        }
+        (Command::Start { .. }, true) => return unchanged(Ok(Reply::Done)),
+        (_, false) => return unchanged(Err(Refusal::NotStarted)),
+        (_, true) => Tree::open(rows, now),
+    };
+    let mut writer = Writer::open(&tree);
+    match run(&mut tree, &mut writer, command) {
+        Ok(reply) => {
+            let log_grew = writer.finish(&mut tree);
+            let (changes, events) = tree.finish();
+            Executed { reply: Ok(reply), changes, events, log_grew }
+        }
+        Err(refusal) => unchanged(Err(refusal)),
+    }
+}
+
+fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply, Refusal> {
+    match command {
+        Command::Start { site, .. } => {
+            tree.put_member(site);
+            writer.head.committing = writer.is_primary;
+        }
+        Command::Restart { nonce } => {
+            let origins =
+                (0..).map(|step| Origin { site: tree.view().site(), nonce: nonce.wrapping_add(step) });
+            let unused = |origin: &Origin| {
+                *origin != tree.view().origin() && OriginRow::load(tree.rows(), *origin).held == 0
+            };
+            let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
+            tree.change_origin(origin);
+            writer.head.committing = false;
+        }
+        Command::OpenEpoch if !writer.is_primary => return Err(FleetError::NotPrimary.into()),
+        Command::OpenEpoch if writer.head.committing => {}
+        Command::OpenEpoch => writer.open_epoch(tree)?,
+        Command::Call { uid, call } => {
+            return Ok(tree.call(*uid, call, writer)?.map_or(Reply::Done, Reply::Item));
+        }
+        Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
+        Command::Seal => tree.seal_all(writer),
+        Command::NodeGone(node) => tree.node_gone(*node, writer),
+        Command::Ingest(batch) => ingest(tree, writer, batch)?,
+        Command::Land(versions) => land(tree, writer, versions),
+        Command::Discard(objects) => objects.iter().for_each(|object| tree.discard(*object)),
+        Command::Fleet(change) => change_fleet(tree, writer, change)?,
+    }
+    Ok(Reply::Done)
+}
+
+fn land(tree: &mut Tree, writer: &mut Writer, versions: &[Seen]) {
+    let unstored =
+        versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
+    let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
+    if writer.is_primary {
+        stored
+            .chunks(hawser_model::MAX_OPS_PER_ENTRY)
+            .for_each(|ops| writer.write(tree, 0, ops.to_vec(), None));
+    }
+}
+
+fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> Result<(), FleetError> {
+    let view = tree.view();
+    let done = match change {
+        _ if !change.is_valid() => return Err(FleetError::Invalid),
+        FleetChange::OpenEpoch(_) => return Err(FleetError::Invalid),
+        FleetChange::Admit(_) if !writer.is_primary => return Err(FleetError::NotPrimary),
+        FleetChange::Admit(new) if !may_admit(&view, new) => {
+            return Err(FleetError::NameTaken(new.name.clone()));
+        }
+        FleetChange::Admit(new) => view.member(new.id).is_some(),
+        FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
+    };
+    if !done {
+        writer.write(tree, 0, Vec::new(), Some(change.clone()));
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! What two sites say to each other about their logs.
+
+use hawser_model::Csn;
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Chain, Vector};
+
+/// No honest message is longer, encoded. Most are under 256 KiB; one entry can be much larger
+/// if it sets big extended attributes on many files.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// One message. They must arrive in order, or else the link must be reported as lost; repeats do no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// What I have. The first message on a link, and again when the peer could use the news.
+    Status(Status),
+    /// Send me what I lack.
+    Pull {
+        /// Counts my pulls on this link.
+        number: u64,
+        /// And go on sending, as you get more.
+        follow: bool,
+    },
+    /// Some of what you lack.
+    Batch(Batch),
+    /// That is all that I have for this pull.
+    CaughtUp(u64),
+    /// Our commit logs differ.
+    Forked,
+}
+
+/// What a site has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Counts the statuses on this link.
+    pub number: u64,
+    /// Its highest CSN.
+    pub csn: Csn,
+    /// Its commit chain there.
+    pub chain: Chain,
+    /// The entries that it holds, for the origins that have advanced since its last status.
+    pub held: Vector,
+    /// It has a link to the primary site.
+    pub reaches_primary: bool,
+    /// It is the primary site, and is committing.
+    pub committing: bool,
+}

@@ -1,0 +1,265 @@
+//! Anti-entropy: who sends which part of the log to whom.
+//!
+//! Any two sites can trade logs, but if all did at once, a vessel would receive each entry nineteen
+//! times. So the receiver decides, by *pulling*:
+//!
+//! - A site and the primary *follow* each other: a pull that never ends.
+//! - Two sites that both reach the primary say nothing more after their first status.
+//! - Otherwise they announce what they get, and pull once when the other has news.
+//! - No site has two pulls catching up on the same news: the commits, or one site's entries.
+
+mod feed;
+mod message;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use hawser_model::{Csn, SiteId};
+
+pub use message::{MAX_MESSAGE_BYTES, Message, Status};
+
+use crate::{Batch, Log, Vector};
+use feed::Feed;
+
+/// A site that returns gets its links back one by one. Pulling from the first to come up would
+/// make a dozen offices fetch the same backlog from one vessel, so they wait this long for the primary's.
+const PRIMARY_FIRST: Duration = Duration::from_secs(3);
+
+/// The least time between two announcements on one link.
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(100);
+
+/// How long a primary that has started cold waits for absent peers, which may have a longer commit log.
+const ADOPTION_WAIT: Duration = Duration::from_secs(6);
+
+/// The most origins that a peer may claim to know of.
+const MAX_ORIGINS: usize = 1 << 20;
+
+/// Anti-entropy over all of a site's links.
+///
+/// Report links and messages with `handle_*`, and take what is to be sent from [`Self::poll_message`].
+/// A batch that [`Self::handle_message`] returns must have been ingested before the same peer's next
+/// message is handled. If it is refused, the link must be dropped.
+pub struct Exchange {
+    key: SigningKey,
+    started: Duration,
+    peers: BTreeMap<SiteId, Peer>,
+    forks: BTreeSet<SiteId>,
+}
+
+/// Why a link should be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExchangeError {
+    /// See the message.
+    #[error("the peer broke the order of the protocol, or passed one of its bounds")]
+    Protocol,
+}
+
+#[derive(Default)]
+struct Peer {
+    connected: Duration,
+    /// Its latest status, with all origins.
+    heard: Option<Status>,
+    /// Ours as it knows it, with all origins, and when that was sent.
+    told: Option<(Status, Duration)>,
+    feed: Feed,
+    /// Its pull from us.
+    serving: Option<Pull>,
+    last_served: u64,
+    /// Our pull from it.
+    pulling: Option<Pull>,
+    last_pulled: u64,
+    /// The news that our pull is catching up on.
+    claims: BTreeSet<News>,
+    fork: Option<Fork>,
+}
+
+#[derive(Clone, Copy)]
+struct Pull {
+    number: u64,
+    follow: bool,
+    caught_up: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum News {
+    Commits,
+    EntriesOf(SiteId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fork {
+    Untold,
+    Told,
+}
+
+impl Exchange {
+    /// No links yet. `key` is the site's, and `now` is by a monotonic clock with any zero.
+    pub fn new(key: SigningKey, now: Duration) -> Self {
+        Self { key, started: now, peers: BTreeMap::new(), forks: BTreeSet::new() }
+    }
+
+    /// There is a new link to `peer`, in place of any other.
+    pub fn handle_connected(&mut self, now: Duration, peer: SiteId) {
+        self.peers.insert(peer, Peer { connected: now, ..Peer::default() });
+    }
+
+    /// The link to `peer` is lost.
+    pub fn handle_disconnected(&mut self, peer: SiteId) {
+        self.peers.remove(&peer);
+    }
+
+    /// Takes one message, and returns the batch in it, if any, for [`crate::Command::Ingest`].
+    pub fn handle_message(
+        &mut self,
+        log: &Log,
+        site: SiteId,
+        message: Message,
+    ) -> Result<Option<Batch>, ExchangeError> {
+        let Some(peer) = self.peers.get_mut(&site).filter(|peer| peer.fork.is_none()) else {
+            return Ok(None);
+        };
+        match message {
+            Message::Status(status) => {
+                let forked =
+                    log.chain_at(status.csn).map_or(log.is_committing(), |chain| chain != status.chain);
+                if forked {
+                    peer.fork = Some(Fork::Untold);
+                } else if status.csn <= log.csn() {
+                    self.forks.remove(&site);
+                }
+                peer.hear(status)?;
+            }
+            Message::Forked => peer.fork = Some(Fork::Told),
+            _ if peer.heard.is_none() => return Err(ExchangeError::Protocol),
+            Message::Pull { number, follow } if number > peer.last_served => {
+                (peer.last_served, peer.serving) = (number, Some(Pull { number, follow, caught_up: false }));
+            }
+            Message::Pull { .. } => {}
+            Message::Batch(batch) => {
+                peer.feed.has(&batch);
+                return Ok(Some(batch));
+            }
+            Message::CaughtUp(number) if number == peer.last_pulled => {
+                peer.pulling =
+                    peer.pulling.filter(|pull| pull.follow).map(|pull| Pull { caught_up: true, ..pull });
+                peer.claims.clear();
+            }
+            Message::CaughtUp(_) => {}
+        }
+        if peer.fork.is_some() {
+            peer.claims.clear();
+            self.forks.insert(site);
+        }
+        Ok(None)
+    }
+
+    /// The next message for a peer. Ask whenever its link has room, since nothing is queued here.
+    pub fn poll_message(&mut self, now: Duration, log: &Log, site: SiteId) -> Option<Message> {
+        let primary = log.view.genesis().primary.id;
+        let reaches_primary =
+            self.peers.get(&primary).is_some_and(|peer| peer.heard.is_some() && peer.fork.is_none());
+        let claimed: BTreeSet<News> =
+            self.peers.values().flat_map(|peer| peer.claims.iter().copied()).collect();
+        let peer = self.peers.get_mut(&site)?;
+        if let Some(fork) = &mut peer.fork {
+            return (std::mem::replace(fork, Fork::Told) == Fork::Untold).then_some(Message::Forked);
+        }
+        let quiet = reaches_primary && peer.heard.as_ref().is_some_and(|heard| heard.reaches_primary);
+        let follow = site == primary || log.is_primary();
+        let may_pull = peer.pulling.is_none() && !quiet && (follow || now >= peer.connected + PRIMARY_FIRST);
+        let news = if may_pull { peer.news(log) } else { None };
+        let news = news.filter(|news| (follow || !news.is_empty()) && news.is_disjoint(&claimed));
+
+        // A pull is answered by what its sender last said that it had, so that must be current.
+        let followed = peer.serving.is_some_and(|pull| pull.follow);
+        let announce_due = peer.told.as_ref().is_none_or(|(_, at)| now >= *at + ANNOUNCE_EVERY);
+        if let Some(status) =
+            peer.tell(now, log, reaches_primary, news.is_some() || !quiet && !followed && announce_due)
+        {
+            return Some(Message::Status(status));
+        }
+        if let Some(news) = news {
+            peer.last_pulled += 1;
+            (peer.pulling, peer.claims) =
+                (Some(Pull { number: peer.last_pulled, follow, caught_up: false }), news);
+            return Some(Message::Pull { number: peer.last_pulled, follow });
+        }
+        peer.serve(log, &self.key, quiet)
+    }
+
+    /// Whether this is a primary that has started cold, and has adopted any longer commit log within reach.
+    pub fn epoch_is_due(&self, now: Duration, log: &Log) -> bool {
+        if !log.is_primary() || log.is_committing() {
+            return false;
+        }
+        let heard = |site: &SiteId| self.peers.get(site).and_then(|peer| peer.heard.as_ref());
+        let all_heard =
+            || log.view.members().iter().all(|m| m.id == log.view.site() || heard(&m.id).is_some());
+        let mut sound = self.peers.values().filter(|peer| peer.fork.is_none());
+        sound.all(|peer| peer.heard.as_ref().is_none_or(|heard| heard.csn <= log.csn()))
+            && (now >= self.started + ADOPTION_WAIT || all_heard())
+    }
+
+    /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged with them.
+    pub fn forks(&self) -> impl Iterator<Item = SiteId> {
+        self.forks.iter().copied()
+    }
+}
+
+impl Peer {
+    fn hear(&mut self, mut status: Status) -> Result<(), ExchangeError> {
+        if self.heard.as_ref().is_some_and(|heard| status.number <= heard.number) {
+            return Ok(());
+        }
+        self.feed.csn = self.feed.csn.max(status.csn);
+        self.feed.held.merge(&status.held);
+        if let Some(earlier) = &self.heard {
+            status.held.merge(&earlier.held);
+        }
+        let bounded = status.held.heads().count() <= MAX_ORIGINS;
+        self.heard = Some(status);
+        if bounded { Ok(()) } else { Err(ExchangeError::Protocol) }
+    }
+
+    /// What the peer has and this site lacks, once it has said.
+    fn news(&self, log: &Log) -> Option<BTreeSet<News>> {
+        let (heard, held) = (self.heard.as_ref()?, log.held());
+        let entries = heard.held.beyond(&held).map(|head| News::EntriesOf(head.origin.site));
+        Some(entries.chain((heard.csn > log.csn()).then_some(News::Commits)).collect())
+    }
+
+    /// A status, if the site's role has changed, or if its log has and that is `wanted`.
+    fn tell(&mut self, now: Duration, log: &Log, reaches_primary: bool, wanted: bool) -> Option<Status> {
+        let (told, committing) = (self.told.as_ref().map(|(told, _)| told), log.is_committing());
+        let same_role =
+            told.is_some_and(|told| (told.reaches_primary, told.committing) == (reaches_primary, committing));
+        if same_role && !wanted {
+            return None;
+        }
+        let (csn, held, none) = (log.csn(), log.held(), Vector::default());
+        let advanced: Vector = held.beyond(told.map_or(&none, |told| &told.held)).collect();
+        if same_role && advanced == none && told.is_some_and(|told| told.csn == csn) {
+            return None;
+        }
+        let number = told.map_or(0, |told| told.number) + 1;
+        let status =
+            Status { number, csn, chain: log.head.chain, held: advanced, reaches_primary, committing };
+        self.told = Some((Status { held, ..status.clone() }, now));
+        Some(status)
+    }
+
+    fn serve(&mut self, log: &Log, key: &SigningKey, quiet: bool) -> Option<Message> {
+        let pull = self.serving.as_mut()?;
+        // Every commit comes from the primary, so none is sent back to it.
+        if self.heard.as_ref().is_some_and(|heard| heard.committing) {
+            self.feed.csn = Csn::max(self.feed.csn, log.csn());
+        }
+        if let Some(batch) = (!quiet).then(|| self.feed.next(log, key)).flatten() {
+            return Some(Message::Batch(batch));
+        }
+        let Pull { number, follow, caught_up } = std::mem::replace(pull, Pull { caught_up: true, ..*pull });
+        self.serving.take_if(|_| !follow);
+        (!caught_up).then_some(Message::CaughtUp(number))
+    }
+}

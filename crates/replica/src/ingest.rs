@@ -1,0 +1,179 @@
+//! Taking in a batch from a peer. Nothing in it is trusted, and an error undoes all of it.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{Action, Body, Entry, EntryId, FleetChange, Genesis, Member, ObjectId, Op, Seen};
+use hawser_tree::rules::Inapplicable;
+use hawser_tree::storage::{Key, Table};
+use hawser_tree::{Tree, View};
+
+use crate::batch::{Batch, BatchError, Commits, MAX_ENTRIES, Run};
+use crate::chain::Statement;
+use crate::log::{CommitRow, EntryRow, OriginRow};
+use crate::writer::Writer;
+
+pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batch: &Batch) -> Result<(), BatchError> {
+    if batch.weight() > MAX_ENTRIES {
+        return Err(BatchError::Size);
+    }
+    let genesis = tree.view().genesis().clone();
+    let mut intake = Intake { tree, writer, genesis, made: BTreeMap::new() };
+    batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
+    batch.tentative.iter().try_for_each(|run| intake.run(run))?;
+
+    let Intake { tree, writer, made, .. } = intake;
+    writer.replay.settle(tree);
+    for (seen, _) in made.into_iter().filter(|(_, body)| body.bytes_apart().is_none()) {
+        tree.land(seen);
+    }
+    Ok(())
+}
+
+struct Intake<'t, 'a> {
+    tree: &'t mut Tree<'a>,
+    writer: &'t mut Writer,
+    genesis: Genesis,
+    /// The versions that this batch has made. The tree shows them only once replay has settled.
+    made: BTreeMap<Seen, Body>,
+}
+
+impl Intake<'_, '_> {
+    fn commits(&mut self, commits: &Commits) -> Result<(), BatchError> {
+        let held = self.writer.head.csn;
+        if commits.runs.is_empty() || commits.runs.iter().any(|run| run.count() == 0) {
+            return Err(BatchError::Size);
+        } else if commits.first > held.next() || commits.first.0 == 0 {
+            return Err(BatchError::CommitGap { first: commits.first, held });
+        } else if commits.last() <= held {
+            return Ok(());
+        } else if self.writer.head.committing {
+            return Err(BatchError::Forked);
+        }
+        let all = commits.runs.iter().flat_map(|run| {
+            let sent = (0..run.held).map(|_| None).chain(run.entries.iter().map(Some));
+            sent.zip(0..)
+                .map(|(entry, n)| (EntryId { seq: run.first.seq.saturating_add(n), ..run.first }, entry))
+        });
+        // Another peer may have sent the start of it. If that differed, the signature will not match.
+        for (id, sent) in all.skip((held.next().0 - commits.first.0) as usize) {
+            match (EntryRow::load(self.tree.rows(), id), sent) {
+                (Some(row), _) => self.writer.commit(self.tree, &row)?,
+                (None, Some(entry)) if entry.id == id => {
+                    self.admit(entry)?;
+                    self.writer.add_committed(self.tree, entry.clone())?;
+                }
+                (None, _) => return Err(BatchError::OutOfOrder(id)),
+            }
+        }
+        let (head, signature) = (self.writer.head, commits.signature);
+        if !Statement::Commits(head.csn, head.chain).is_signed(
+            self.genesis.fleet,
+            &self.genesis.primary.key,
+            signature,
+        ) {
+            return Err(BatchError::ForgedCommits);
+        }
+        let last = CommitRow::load(self.tree.rows(), head.csn).expect("just committed");
+        let signed = CommitRow { signature: Some(signature), ..last };
+        self.tree.txn().put(Table::Commits, Key::new().number(head.csn.0), &signed);
+        Ok(())
+    }
+
+    fn run(&mut self, run: &Run) -> Result<(), BatchError> {
+        let last = run.entries.last().ok_or(BatchError::Size)?.id;
+        if let Some(stray) = run.entries.iter().find(|entry| entry.id.origin != last.origin) {
+            return Err(BatchError::OutOfOrder(stray.id));
+        }
+        let origin = OriginRow::load(self.tree.rows(), last.origin);
+        if last.seq <= origin.held && last.seq > 0 {
+            return Ok(());
+        }
+        let new = || run.entries.iter().skip_while(|entry| (1..=origin.held).contains(&entry.id.seq));
+        let number = self.writer.head.next_run;
+        for entry in new() {
+            self.admit(entry)?;
+            if self.writer.head.committing {
+                self.writer.add_committed(self.tree, entry.clone())?;
+            } else {
+                self.writer.add_tentative(self.tree, entry.clone(), number);
+            }
+        }
+        let author = self.tree.view().member(last.origin.site).ok_or(BatchError::Stranger(last))?;
+        let statement = Statement::Entries(last, OriginRow::load(self.tree.rows(), last.origin).chain);
+        if !statement.is_signed(self.genesis.fleet, &author.key, run.signature) {
+            return Err(BatchError::ForgedEntries(author.id));
+        }
+        if !self.writer.head.committing {
+            self.writer.end_run(self.tree, number, last, Some(run.signature));
+        }
+        Ok(())
+    }
+
+    /// Checks that an entry is well formed, is its author's to make, and follows from what is held.
+    fn admit(&mut self, entry: &Entry) -> Result<(), BatchError> {
+        let (id, view) = (entry.id, self.tree.view());
+        entry.check().map_err(|error| BatchError::Malformed(id, error))?;
+        view.member(id.origin.site).ok_or(BatchError::Stranger(id))?;
+        let origin = OriginRow::load(self.tree.rows(), id.origin);
+        // Its author had nothing that is not here too, so its timestamp is at most one ahead.
+        let timely = origin.lamport < entry.lamport && entry.lamport.0 <= self.writer.head.lamport.0 + 1;
+        if id.seq != origin.held + 1 || !timely {
+            return Err(BatchError::OutOfOrder(id));
+        }
+        let for_primary = entry.ashore
+            || entry.ops.iter().any(|op| op.action == Action::Stored)
+            || matches!(entry.fleet, Some(FleetChange::Admit(_) | FleetChange::OpenEpoch(_)));
+        if for_primary && id.origin.site != self.genesis.primary.id {
+            return Err(BatchError::NotPrimary(id));
+        }
+        if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if !may_admit(&view, member)) {
+            return Err(BatchError::BadAdmission(id));
+        }
+        for op in &entry.ops {
+            let made = follows(&view, &self.made, op).map_err(|error| BatchError::Inapplicable(id, error))?;
+            self.made.extend(made);
+        }
+        Ok(())
+    }
+}
+
+/// Whether a site could be admitted. A site that has joined knows of itself before it reads its admission.
+pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
+    let compatible = |old: &Member| {
+        let same_name = old.name.as_str().eq_ignore_ascii_case(new.name.as_str());
+        if old.id == new.id { old.key == new.key && same_name } else { !same_name }
+    };
+    new.id == new.key.site_id() && view.members().iter().all(compatible)
+}
+
+/// Checks that all that `op` names exists, and returns the version that it makes. Whether something
+/// exists does not depend on the order of entries, so every site decides this alike.
+fn follows(view: &View, made: &BTreeMap<Seen, Body>, op: &Op) -> Result<Option<(Seen, Body)>, Inapplicable> {
+    let is_directory = |seen: Seen| {
+        let held = || Some(view.find(&view.object(seen.object)?, seen)?.version.body.is_directory());
+        made.get(&seen).map(Body::is_directory).or_else(held)
+    };
+    let expect = |seen: Seen, directory: bool| match is_directory(seen) {
+        None => Err(Inapplicable::Unknown),
+        Some(is) if is != directory => Err(Inapplicable::WrongKind),
+        Some(_) => Ok(()),
+    };
+    let parent = |object: ObjectId| expect(Seen { object, version: object.0 }, true);
+    let fresh = |seen: Seen, body: &Body| match is_directory(seen) {
+        None => Ok(Some((seen, body.clone()))),
+        Some(_) => Err(Inapplicable::Duplicate),
+    };
+    match &op.action {
+        Action::Create { place, body, .. } => parent(place.parent).and_then(|()| fresh(op.seen, body)),
+        Action::Write { version, body, .. } => {
+            expect(op.seen, false).and_then(|()| fresh(Seen { version: *version, ..op.seen }, body))
+        }
+        action => {
+            is_directory(op.seen).ok_or(Inapplicable::Unknown)?;
+            if let Action::Move { to, .. } = action {
+                parent(to.parent)?;
+            }
+            Ok(None)
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! One site's replica: its logs, the commit order, rollback and replay, and anti-entropy.
+//!
+//! A site shows the committed entries in CSN order, then the tentative ones that it holds, its own
+//! and other sites', in timestamp order. [`execute`] is the only way that its state changes.
+//! [`Exchange`] decides what to say to peers, and hands what they send back as a [`Command`].
+//! Neither has a clock, a thread or a socket.
+
+mod batch;
+mod chain;
+mod command;
+mod exchange;
+mod ingest;
+mod log;
+mod replay;
+mod status;
+mod vector;
+mod writer;
+
+pub use batch::{Batch, BatchError, CommitRun, Commits, Run};
+pub use chain::{Chain, Signature};
+pub use command::{Command, Executed, FleetError, Refusal, Reply, execute, is_started};
+pub use exchange::{Exchange, ExchangeError, MAX_MESSAGE_BYTES, Message, Status};
+pub use log::Log;
+pub use vector::Vector;

@@ -1,0 +1,192 @@
+//! The logs as they are stored, and reading them.
+//!
+//! An entry is stored once, under its name. Committing it adds a row that points to it. Tentative
+//! entries are also listed in the order in which they arrived, which is the order to pass them on in.
+
+use hawser_model::{Csn, Entry, EntryId, Lamport, Origin};
+use hawser_tree::View;
+use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, Signature, Vector};
+
+pub(crate) const HEAD_KEY: &[u8] = b"log";
+
+/// Where the logs end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub csn: Csn,
+    pub chain: Chain,
+    pub epoch: u64,
+    /// This is the primary site, and its epoch is open.
+    pub committing: bool,
+    /// The greatest timestamp held.
+    pub lamport: Lamport,
+    pub tentative_entries: u64,
+    /// No run has a lower number. Scans start here, to pass no deleted rows.
+    pub first_run: u64,
+    pub next_run: u64,
+}
+
+/// How much of one origin's log is here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OriginRow {
+    pub held: u64,
+    pub committed: u64,
+    /// Of the last entry held.
+    pub lamport: Lamport,
+    /// After the last entry held.
+    pub chain: Chain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryRow {
+    pub entry: Entry,
+    /// Its origin's chain after it.
+    pub chain: Chain,
+    /// The run that it arrived in, if it arrived tentative.
+    pub run: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommitRow {
+    pub entry: EntryId,
+    /// The commit chain after it.
+    pub chain: Chain,
+    /// Where a batch ended. The primary stores none, since it can sign anywhere.
+    pub signature: Option<Signature>,
+}
+
+/// Tentative entries of one origin that arrived together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunRow {
+    pub last: EntryId,
+    /// `None` for entries made here, which this site can sign anywhere.
+    pub signature: Option<Signature>,
+}
+
+/// A site's logs, in one consistent state.
+pub struct Log<'a> {
+    pub(crate) rows: &'a dyn Rows,
+    pub(crate) view: View<'a>,
+    pub(crate) head: Head,
+}
+
+impl<'a> Log<'a> {
+    /// Reads the logs in `rows`.
+    ///
+    /// # Panics
+    /// Before [`crate::Command::Start`].
+    pub fn new(rows: &'a dyn Rows) -> Self {
+        Self { rows, view: View::new(rows), head: Head::load(rows) }
+    }
+
+    /// The highest CSN held.
+    pub fn csn(&self) -> Csn {
+        self.head.csn
+    }
+
+    /// How many entries are held and not known to be committed. Drafts are not entries yet.
+    pub fn tentative_entries(&self) -> u64 {
+        self.head.tentative_entries
+    }
+
+    /// Whether this is the primary site.
+    pub fn is_primary(&self) -> bool {
+        self.view.site() == self.view.genesis().primary.id
+    }
+
+    /// Whether this is the primary site, and it has opened an epoch since it last started cold.
+    pub fn is_committing(&self) -> bool {
+        self.head.committing
+    }
+
+    /// How often the primary is known to have started cold.
+    pub fn epoch(&self) -> u64 {
+        self.head.epoch
+    }
+
+    /// The origin of this site's next entry.
+    pub fn origin(&self) -> Origin {
+        self.view.origin()
+    }
+
+    /// The entries held.
+    pub fn held(&self) -> Vector {
+        self.origins().map(|(origin, row)| EntryId { origin, seq: row.held }).collect()
+    }
+
+    /// The entries known to be committed.
+    pub fn committed(&self) -> Vector {
+        self.origins().map(|(origin, row)| EntryId { origin, seq: row.committed }).collect()
+    }
+
+    /// One entry.
+    pub fn entry(&self, id: EntryId) -> Option<Entry> {
+        EntryRow::load(self.rows, id).map(|row| row.entry)
+    }
+
+    /// The entry committed at `csn`.
+    pub fn commit_at(&self, csn: Csn) -> Option<EntryId> {
+        CommitRow::load(self.rows, csn).map(|row| row.entry)
+    }
+
+    /// The commit chain after `csn`, if the log is that long.
+    pub(crate) fn chain_at(&self, csn: Csn) -> Option<Chain> {
+        if csn == Csn(0) {
+            Some(Chain::default())
+        } else {
+            CommitRow::load(self.rows, csn).map(|row| row.chain)
+        }
+    }
+
+    fn origins(&self) -> impl Iterator<Item = (Origin, OriginRow)> {
+        let rows = self.rows.scan(Table::Origins, &[], &[]);
+        rows.map(|(key, value)| (Key::split_origin(&key).0, decode_row(Table::Origins, &value)))
+    }
+}
+
+impl Head {
+    pub fn load(rows: &dyn Rows) -> Self {
+        load(rows, Table::Meta, HEAD_KEY).unwrap_or_default()
+    }
+}
+
+impl OriginRow {
+    pub fn load(rows: &dyn Rows, origin: Origin) -> Self {
+        load(rows, Table::Origins, Key::new().origin(origin)).unwrap_or_default()
+    }
+}
+
+impl EntryRow {
+    pub fn key(id: EntryId) -> Key {
+        Key::new().origin(id.origin).number(id.seq)
+    }
+
+    pub fn load(rows: &dyn Rows, id: EntryId) -> Option<Self> {
+        load(rows, Table::Log, Self::key(id))
+    }
+
+    /// For an entry that another row says is held.
+    pub fn held(rows: &dyn Rows, id: EntryId) -> Self {
+        Self::load(rows, id).unwrap_or_else(|| panic!("entry {id} is missing from the log"))
+    }
+}
+
+impl CommitRow {
+    pub fn load(rows: &dyn Rows, csn: Csn) -> Option<Self> {
+        load(rows, Table::Commits, Key::new().number(csn.0))
+    }
+}
+
+impl RunRow {
+    pub fn load(rows: &dyn Rows, number: u64) -> Option<Self> {
+        load(rows, Table::Runs, Key::new().number(number))
+    }
+
+    /// The runs from `first` on, with their numbers.
+    pub fn scan(rows: &dyn Rows, first: u64) -> impl Iterator<Item = (u64, Self)> {
+        let rows = rows.scan(Table::Runs, &[], Key::new().number(first).as_ref());
+        rows.map(|(key, value)| (Key::split_number(&key).0, decode_row(Table::Runs, &value)))
+    }
+}

@@ -1,0 +1,95 @@
+//! Queues of tentative operations on disk, in timestamp order.
+
+use hawser_model::{Lamport, ObjectId, Origin};
+use hawser_tree::rules::Context;
+use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// An operation's position among tentative ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Rank(Lamport, Origin, u64);
+
+/// Which queue.
+#[derive(Clone, Copy)]
+pub(super) enum Line {
+    /// The operations on one object.
+    Object(ObjectId),
+    /// The moves of all directories.
+    Moves,
+}
+
+/// What is known of a queue without reading it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Queue {
+    length: u64,
+    /// Nothing in it lies outside these. Reads start at the first, and so pass no deleted rows.
+    bounds: Option<(Rank, Rank)>,
+}
+
+impl Rank {
+    pub fn of(context: &Context) -> Self {
+        Self(context.arrival.lamport, context.arrival.origin, context.arrival.index)
+    }
+}
+
+impl Line {
+    fn table(self) -> Table {
+        match self {
+            Self::Object(_) => Table::Pending,
+            Self::Moves => Table::Moves,
+        }
+    }
+
+    fn prefix(self) -> Key {
+        match self {
+            Self::Object(id) => Key::of(id),
+            Self::Moves => Key::new(),
+        }
+    }
+
+    fn key(self, Rank(lamport, origin, index): Rank) -> Key {
+        self.prefix().number(lamport.0).origin(origin).number(index)
+    }
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Returns whether it went at the back.
+    pub fn insert<T: Serialize>(&mut self, txn: &mut Txn, line: Line, rank: Rank, value: &T) -> bool {
+        txn.put(line.table(), line.key(rank), value);
+        let (low, high) = self.bounds.unwrap_or((rank, rank));
+        *self = Self { length: self.length + 1, bounds: Some((low.min(rank), high.max(rank))) };
+        rank >= high
+    }
+
+    /// Returns whether it was at the front.
+    pub fn remove(&mut self, txn: &mut Txn, line: Line, rank: Rank) -> bool {
+        let (low, high) = self.bounds.expect("a tentative operation is in its queue");
+        let key = line.key(rank);
+        let first = || txn.scan(line.table(), line.prefix().as_ref(), line.key(low).as_ref()).next();
+        let at_front =
+            self.length == 1 || rank == low || first().is_some_and(|(first, _)| first == key.as_ref());
+        txn.delete(line.table(), key);
+        self.length -= 1;
+        self.bounds = (self.length > 0).then_some((if at_front { rank } else { low }, high));
+        at_front
+    }
+
+    pub fn read<'r, T: DeserializeOwned>(
+        &self,
+        rows: &'r dyn Rows,
+        line: Line,
+    ) -> impl Iterator<Item = T> + use<'r, T> {
+        let rows = self
+            .bounds
+            .map(|(low, _)| rows.scan(line.table(), line.prefix().as_ref(), line.key(low).as_ref()));
+        rows.into_iter()
+            .flatten()
+            .take(self.length as usize)
+            .map(move |(_, value)| decode_row(line.table(), &value))
+    }
+}

@@ -1,0 +1,40 @@
+//! Whether a file is safe ashore.
+
+use hawser_model::{ObjectId, Place, Seen};
+use hawser_tree::{CallError, Ino, Object};
+
+use crate::Log;
+use crate::replay::Base;
+
+impl Log<'_> {
+    /// Whether the version shown, its name and those of all its ancestors have CSNs, and the primary
+    /// holds its bytes. Anything less is tentative. Of things that have merged, one is enough.
+    pub fn is_committed(&self, ino: Ino) -> Result<bool, CallError> {
+        let members = self.view.members_of(ino)?;
+        Ok(members
+            .iter()
+            .any(|(seen, place)| self.is_ashore(*seen, place) && self.ancestors_are_ashore(place.parent)))
+    }
+
+    fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
+        let Some(object) = self.committed_state(seen.object) else { return false };
+        let Some(found) = self.view.find(&object, seen) else { return false };
+        found.version.stored && object.branches[found.branch].place == *shown
+    }
+
+    fn ancestors_are_ashore(&self, mut directory: ObjectId) -> bool {
+        while directory != ObjectId::ROOT {
+            let shown =
+                self.view.object(directory).expect("a shown directory is in the log").trunk().place.clone();
+            if self.committed_state(directory).is_none_or(|committed| committed.trunk().place != shown) {
+                return false;
+            }
+            directory = shown.parent;
+        }
+        true
+    }
+
+    fn committed_state(&self, id: ObjectId) -> Option<Object> {
+        Base::load(self.rows, id).map_or_else(|| self.view.object(id), |base| base.object)
+    }
+}

@@ -1,0 +1,172 @@
+//! Adding to the logs. Nothing here checks an entry; see [`crate::ingest`].
+
+use hawser_model::{Entry, EntryId, FleetChange, Lamport, Member, Op};
+use hawser_tree::storage::{Key, Table};
+use hawser_tree::{Journal, Tree};
+
+use crate::Signature;
+use crate::batch::{BatchError, TARGET_ENTRIES};
+use crate::log::{CommitRow, EntryRow, HEAD_KEY, Head, OriginRow, RunRow};
+use crate::replay::Replay;
+
+/// The logs while one command adds to them.
+pub(crate) struct Writer {
+    pub head: Head,
+    pub replay: Replay,
+    pub is_primary: bool,
+    loaded: Head,
+}
+
+impl Writer {
+    pub fn open(tree: &Tree) -> Self {
+        let (head, view) = (Head::load(tree.rows()), tree.view());
+        Self {
+            head,
+            loaded: head,
+            replay: Replay::default(),
+            is_primary: view.site() == view.genesis().primary.id,
+        }
+    }
+
+    /// Returns whether there is anything new to tell peers.
+    pub fn finish(mut self, tree: &mut Tree) -> bool {
+        self.replay.settle(tree);
+        let changed = self.head != self.loaded;
+        if changed {
+            tree.txn().put(Table::Meta, HEAD_KEY, &self.head);
+        }
+        changed
+    }
+
+    /// Logs this site's next entry.
+    pub fn write(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) {
+        let origin = tree.view().origin();
+        let id = EntryId { origin, seq: OriginRow::load(tree.rows(), origin).held + 1 };
+        let lamport = Lamport(self.head.lamport.0 + 1);
+        let entry = Entry {
+            id,
+            lamport,
+            wall_seconds: tree.now().parts().0,
+            uid,
+            ashore: self.is_primary,
+            ops,
+            fleet,
+        };
+        debug_assert_eq!(entry.check(), Ok(()), "{entry:?}");
+
+        if self.head.committing {
+            self.add_committed(tree, entry).expect("an entry made from what is shown applies to it");
+        } else {
+            // Entries made here with nothing arriving between them are one run.
+            let newest = self.head.next_run.checked_sub(1);
+            let own =
+                |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
+            let run = newest.filter(own).unwrap_or(self.head.next_run);
+            self.add_tentative(tree, entry, run);
+            self.end_run(tree, run, id, None);
+        }
+        self.replay.settle(tree);
+    }
+
+    /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.
+    pub fn add_tentative(&mut self, tree: &mut Tree, entry: Entry, run: u64) {
+        self.replay.add_tentative(tree, &entry);
+        self.head.tentative_entries += 1;
+        self.hold(tree, entry, Some(run));
+    }
+
+    pub fn end_run(&mut self, tree: &mut Tree, run: u64, last: EntryId, signature: Option<Signature>) {
+        tree.txn().put(Table::Runs, Key::new().number(run), &RunRow { last, signature });
+        self.head.next_run = run + 1;
+    }
+
+    /// Adds the next entry of its origin at the next CSN.
+    pub fn add_committed(&mut self, tree: &mut Tree, entry: Entry) -> Result<(), BatchError> {
+        let row = self.hold(tree, entry, None);
+        self.commit(tree, &row)
+    }
+
+    /// Gives the next CSN to an entry that is held.
+    pub fn commit(&mut self, tree: &mut Tree, row: &EntryRow) -> Result<(), BatchError> {
+        let id = row.entry.id;
+        let mut origin = OriginRow::load(tree.rows(), id.origin);
+        if id.seq != origin.committed + 1 {
+            return Err(BatchError::OutOfOrder(id));
+        }
+        origin.committed = id.seq;
+        tree.txn().put(Table::Origins, Key::new().origin(id.origin), &origin);
+
+        (self.head.csn, self.head.chain) = (self.head.csn.next(), self.head.chain.with_commit(row.chain));
+        let commit = CommitRow { entry: id, chain: self.head.chain, signature: None };
+        tree.txn().put(Table::Commits, Key::new().number(self.head.csn.0), &commit);
+        if let Some(FleetChange::OpenEpoch(epoch)) = row.entry.fleet {
+            self.head.epoch = epoch;
+        }
+        if let Some(run) = row.run {
+            self.leave_run(tree, run, id);
+        }
+        let applied = self.replay.commit(tree, &row.entry, self.head.csn, row.run.is_some());
+        applied.map_err(|error| BatchError::Inapplicable(id, error))
+    }
+
+    /// Commits one slice of what gathered while the primary was not committing, and once that is
+    /// all done, opens the next epoch.
+    pub fn open_epoch(&mut self, tree: &mut Tree) -> Result<(), BatchError> {
+        for _ in 0..TARGET_ENTRIES {
+            let Some((_, run)) = RunRow::scan(tree.rows(), self.head.first_run).next() else {
+                self.replay.settle(tree);
+                self.head.committing = true;
+                self.write(tree, 0, Vec::new(), Some(FleetChange::OpenEpoch(self.head.epoch + 1)));
+                break;
+            };
+            let next =
+                EntryId { seq: OriginRow::load(tree.rows(), run.last.origin).committed + 1, ..run.last };
+            let row = EntryRow::held(tree.rows(), next);
+            self.commit(tree, &row)?;
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, tree: &mut Tree, entry: Entry, run: Option<u64>) -> EntryRow {
+        let (id, lamport) = (entry.id, entry.lamport);
+        let origin = OriginRow::load(tree.rows(), id.origin);
+        let chain = origin.chain.with_entry(&entry);
+        tree.txn().put(
+            Table::Origins,
+            Key::new().origin(id.origin),
+            &OriginRow { held: id.seq, lamport, chain, ..origin },
+        );
+        self.head.lamport = self.head.lamport.max(lamport);
+        // Each of these has one possible author, so it need not wait for its place in the order.
+        match &entry.fleet {
+            Some(FleetChange::Admit(member)) if tree.view().member(member.id).is_none() => {
+                tree.put_member(member)
+            }
+            Some(FleetChange::Addresses(addresses)) => {
+                let member = tree.view().member(id.origin.site).expect("entries come from members");
+                tree.put_member(&Member { addresses: addresses.clone(), ..member });
+            }
+            _ => {}
+        }
+        let row = EntryRow { entry, chain, run };
+        tree.txn().put(Table::Log, EntryRow::key(id), &row);
+        row
+    }
+
+    fn leave_run(&mut self, tree: &mut Tree, run: u64, id: EntryId) {
+        self.head.tentative_entries -= 1;
+        if RunRow::load(tree.rows(), run).is_some_and(|row| row.last == id) {
+            tree.txn().delete(Table::Runs, Key::new().number(run));
+            if run == self.head.first_run {
+                let next = RunRow::scan(tree.rows(), run).next();
+                self.head.first_run = next.map_or(self.head.next_run, |(number, _)| number);
+            }
+        }
+    }
+}
+
+impl Journal for Writer {
+    fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.write(tree, uid, ops, None);
+    }
+}

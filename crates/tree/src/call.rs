@@ -1,0 +1,167 @@
+//! What a program at this site can ask of the tree, and what it hears back.
+//!
+//! Calls act on what is shown, and have exactly their POSIX effect on it. Permissions are the
+//! caller's to check.
+
+use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Seen, Time};
+use serde::{Deserialize, Serialize};
+
+/// An inode number: the same on every node of a site, meaningless at any other, and never reused.
+///
+/// It follows local renames and saves as POSIX says. A version from another site gets a new one,
+/// as if it had been renamed into place, so only this site ever changes the bytes under a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ino(pub u64);
+
+impl Ino {
+    /// The root directory.
+    pub const ROOT: Self = Self(1);
+}
+
+/// A name in a shown directory.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct At {
+    /// The directory.
+    pub dir: Ino,
+    /// The name.
+    pub name: Name,
+}
+
+/// A change that a program at this site asks for.
+///
+/// A `basis` is the version that the calling process last read or saved under the name that it is
+/// now writing. If another site's version has taken that name since, the process has not seen it:
+/// the call keeps that version as a conflict copy instead of replacing it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// Makes a file, directory, link or special file under a free name.
+    Create {
+        /// Where.
+        at: At,
+        /// What. A regular file usually starts as [`Content::EMPTY`].
+        body: Body,
+        /// Its attributes.
+        attrs: Attrs,
+        /// The node that has it open. Other sites see nothing of it until that node lets go.
+        held_by: Option<NodeId>,
+        /// Matters if the name was vacated a moment ago, which makes this a save by replacement.
+        basis: Option<Seen>,
+    },
+    /// Gives a regular file new content.
+    Save(Save),
+    /// A node has closed its last handle on a file that it held.
+    Release {
+        /// The file.
+        ino: Ino,
+        /// The node.
+        node: NodeId,
+    },
+    /// Removes anything but a directory.
+    Unlink(At),
+    /// Removes an empty directory.
+    RemoveDir(At),
+    /// Moves or renames.
+    Rename {
+        /// The old name.
+        from: At,
+        /// The new name.
+        to: At,
+        /// What to do if the new name is taken.
+        mode: RenameMode,
+        /// The basis for `to`.
+        basis: Option<Seen>,
+    },
+    /// Changes attributes.
+    SetAttrs {
+        /// Of what.
+        ino: Ino,
+        /// The changes, in order.
+        changes: Vec<AttrChange>,
+        /// A new access time, which stays at this site.
+        atime: Option<Time>,
+    },
+}
+
+/// The arguments of [`Call::Save`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    /// The file. If another site has replaced or deleted it, the save brings this number back.
+    pub ino: Ino,
+    /// Its new bytes, already durable at this site.
+    pub content: Content,
+    /// Its new modification time.
+    pub mtime: Time,
+    /// The bytes that the new ones were made from. If the file now has others, the call fails with
+    /// [`CallError::Changed`], for the caller to apply its ranges to those.
+    pub built_on: Option<Content>,
+    /// See [`Call`]. When `ino` is no longer shown, this must be the version that the handle has.
+    pub basis: Option<Seen>,
+    /// `Some` for a close, which may not be the last: other sites do not see it until this node
+    /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
+    pub held_by: Option<NodeId>,
+    /// The file has become a conflict copy since it was opened, and takes its name back.
+    pub reclaim: bool,
+}
+
+/// What a rename does when the new name is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    /// Replaces it.
+    Replace,
+    /// Fails.
+    NoReplace,
+    /// Swaps the two, and fails if it is free.
+    Exchange,
+}
+
+/// Why a call or a read failed. A failed call changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    /// `ENOENT`.
+    #[error("no such file or directory")]
+    NotFound,
+    /// `EEXIST`.
+    #[error("the name is taken")]
+    Exists,
+    /// `ENOTDIR`.
+    #[error("not a directory")]
+    NotDirectory,
+    /// `EISDIR`.
+    #[error("is a directory")]
+    IsDirectory,
+    /// `ENOTEMPTY`.
+    #[error("the directory is not empty")]
+    NotEmpty,
+    /// `EINVAL`: a directory moved into itself, a save to a link, or a value out of range.
+    #[error("invalid argument")]
+    Invalid,
+    /// `ENOSPC`, as on ext4: one file's extended attributes would pass their bound.
+    #[error("the file has too many extended attributes")]
+    AttrsTooLarge,
+    /// See [`Save::built_on`].
+    #[error("the file was saved by someone else at this site meanwhile")]
+    Changed,
+    /// The file was unlinked at this site, so as on any file system the save has nowhere to go.
+    #[error("the file has been unlinked")]
+    Unlinked,
+    /// The site no longer knows the file. The caller must keep the content under some other name.
+    #[error("the file is no longer known")]
+    Forgotten,
+}
+
+/// Something that a command changed, for whoever caches the tree or waits on it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// An inode's content, attributes or name changed, or it is no longer shown.
+    Inode(Ino),
+    /// A name was made, removed or given to another inode. Its directory's times changed too.
+    Name(At),
+    /// Any name in a directory may have changed, because conflict names are involved.
+    Listing(Ino),
+    /// Any name anywhere may have changed, because directories have merged or parted.
+    Reshuffled,
+    /// A call at this site unlinked or replaced an inode, so saves to it have nowhere to go.
+    Unlinked(Ino),
+    /// The bytes that an object is waiting for have changed; see [`crate::View::wants_of`].
+    Wants(hawser_model::ObjectId),
+}

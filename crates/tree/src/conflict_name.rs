@@ -1,0 +1,123 @@
+//! The names of conflict copies: `hull (conflict from Skarv 2027-01-04 k3f9).dwg`.
+//!
+//! They are not stored, so a lookup has to get from such a name back to the place that it is a copy
+//! of. Usually the name spells that out. A stem that had to be shortened ends in a hash of the whole
+//! name instead, which also keeps apart the copies of two long names that begin alike.
+
+use hawser_model::{MAX_NAME_BYTES, Name, NameRules, Time, VersionId, codec};
+
+const MARKER: &[u8] = b" (conflict from ";
+const MAX_EXTENSION_BYTES: usize = 16;
+const TAG_DIGITS: usize = 4;
+const HASH_DIGITS: usize = 13;
+const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
+
+/// What tells one copy from another.
+pub(crate) struct Label<'a> {
+    pub site: &'a str,
+    pub time: Time,
+    pub line: VersionId,
+}
+
+/// The name for a copy of `wanted`. If it is taken, the next `attempt` gives another.
+pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u32) -> Name {
+    let wanted = wanted.as_bytes();
+    let dot = wanted.iter().rposition(|&byte| byte == b'.');
+    let dot = dot.filter(|&dot| dot > 0 && wanted.len() - dot <= MAX_EXTENSION_BYTES);
+    let (stem, extension) = wanted.split_at(dot.unwrap_or(wanted.len()));
+
+    let tag = digits(&codec::encode(&(label.line, attempt)), TAG_DIGITS);
+    let label = format!("{} {} ", label.site, label.time.date());
+    let tail = [MARKER, label.as_bytes(), &tag, b")", extension].concat();
+
+    let name = if stem.len() + tail.len() <= MAX_NAME_BYTES && split_hash(&rules.key(stem)).is_none() {
+        [stem, &tail].concat()
+    } else {
+        let key = rules.key(wanted);
+        let room = stem.len().min(MAX_NAME_BYTES - tail.len() - 1 - HASH_DIGITS);
+        let splits_character = |cut: usize| stem.get(cut).is_some_and(|byte| byte & 0xc0 == 0x80);
+        let cut =
+            (0..=room).rev().find(|&cut| !splits_character(cut) && key.starts_with(&rules.key(&stem[..cut])));
+        [&stem[..cut.unwrap_or(0)], b"~", &digits(&key, HASH_DIGITS), &tail].concat()
+    };
+    Name::new(name).expect("it was cut to fit, and all its parts come from valid names")
+}
+
+/// The key of the name that a conflict name was derived from.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Original<'a> {
+    Exactly(Vec<u8>),
+    /// It starts with `prefix`; see [`has_hash`].
+    Shortened {
+        prefix: &'a [u8],
+        hash: &'a [u8],
+    },
+}
+
+/// Reads the key of a name as a conflict name, if it has that form.
+pub(crate) fn parse(key: &[u8]) -> Option<Original<'_>> {
+    let (stem, tail) = key.split_at(key.windows(MARKER.len()).rposition(|window| window == MARKER)?);
+    let extension = &tail[tail.iter().position(|&byte| byte == b')')? + 1..];
+    Some(match split_hash(stem) {
+        Some((prefix, hash)) => Original::Shortened { prefix, hash },
+        None => Original::Exactly([stem, extension].concat()),
+    })
+}
+
+/// Whether `key` is the one that a shortened name stands for.
+pub(crate) fn has_hash(key: &[u8], hash: &[u8]) -> bool {
+    digits(key, HASH_DIGITS) == hash
+}
+
+fn split_hash(stem: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (prefix, hash) = stem.split_at(stem.len().checked_sub(HASH_DIGITS)?);
+    Some((prefix.strip_suffix(b"~")?, hash)).filter(|_| hash.iter().all(|digit| DIGITS.contains(digit)))
+}
+
+fn digits(of: &[u8], count: usize) -> Vec<u8> {
+    blake3::hash(of).as_bytes()[..count].iter().map(|byte| DIGITS[usize::from(byte % 32)]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::ObjectId;
+
+    use super::*;
+
+    fn copy_of(rules: NameRules, name: &str) -> Name {
+        let label = Label { site: "Skarv", time: Time::from_parts(1_799_058_805, 0), line: ObjectId::ROOT.0 };
+        derive(rules, &Name::new(name).unwrap(), &label, 0)
+    }
+
+    #[test]
+    fn a_copy_keeps_its_extension_and_leads_back_to_its_original() {
+        for (name, stem, extension) in
+            [("hull.dwg", "hull", ".dwg"), (".profile", ".profile", ""), ("a.b.c", "a.b", ".c")]
+        {
+            let copy = copy_of(NameRules::Exact, name);
+            assert!(
+                copy.to_string().starts_with(&format!("{stem} (conflict from Skarv 2027-01-04 ")),
+                "{copy}"
+            );
+            assert!(copy.to_string().ends_with(&format!("){extension}")), "{copy}");
+            assert_eq!(parse(copy.as_bytes()), Some(Original::Exactly(name.into())));
+        }
+    }
+
+    #[test]
+    fn a_long_name_is_cut_between_characters_and_can_still_be_found() {
+        for rules in [NameRules::Exact, NameRules::Folded] {
+            for name in
+                ["\u{c5}".repeat(125) + "x.dwg", "A\u{30a}\u{323}".repeat(51), "x~0123456789abc".to_owned()]
+            {
+                let copy = copy_of(rules, &name);
+                assert!(std::str::from_utf8(copy.as_bytes()).is_ok());
+                let (key, original) = (rules.key(copy.as_bytes()), rules.key(name.as_bytes()));
+                let Some(Original::Shortened { prefix, hash }) = parse(&key) else {
+                    panic!("{copy} is not shortened")
+                };
+                assert!(!prefix.is_empty() && original.starts_with(prefix) && has_hash(&original, hash));
+            }
+        }
+    }
+}

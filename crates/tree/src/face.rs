@@ -1,0 +1,75 @@
+//! One version of an object, as this site shows it.
+
+use hawser_model::{Attrs, Body, Name, ObjectId, Place, Seen, Time, VersionId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Ino;
+use crate::object::{Arrival, Note, Object, OldVersion, Stamp};
+
+/// A version together with the place and attributes of its branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Face {
+    pub seen: Seen,
+    /// The first version of its branch, which tells its conflict name from others.
+    pub line: VersionId,
+    pub ino: Ino,
+    pub place: Place,
+    pub arrival: Arrival,
+    pub pinned_from: Option<Name>,
+    pub body: Body,
+    pub mtime: Time,
+    pub attrs: Attrs,
+    pub author: Stamp,
+    /// Who removed this directory, which is shown only because something is in it.
+    pub removed_by: Option<Stamp>,
+    pub notes: Vec<Note>,
+}
+
+impl Face {
+    pub fn new(id: ObjectId, object: &Object, found: &OldVersion, ino: Ino) -> Self {
+        let (branch, version) = (&object.branches[found.branch], &found.version);
+        let touched = branch.late_touch.filter(|(touched, _)| *touched == version.id);
+        Self {
+            seen: Seen { object: id, version: version.id },
+            line: branch.fork.map_or(id.0, |(first, _)| first),
+            ino,
+            place: branch.place.clone(),
+            arrival: branch.arrival,
+            pinned_from: branch.pinned_from.clone(),
+            body: version.body.clone(),
+            mtime: touched.map_or(version.mtime, |(_, mtime)| mtime),
+            attrs: branch.attrs.clone(),
+            author: version.by,
+            removed_by: branch.removal().map(|removal| removal.by),
+            notes: branch.notes.clone(),
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.body.is_directory()
+    }
+
+    /// Whether the two, wanting one place, show as one thing.
+    pub fn merges_with(&self, other: &Self) -> bool {
+        self.body == other.body && self.attrs.same_access(&other.attrs)
+    }
+
+    /// Whether a program could tell them apart, inode numbers aside.
+    pub fn looks_like(&self, other: &Self) -> bool {
+        (&self.place, &self.body, self.mtime, &self.attrs)
+            == (&other.place, &other.body, other.mtime, &other.attrs)
+    }
+
+    /// Whether it has a conflict record of its own. Clashes of names are derived instead.
+    pub fn is_noted(&self) -> bool {
+        !self.notes.is_empty() || self.pinned_from.is_some() || self.removed_by.is_some()
+    }
+
+    /// Its term in the tree's digest. The arrival is in it because it decides who keeps a name.
+    pub fn hash(&self) -> u128 {
+        let shown =
+            (self.seen.object, self.line, &self.place, &self.arrival, &self.body, self.mtime, &self.attrs);
+        let hash = blake3::hash(&codec::encode(&shown));
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}

@@ -1,0 +1,237 @@
+//! The tables that are derived from records. They change only here, by the difference between a
+//! record's old and new state.
+
+use std::collections::{BTreeMap, HashSet};
+
+use hawser_model::{Kind, Name, ObjectId, Place};
+use serde::{Deserialize, Serialize};
+
+use crate::face::Face;
+use crate::object::Branch;
+use crate::record::Record;
+use crate::storage::{Key, Table, load};
+use crate::{At, Digest, Event, Ino, Totals, Tree, View, conflict_name};
+
+/// One of the faces that want a place: enough to list it without reading its record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenant {
+    pub object: ObjectId,
+    pub ino: Ino,
+    pub kind: Kind,
+    /// Its name, if that is not the same bytes as the row's key.
+    pub spelling: Option<Name>,
+}
+
+impl Tree<'_> {
+    /// Writes a record, and all that follows from it.
+    pub(crate) fn store(&mut self, id: ObjectId, record: Record) {
+        // Showing or hiding something can show or hide a whole chain of removed directories above it.
+        let mut parents = self.store_one(id, record);
+        while let Some(parent) = parents.pop() {
+            let record = self.view().record(parent);
+            if record.is_removed_directory() && record.occupied != self.view().holds_anything(parent) {
+                parents.extend(self.store_one(parent, Record { occupied: !record.occupied, ..record }));
+            }
+        }
+    }
+
+    /// Returns the directories whose listing changed.
+    fn store_one(&mut self, id: ObjectId, mut new: Record) -> Vec<ObjectId> {
+        let old = self.view().record(id);
+        if old == new {
+            return Vec::new();
+        }
+        let (was, is) = (old.faces(id), new.faces(id));
+        let differs =
+            |face: &Face, others: &[Face]| !others.iter().any(|o| o.ino == face.ino && o.looks_like(face));
+        for face in
+            was.iter().filter(|face| differs(face, &is)).chain(is.iter().filter(|face| differs(face, &was)))
+        {
+            self.touched.add(Event::Inode(face.ino));
+            new.ctime = self.now;
+        }
+        if let ([was], [is]) = (&was[..], &is[..])
+            && is.is_directory()
+            && was.mtime != is.mtime
+        {
+            self.txn.delete(Table::Listed, Key::of(id));
+        }
+        self.index_inodes(id, &was, &is);
+        let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
+        self.index_vacancies(id, &old, &new);
+
+        let (old_share, new_share) = (share(&old, &was), share(&new, &is));
+        self.header.totals.exchange(&old_share, &new_share);
+        let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
+        self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
+        self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
+        self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
+        let wanted = |branch: &Branch| (branch.head.id, branch.head.stored);
+        if !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
+            self.touched.add(Event::Wants(id));
+        }
+
+        if new.object.is_none() && new.sketch.is_none() {
+            self.txn.delete(Table::Objects, Key::of(id));
+        } else {
+            self.txn.put(Table::Objects, Key::of(id), &new);
+        }
+        parents
+    }
+
+    fn flag(&mut self, table: Table, key: &Key, was: bool, is: bool) {
+        match (was, is) {
+            (false, true) => self.txn.put(table, key, &()),
+            (true, false) => self.txn.delete(table, key),
+            _ => {}
+        }
+    }
+
+    fn index_inodes(&mut self, id: ObjectId, was: &[Face], is: &[Face]) {
+        let lacks = |faces: &[Face], face: &Face| faces.iter().all(|other| other.ino != face.ino);
+        for face in was.iter().filter(|face| lacks(is, face)) {
+            // A rename over another file hands the number to that object, which may be stored first.
+            if self.view().owner_of(face.ino) == Some(id) {
+                self.txn.delete(Table::Inodes, Key::new().number(face.ino.0));
+            }
+        }
+        for face in is.iter().filter(|face| lacks(was, face)) {
+            self.txn.put(Table::Inodes, Key::new().number(face.ino.0), &id);
+        }
+    }
+
+    fn index_names(&mut self, id: ObjectId, was: &[Face], is: &[Face]) -> Vec<ObjectId> {
+        let rules = self.header.names;
+        let key_of = |face: &Face| name_key(face.place.parent, &rules.key(face.place.name.as_bytes()));
+        let changed =
+            was.iter().filter(|face| !is.contains(face)).chain(is.iter().filter(|face| !was.contains(face)));
+        let rows: BTreeMap<Key, &Face> = changed.map(|face| (key_of(face), face)).collect();
+
+        let mut parents = Vec::new();
+        for (key, changed) in rows {
+            let old: Vec<Tenant> = load(&self.txn, Table::Names, &key).unwrap_or_default();
+            let mut new: Vec<Tenant> = old.iter().filter(|tenant| tenant.object != id).cloned().collect();
+            new.extend(is.iter().filter(|face| key_of(face) == key).map(|face| {
+                let name = &face.place.name;
+                let spelling = (*rules.key(name.as_bytes()) != *name.as_bytes()).then(|| name.clone());
+                Tenant { object: id, ino: face.ino, kind: face.body.kind(), spelling }
+            }));
+            new.sort_by_key(|tenant| tenant.ino);
+            self.touched.place(changed, old != new, old.len().max(new.len()) > 1);
+            if old == new {
+                continue;
+            }
+            let shared =
+                |row: &[Tenant]| row.iter().filter(|tenant| tenant.kind == Kind::Directory).count() > 1;
+            self.header.shared_places =
+                self.header.shared_places + u64::from(shared(&new)) - u64::from(shared(&old));
+            self.flag(Table::Contested, &key, old.len() > 1, new.len() > 1);
+            self.put_list(Table::Names, &key, &new);
+            self.txn.put(Table::Listed, Key::of(changed.place.parent), &self.now);
+            parents.push(changed.place.parent);
+        }
+        parents
+    }
+
+    fn index_vacancies(&mut self, id: ObjectId, old: &Record, new: &Record) {
+        let rules = self.header.names;
+        let keys = |record: &Record| -> Vec<Key> {
+            let slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);
+            let places = slots.flat_map(|slot| &slot.vacancies).map(|vacancy| &vacancy.face.place);
+            places.map(|place| name_key(place.parent, &rules.key(place.name.as_bytes()))).collect()
+        };
+        let (was, is) = (keys(old), keys(new));
+        for key in was.iter().chain(&is).filter(|key| was.contains(key) != is.contains(key)) {
+            let mut objects: Vec<ObjectId> = load(&self.txn, Table::Vacancies, key).unwrap_or_default();
+            objects.retain(|object| *object != id);
+            objects.extend(is.contains(key).then_some(id));
+            self.put_list(Table::Vacancies, key, &objects);
+        }
+    }
+
+    fn put_list<T: Serialize>(&mut self, table: Table, key: &Key, list: &[T]) {
+        if list.is_empty() { self.txn.delete(table, key) } else { self.txn.put(table, key, &list) }
+    }
+}
+
+/// The key of a place, given the key of its name.
+pub(crate) fn name_key(parent: ObjectId, name: &[u8]) -> Key {
+    Key::of(parent).bytes(name)
+}
+
+/// One object's part of the totals.
+fn share(record: &Record, faces: &[Face]) -> Totals {
+    let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
+    let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));
+    Totals {
+        digest: Digest(faces.iter().map(Face::hash).fold(0, u128::wrapping_add)),
+        items: faces.len() as u64,
+        incoming_files: record.incoming().count() as u64,
+        incoming_bytes: record.incoming().map(size).fold(0, u64::wrapping_add),
+        unstored_files: record.unstored().count() as u64,
+        outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
+        timed_drafts: 0,
+    }
+}
+
+/// What a command has changed so far. Places become events only at its end, because the tree need
+/// not be whole while replay is half-way through it.
+#[derive(Default)]
+pub(crate) struct Touched {
+    events: Vec<Event>,
+    places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
+}
+
+#[derive(Default)]
+struct PlaceChange {
+    tenants_changed: bool,
+    contested: bool,
+    directories: Vec<ObjectId>,
+}
+
+impl Touched {
+    pub fn add(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    fn place(&mut self, face: &Face, tenants_changed: bool, contested: bool) {
+        let Place { parent, name } = face.place.clone();
+        let change = self.places.entry(parent).or_default().entry(name).or_default();
+        change.tenants_changed |= tenants_changed;
+        change.contested |= contested;
+        change.directories.extend(face.is_directory().then_some(face.seen.object));
+    }
+
+    pub fn into_events(self, view: &View) -> Vec<Event> {
+        let mut events = self.events;
+        for (parent, names) in self.places {
+            let Some(dir) = view.directory_of(parent) else { continue };
+            for (name, change) in names {
+                let key = view.key(&name);
+                let tenants = if change.contested || dir.is_merged() {
+                    view.tenants(&dir.members, &key)
+                } else {
+                    Vec::new()
+                };
+                if change.contested || !tenants.is_empty() || conflict_name::parse(&key).is_some() {
+                    events.push(Event::Listing(dir.ino));
+                    events.extend(tenants.iter().map(|tenant| Event::Inode(tenant.ino)));
+                }
+                let mut directories = change.directories;
+                if !directories.is_empty() {
+                    directories
+                        .extend(tenants.iter().filter(|t| t.kind == Kind::Directory).map(|t| t.object));
+                    events.extend(
+                        directories.iter().any(|other| *other != directories[0]).then_some(Event::Reshuffled),
+                    );
+                }
+                events.extend(
+                    change.tenants_changed.then_some(Event::Name(At { dir: dir.ino, name: name.clone() })),
+                );
+            }
+        }
+        let mut seen = HashSet::new();
+        events.retain(|event| seen.insert(event.clone()));
+        events
+    }
+}

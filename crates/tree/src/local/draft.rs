@@ -1,0 +1,186 @@
+//! Drafts: which objects are sealed together, and when.
+
+use std::collections::BTreeSet;
+
+use hawser_model::{NodeId, ObjectId, Origin, Seen};
+use serde::{Deserialize, Serialize};
+
+use super::Journal;
+use super::edit::Edit;
+use crate::record::Record;
+use crate::sketch::{Before, Slot};
+use crate::storage::{Key, Table, decode_row, load};
+use crate::{DraftId, Tree, View};
+
+/// How long a vacated name waits to be refilled.
+const REFILL_MS: u64 = 2_000;
+
+/// How long a new file waits, in case it is a temporary one that is about to be renamed or removed.
+const LINGER_MS: u64 = 250;
+
+/// A chain of renames could join drafts for ever, so one with more objects than this is sealed.
+const MAX_OBJECTS: usize = 64;
+
+/// Objects whose changes will be one entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub objects: Vec<ObjectId>,
+    /// Who last changed it.
+    pub uid: u32,
+    /// `None` while all that it has is content which is held.
+    pub timer: Option<Timer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    started_ms: u64,
+    due_ms: u64,
+}
+
+impl View<'_> {
+    pub(crate) fn all_drafts(&self) -> Vec<(DraftId, Draft)> {
+        let rows = self.rows.scan(Table::Drafts, &[], &[]);
+        rows.map(|(key, value)| (DraftId(Key::split_number(&key).0), decode_row(Table::Drafts, &value)))
+            .collect()
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Shows the changes, as one draft with every draft that they touch.
+    pub fn finish(mut self, journal: &mut dyn Journal) {
+        if self.records.is_empty() {
+            return;
+        }
+        let joined: BTreeSet<DraftId> =
+            self.records.iter().filter_map(|(_, r)| r.sketch.as_ref()?.draft).collect();
+        let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
+        for object in drafts.iter().flat_map(|draft| &draft.objects) {
+            self.open(*object);
+        }
+        let timer = self.timer(drafts.iter().filter_map(|draft| draft.timer).collect());
+        let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
+        let draft =
+            Draft { objects: self.records.iter().map(|(id, _)| *id).collect(), uid: self.by.uid, timer };
+        for (object, mut record) in self.records {
+            record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
+            self.tree.store(object, record);
+        }
+        self.tree.put_draft(id, &draft);
+        if timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms) {
+            self.tree.seal(id, journal);
+        }
+    }
+
+    fn timer(&self, running: Vec<Timer>) -> Option<Timer> {
+        let slots =
+            || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|sketch| &sketch.slots);
+        let now = self.tree.header.clock_ms;
+        let started_ms = running.iter().map(|timer| timer.started_ms).min().unwrap_or(now);
+        let due = running.iter().map(|timer| timer.due_ms).max();
+        // A program that never stops saving must not put its draft off for ever.
+        let within =
+            |patience: u64| (now + patience).min(started_ms + REFILL_MS).min(due.unwrap_or(u64::MAX));
+        let held = slots().any(|slot| slot.hold.is_some());
+
+        let due_ms = if self.urgent || self.records.len() > MAX_OBJECTS {
+            now
+        } else if slots().any(|slot| !slot.vacancies.is_empty()) {
+            due.filter(|_| !self.vacated).unwrap_or(now + REFILL_MS)
+        } else if held && slots().any(Slot::is_ripe) {
+            within(REFILL_MS)
+        } else if held {
+            return None;
+        } else if slots().any(|slot| slot.before == Before::New && slot.now.is_some()) {
+            within(LINGER_MS)
+        } else {
+            now
+        };
+        Some(Timer { started_ms, due_ms })
+    }
+}
+
+impl Tree<'_> {
+    /// Lets time pass, and seals the drafts that fall due.
+    pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
+        let from = Key::new().number(self.header.clock_ms);
+        self.header.clock_ms += elapsed_ms.min(REFILL_MS);
+        let timers = self.rows().scan(Table::Due, &[], from.as_ref());
+        let due = timers.take_while(|(key, _)| Key::split_number(key).0 <= self.header.clock_ms);
+        let due: Vec<DraftId> = due.map(|(_, value)| decode_row(Table::Due, &value)).collect();
+        due.into_iter().for_each(|draft| self.seal(draft, journal));
+    }
+
+    /// Seals every draft now. Content that is held stays behind.
+    pub fn seal_all(&mut self, journal: &mut dyn Journal) {
+        self.tick(REFILL_MS, journal);
+    }
+
+    /// Ends the holds of a node that has died. What it had saved is sealed; what it had only
+    /// created goes, so that no other site is shown an empty file that nobody saved.
+    pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        for (_, draft) in self.view().all_drafts() {
+            let mut edit = Edit::new(self, draft.uid);
+            for slot in draft.objects.iter().flat_map(|object| edit.open(*object)).collect::<Vec<_>>() {
+                let slot = edit.slot(slot);
+                let ended = slot.hold.take_if(|hold| {
+                    hold.nodes.retain(|holder| *holder != node);
+                    hold.nodes.is_empty()
+                });
+                let Some(hold) = ended else { continue };
+                slot.now.take_if(|_| !hold.saved);
+                edit.urgent = true;
+            }
+            edit.finish(journal);
+        }
+    }
+
+    /// Begins a new life of this site.
+    ///
+    /// These rows may be an old copy, whose drafts were sealed in a future that it has forgotten.
+    /// So new objects take new ids here, and new versions take theirs when they are sealed.
+    pub fn change_origin(&mut self, origin: Origin) {
+        self.header.origin = origin;
+        for (id, _) in self.view().all_drafts() {
+            let mut draft = self.take_draft(id);
+            for object in &mut draft.objects {
+                let mut record = self.view().record(*object);
+                if record.object.is_none() {
+                    self.store(*object, Record::default());
+                    *object = ObjectId(self.header.next_version());
+                    let slots = record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots);
+                    for face in slots.flat_map(|slot| &mut slot.now) {
+                        (face.seen, face.line) = (Seen { object: *object, version: object.0 }, object.0);
+                    }
+                    self.store(*object, record);
+                }
+            }
+            self.put_draft(id, &draft);
+        }
+    }
+
+    pub(super) fn put_draft(&mut self, id: DraftId, draft: &Draft) {
+        self.txn.put(Table::Drafts, Key::new().number(id.0), draft);
+        if let Some(timer) = draft.timer {
+            self.txn.put(Table::Due, timer.key(id), &id);
+            self.header.totals.timed_drafts += 1;
+        }
+    }
+
+    pub(super) fn take_draft(&mut self, id: DraftId) -> Draft {
+        let key = Key::new().number(id.0);
+        let draft: Draft =
+            load(&self.txn, Table::Drafts, &key).expect("a sketch or timer names a draft that exists");
+        self.txn.delete(Table::Drafts, key);
+        if let Some(timer) = draft.timer {
+            self.txn.delete(Table::Due, timer.key(id));
+            self.header.totals.timed_drafts -= 1;
+        }
+        draft
+    }
+}
+
+impl Timer {
+    fn key(self, draft: DraftId) -> Key {
+        Key::new().number(self.due_ms).number(draft.0)
+    }
+}

@@ -1,0 +1,91 @@
+//! Local calls.
+//!
+//! Each is checked against what is shown ([`namespace`], [`save`]), made as an [`edit`] to faces,
+//! and joins a [`draft`], which [`seal`] later turns into operations.
+
+mod draft;
+mod edit;
+mod namespace;
+mod replace;
+mod save;
+mod seal;
+
+use hawser_model::Op;
+
+pub(crate) use draft::Draft;
+
+use crate::{Call, CallError, DraftId, Ino, Item, Tree};
+
+/// Where sealed drafts go.
+pub trait Journal {
+    /// Logs `ops` as this site's next entry, and has `tree` show their result.
+    fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
+}
+
+/// Why a call stopped before changing anything.
+enum Stop {
+    Failed(CallError),
+    /// The call depends on a draft that it cannot join, and is to be tried again once that is sealed.
+    SealFirst(DraftId),
+}
+
+impl From<CallError> for Stop {
+    fn from(error: CallError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// One call under way.
+struct Local<'t, 'a> {
+    tree: &'t mut Tree<'a>,
+    journal: &'t mut dyn Journal,
+    uid: u32,
+}
+
+impl Tree<'_> {
+    /// Makes a call for the user `uid`, and returns what it made, saved, moved or changed.
+    pub fn call(
+        &mut self,
+        uid: u32,
+        call: &Call,
+        journal: &mut dyn Journal,
+    ) -> Result<Option<Item>, CallError> {
+        loop {
+            match (Local { tree: self, journal, uid }).dispatch(call) {
+                // Sealing may have let another site's delete through, which leaves nothing to return.
+                Ok(ino) => return Ok(ino.and_then(|ino| self.view().stat(ino).ok())),
+                Err(Stop::Failed(error)) => return Err(error),
+                Err(Stop::SealFirst(draft)) => self.seal(draft, journal),
+            }
+        }
+    }
+}
+
+impl Local<'_, '_> {
+    fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, Stop> {
+        match call {
+            Call::Create { at, body, attrs, held_by, basis } => {
+                self.create(at, body, attrs, *held_by, *basis).map(Some)
+            }
+            Call::Save(save) => self.save(save).map(|()| Some(save.ino)),
+            Call::Release { ino, node } => {
+                self.release(*ino, *node);
+                Ok(None)
+            }
+            Call::Unlink(at) => self.unlink(at).map(|()| None),
+            Call::RemoveDir(at) => self.remove_dir(at).map(|()| None),
+            Call::Rename { from, to, mode, basis } => self.rename(from, to, *mode, *basis).map(Some),
+            Call::SetAttrs { ino, changes, atime } => {
+                self.set_attrs(*ino, changes, *atime).map(|()| Some(*ino))
+            }
+        }
+    }
+
+    /// Runs `change` as one edit, and hands the result to its draft.
+    fn edit<R>(&mut self, change: impl FnOnce(&mut edit::Edit) -> R) -> R {
+        let mut edit = edit::Edit::new(self.tree, self.uid);
+        let result = change(&mut edit);
+        edit.finish(self.journal);
+        result
+    }
+}

@@ -1,0 +1,136 @@
+//! Putting new content under a name that has, or just had, a file: saves by replacement, and saves
+//! by an editor that has not seen the file's current version.
+
+use hawser_model::{Name, ObjectId, Place, Seen};
+
+use super::edit::{Edit, Inode, SlotRef};
+use crate::view::Directory;
+
+/// A slot that has left some name, and which of its vacancies that is.
+pub(super) type Left = (SlotRef, usize);
+
+impl Edit<'_, '_> {
+    /// The slots of `objects` that have left `name`.
+    pub fn vacancies(&mut self, objects: &[ObjectId], dir: &Directory, name: &Name) -> Vec<Left> {
+        let rules = self.tree.header.names;
+        let is_here = |place: &Place| dir.members.contains(&place.parent) && rules.same(&place.name, name);
+        let slots: Vec<SlotRef> = objects.iter().flat_map(|object| self.open(*object)).collect();
+        let left =
+            |slot| Some((slot, self.slot(slot).vacancies.iter().rposition(|v| is_here(&v.face.place))?));
+        slots.into_iter().filter_map(left).collect()
+    }
+
+    /// Brings a file back to the name that it left, to be replaced there. Whatever it has become
+    /// meanwhile, usually a backup, goes on as a new object.
+    pub fn recall(&mut self, left: &[Left]) -> Vec<SlotRef> {
+        let mut moved: Vec<(Place, Inode)> = Vec::new();
+        for &(slot, vacancy) in left {
+            if let Some(place) = self.slot(slot).now.as_ref().map(|face| face.place.clone()) {
+                moved.push((place, self.take(&[slot])));
+            }
+            let face = self.slot(slot).vacancies.split_off(vacancy).swap_remove(0).face;
+            let place = face.place.clone();
+            self.slot(slot).now = Some(face);
+            self.set_place(slot, place);
+            self.face(slot).ino = self.tree.header.next_ino();
+        }
+        // Files that had merged moved together, and make one backup.
+        moved.sort_by_key(|(place, inode)| (place.name.clone(), inode.ino));
+        moved.dedup_by(|(a, _), (b, _)| a.name == b.name);
+        for (place, inode) in moved {
+            self.create(place, inode);
+        }
+        left.iter().map(|(slot, _)| *slot).collect()
+    }
+
+    /// Makes `inode` the next version of the file in `slots`, unless that would replace another
+    /// site's version which the caller, working from `basis`, has not seen.
+    pub fn replace(&mut self, dir: &Directory, slots: &[SlotRef], inode: Inode, basis: Option<Seen>) {
+        let site = self.by.site;
+        let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
+        match basis.filter(|basis| foreign && !self.has_seen(slots, *basis, &inode)) {
+            Some(basis) => self.keep_both(dir, slots, inode, basis),
+            None => self.put(slots, &inode),
+        }
+    }
+
+    /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
+    pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
+        let view = self.tree.view();
+        let read = view.object(basis.object).and_then(|object| view.find(&object, basis));
+        let body = self.face(slots[0]).body.clone();
+        // An open file's content is not final, so that it matches says nothing.
+        (inode.hold.is_none() && inode.body == body)
+            || read.is_some_and(|read| read.version.body == body)
+            || slots.iter().any(|slot| self.face(*slot).seen == basis)
+    }
+
+    /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
+    pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Seen) {
+        let own_copy = self.own_copy(dir, basis);
+        let same_file = unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object);
+        let place = self.displace(dir, unseen, &inode);
+        // What was public of this inode may be the version just displaced.
+        if let Some(hold) = &mut inode.hold {
+            hold.public = None;
+        }
+        match own_copy {
+            // Two editors that keep saving trade places, instead of making a copy each time.
+            Some(slots) => {
+                self.move_to(&slots, dir, &place.name);
+                self.put(&slots, &inode);
+            }
+            None if same_file && self.can_continue_from(basis) => self.continue_from(basis, place, inode),
+            None => self.create(place, inode),
+        }
+    }
+
+    /// Moves a file to its conflict name to make way for `inode`, and returns the place that it had.
+    pub fn displace(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) -> Place {
+        let face = self.face(slots[0]).clone();
+        let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
+        let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
+        let name =
+            self.tree.view().free_copy_name(dir, &face, face.author, &taken.iter().collect::<Vec<_>>());
+        self.pin(slots, &name);
+        for slot in slots {
+            if self.face(*slot).ino == inode.ino {
+                self.face(*slot).ino = self.tree.header.next_ino();
+            }
+        }
+        face.place
+    }
+
+    /// The caller's last save, if it has since become a conflict copy in `dir`.
+    fn own_copy(&mut self, dir: &Directory, basis: Seen) -> Option<Vec<SlotRef>> {
+        let view = self.tree.view();
+        let face =
+            view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
+        let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
+        // This very call may be moving the copy, or replacing it.
+        let untouched = copy.faces.iter().all(|face| {
+            let slots = self.open(face.seen.object);
+            slots.iter().any(|slot| {
+                self.slot(*slot).now.as_ref().is_some_and(|now| now.ino == face.ino && now.seen == face.seen)
+            })
+        });
+        (untouched && dir.members.contains(&face.place.parent)).then(|| self.slots_of(&copy))
+    }
+
+    /// Whether a write on top of `basis` leaves all that is shown as it is: it forks, or revives.
+    pub fn can_continue_from(&mut self, basis: Seen) -> bool {
+        let view = self.tree.view();
+        let Some(object) = view.object(basis.object) else { return false };
+        let Some(found) = view.find(&object, basis) else { return false };
+        let branch = &object.branches[found.branch];
+        let forks_or_revives = branch.head.id != basis.version || branch.removal().is_some();
+        // A write hides what it descends from, which must not be something that the draft has.
+        let mut shown = Vec::new();
+        for slot in self.open(basis.object) {
+            shown.extend(self.slot(slot).shown_before().map(|face| face.seen));
+        }
+        let view = self.tree.view();
+        let mut shown = shown.into_iter().filter_map(|seen| view.find(&object, seen));
+        forks_or_revives && !shown.any(|shown| object.descends(found.position(), shown.position()))
+    }
+}

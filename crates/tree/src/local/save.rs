@@ -1,0 +1,191 @@
+//! The calls that change a file's content or attributes.
+
+use hawser_model::{AttrChange, Attrs, Body, NodeId, Seen, Time};
+
+use super::edit::{Edit, Inode};
+use super::namespace::require;
+use super::{Local, Stop};
+use crate::sketch::Hold;
+use crate::storage::{Key, Table, load};
+use crate::view::{Directory, Thing};
+use crate::{CallError, Event, Ino, Save};
+
+/// The most bytes of extended attributes that a call may give one file.
+const MAX_XATTR_BYTES: usize = 128 * 1024;
+
+/// How many unlinked inode numbers are remembered. A save to one that has been forgotten is taken
+/// for a save to a file that another site deleted, which errs on the side of keeping it.
+const UNLINKED_SLOTS: u64 = 1 << 16;
+
+impl Local<'_, '_> {
+    pub fn save(&mut self, save: &Save) -> Result<(), Stop> {
+        require(Body::File(save.content).is_valid(), CallError::Invalid)?;
+        let Ok(file) = self.tree.view().thing(save.ino) else { return self.save_unshown(save) };
+        match file.leader().body {
+            Body::File(content) => {
+                require(save.built_on.is_none_or(|base| base == content), CallError::Changed)?
+            }
+            Body::Directory => return Err(CallError::IsDirectory.into()),
+            Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid.into()),
+        }
+        let dir = self.directory_of(&file);
+        let usurper = if save.reclaim { self.usurper(&dir, &file) } else { None };
+        self.edit(|edit| {
+            let slots = edit.pin_around(&dir, &file);
+            let inode = saved(Inode { ino: save.ino, ..edit.inode(&slots) }, save);
+            let Some(usurper) = usurper else { return edit.replace(&dir, &slots, inode, save.basis) };
+            let unseen = edit.pin_around(&dir, &usurper);
+            let place = edit.displace(&dir, &unseen, &inode);
+            edit.move_to(&slots, &dir, &place.name);
+            edit.put(&slots, &inode);
+        });
+        Ok(())
+    }
+
+    /// The file that has the name of which `copy` is a conflict copy.
+    fn usurper(&self, dir: &Directory, copy: &Thing) -> Option<Thing> {
+        let leader = copy.leader();
+        let name = if copy.holds_place { leader.pinned_from.as_ref()? } else { &leader.place.name };
+        self.tree
+            .view()
+            .thing_named(dir, name)
+            .filter(|holder| !holder.is_directory() && holder.ino() != copy.ino())
+    }
+
+    /// A save through a handle on a file that is no longer shown.
+    fn save_unshown(&mut self, save: &Save) -> Result<(), Stop> {
+        let view = self.tree.view();
+        require(
+            load(view.rows, Table::Unlinked, unlinked_key(save.ino)) != Some(save.ino),
+            CallError::Unlinked,
+        )?;
+        let basis = save.basis.filter(|_| save.ino <= view.header.last_ino).ok_or(CallError::Forgotten)?;
+        let record = view.record(basis.object);
+        let object =
+            record.object.as_ref().filter(|object| !object.is_directory()).ok_or(CallError::Forgotten)?;
+        let branch = &object.branches[view.find(object, basis).ok_or(CallError::Forgotten)?.branch];
+        let line = branch.fork.map_or(basis.object.0, |(first, _)| first);
+        let faces = record.faces(basis.object);
+        let successor = faces
+            .iter()
+            .find(|face| face.line == line)
+            .or(faces.iter().find(|face| face.place == branch.place));
+
+        let attrs = successor.map_or(&branch.attrs, |face| &face.attrs).clone();
+        let hold = save.held_by.map(|node| Hold { nodes: vec![node], public: None, saved: true });
+        let inode = Inode { ino: save.ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold };
+        let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
+        let (place, successor) =
+            (branch.place.clone(), successor.map(|thing| (self.directory_of(&thing), thing)));
+        self.edit(|edit| {
+            edit.reclaim_number(basis, save.ino);
+            match successor {
+                Some((dir, thing)) => {
+                    let slots = edit.pin_around(&dir, &thing);
+                    if edit.has_seen(&slots, basis, &inode) {
+                        edit.put(&slots, &inode);
+                    } else {
+                        edit.keep_both(&dir, &slots, inode, basis);
+                    }
+                }
+                None if edit.can_continue_from(basis) => edit.continue_from(basis, place, inode),
+                None => edit.create(place, inode),
+            }
+        });
+        Ok(())
+    }
+
+    pub fn release(&mut self, ino: Ino, node: NodeId) {
+        let Ok(file) = self.tree.view().thing(ino) else { return };
+        self.edit(|edit| {
+            for face in file.faces.iter().filter(|face| !face.is_directory()) {
+                let slot = edit.slot_of(face);
+                edit.slot(slot).hold.take_if(|hold| {
+                    hold.nodes.retain(|holder| *holder != node);
+                    hold.saved = true;
+                    hold.nodes.is_empty()
+                });
+            }
+        });
+    }
+
+    pub fn set_attrs(&mut self, ino: Ino, changes: &[AttrChange], atime: Option<Time>) -> Result<(), Stop> {
+        let thing = self.tree.view().thing(ino)?;
+        require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
+        let mut attrs = thing.leader().attrs.clone();
+        let mtime = changes.iter().filter_map(|change| attrs.apply(change)).last();
+        // Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
+        if xattr_bytes(&attrs) > xattr_bytes(&thing.leader().attrs) {
+            check_attrs(&attrs)?;
+        }
+        let dir = self.directory_of(&thing);
+        self.edit(|edit| {
+            // A change of access can make things merge or part, like any other change.
+            let slots = if ino == Ino::ROOT { edit.slots_of(&thing) } else { edit.pin_around(&dir, &thing) };
+            for slot in slots {
+                let now = edit.tree.now;
+                let record = edit.record(slot);
+                // The access time follows the modification time only until either is set.
+                record.atime = atime.or(record.atime).or(mtime.map(|_| thing.leader().mtime));
+                record.ctime = now;
+                let face = edit.face(slot);
+                face.mtime =
+                    changes.iter().filter_map(|change| face.attrs.apply(change)).last().unwrap_or(face.mtime);
+                if face.is_directory() && mtime.is_some() {
+                    let key = Key::of(face.seen.object);
+                    edit.tree.txn.delete(Table::Listed, key);
+                }
+            }
+        });
+        Ok(())
+    }
+
+    pub fn mark_unlinked(&mut self, thing: &Thing) {
+        for face in &thing.faces {
+            self.tree.txn.put(Table::Unlinked, unlinked_key(face.ino), &face.ino);
+            self.tree.touched.add(Event::Unlinked(face.ino));
+        }
+    }
+
+    fn directory_of(&self, thing: &Thing) -> Directory {
+        self.tree
+            .view()
+            .directory_of(thing.leader().place.parent)
+            .expect("what is shown is in a shown directory")
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Takes `ino` from a hidden version that might otherwise be revived with it.
+    fn reclaim_number(&mut self, basis: Seen, ino: Ino) {
+        self.open(basis.object);
+        let fresh = self.tree.header.next_ino();
+        let landed = self.records.iter_mut().flat_map(|(_, record)| &mut record.landed);
+        landed.filter(|landed| landed.ino == ino).for_each(|landed| landed.ino = fresh);
+    }
+}
+
+/// `inode` after `save`.
+fn saved(inode: Inode, save: &Save) -> Inode {
+    let hold = save.held_by.map(|node| {
+        let public = Some((inode.body.clone(), inode.mtime));
+        let mut hold = inode.hold.clone().unwrap_or(Hold { nodes: Vec::new(), public, saved: true });
+        hold.nodes.retain(|holder| *holder != node);
+        hold.nodes.push(node);
+        Hold { saved: true, ..hold }
+    });
+    Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
+}
+
+fn unlinked_key(ino: Ino) -> Key {
+    Key::new().number(ino.0 % UNLINKED_SLOTS)
+}
+
+fn xattr_bytes(attrs: &Attrs) -> usize {
+    attrs.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
+pub(super) fn check_attrs(attrs: &Attrs) -> Result<(), CallError> {
+    require(attrs.is_valid(), CallError::Invalid)?;
+    require(xattr_bytes(attrs) <= MAX_XATTR_BYTES, CallError::AttrsTooLarge)
+}

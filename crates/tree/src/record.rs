@@ -1,0 +1,115 @@
+//! All that this site knows of one object, and the rule for which of its versions are shown.
+//!
+//! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
+//! a version made from it. So a site goes on showing what it had until newer bytes have landed.
+
+use hawser_model::{ObjectId, Time, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ino;
+use crate::face::Face;
+use crate::object::{Branch, Object, OldVersion, Position};
+use crate::sketch::Sketch;
+
+/// One row of `Table::Objects`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The result of all entries held. `None` for an object that is still only a draft.
+    pub object: Option<Object>,
+    /// The versions whose bytes are here, less those with a descendant that is here too.
+    pub landed: Vec<Landed>,
+    /// This is a removed directory, and something in it is shown.
+    pub occupied: bool,
+    /// While a draft holds the object, its faces come from here.
+    pub sketch: Option<Sketch>,
+    pub ctime: Time,
+    pub atime: Option<Time>,
+}
+
+/// A version whose bytes are here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Landed {
+    pub version: VersionId,
+    pub ino: Ino,
+    /// A copy of the version once it is no longer a head, so that showing it needs no other row.
+    pub superseded: Option<OldVersion>,
+}
+
+impl Record {
+    /// What is shown of the object.
+    pub fn faces(&self, id: ObjectId) -> Vec<Face> {
+        match &self.sketch {
+            Some(sketch) => sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect(),
+            None => self.sealed_faces(id),
+        }
+    }
+
+    /// What the log alone would have this site show.
+    pub fn sealed_faces(&self, id: ObjectId) -> Vec<Face> {
+        let Some(object) = &self.object else { return Vec::new() };
+        self.landed_versions()
+            .filter(|(found, _)| self.occupied || !object.is_dismissed(found.position()))
+            .map(|(found, ino)| Face::new(id, object, &found, ino))
+            .collect()
+    }
+
+    pub fn landed_versions(&self) -> impl Iterator<Item = (OldVersion, Ino)> {
+        self.landed.iter().filter_map(|landed| {
+            Some((self.object.as_ref()?.find(landed.version, || landed.superseded.clone())?, landed.ino))
+        })
+    }
+
+    /// Whether the version at `position`, or one made from it, has landed.
+    pub fn has_reached(&self, position: Position) -> bool {
+        let Some(object) = &self.object else { return false };
+        self.landed_versions().any(|(here, _)| object.descends(here.position(), position))
+    }
+
+    /// Notes that a version's bytes are here.
+    pub fn land(&mut self, found: OldVersion, ino: Ino) {
+        let Some(object) = self.object.as_ref().filter(|_| !self.has_reached(found.position())) else {
+            return;
+        };
+        self.landed.retain(|landed| {
+            let earlier = object.find(landed.version, || landed.superseded.clone());
+            earlier.is_some_and(|earlier| !object.descends(found.position(), earlier.position()))
+        });
+        let version = found.version.id;
+        let superseded = (object.branches[found.branch].head.id != version).then_some(found);
+        self.landed.push(Landed { version, ino, superseded });
+    }
+
+    /// Branches that have not been deleted.
+    pub fn living(&self) -> impl Iterator<Item = &Branch> {
+        self.object.iter().flat_map(|object| &object.branches).filter(|branch| branch.removal().is_none())
+    }
+
+    pub fn head_is_here(&self, branch: &Branch) -> bool {
+        self.landed.iter().any(|landed| landed.version == branch.head.id)
+    }
+
+    /// Branches whose newest bytes are still on their way.
+    pub fn incoming(&self) -> impl Iterator<Item = &Branch> {
+        self.living().filter(|branch| branch.head.body.bytes_apart().is_some() && !self.head_is_here(branch))
+    }
+
+    /// Branches whose newest bytes the primary does not hold.
+    pub fn unstored(&self) -> impl Iterator<Item = &Branch> {
+        self.living().filter(|branch| !branch.head.stored)
+    }
+
+    pub fn is_removed_directory(&self) -> bool {
+        self.object.as_ref().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
+    }
+
+    /// Whether another site has changed the object behind its draft.
+    pub fn is_masking(&self, id: ObjectId) -> bool {
+        let Some(sketch) = &self.sketch else { return false };
+        let frozen: Vec<&Face> = sketch.slots.iter().filter_map(|slot| slot.shown_before()).collect();
+        let sealed = self.sealed_faces(id);
+        frozen.len() != sealed.len()
+            || !sealed
+                .iter()
+                .all(|face| frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face)))
+    }
+}

@@ -1,0 +1,101 @@
+//! One object's part in a draft.
+//!
+//! A draft does not store operations. It stores each face before and now, and the operations are
+//! worked out when it is sealed. So any sequence of calls collapses to its net effect, and other
+//! sites' changes cannot come between the steps of a save by replacement.
+
+use hawser_model::{Body, NodeId, Time, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::face::Face;
+
+/// Names a draft within its site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DraftId(pub u64);
+
+/// The faces of an object that is in a draft.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sketch {
+    /// `None` only during the call that begins the sketch.
+    pub draft: Option<DraftId>,
+    pub slots: Vec<Slot>,
+}
+
+/// One face, before and now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub before: Before,
+    /// `None` once it has been removed.
+    pub now: Option<Face>,
+    pub hold: Option<Hold>,
+    /// The names that it has left, oldest first.
+    pub vacancies: Vec<Vacancy>,
+}
+
+/// What the log knows of a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Before {
+    /// Nothing: the object is new.
+    New,
+    /// It was shown like this.
+    Shown(Box<Face>),
+    /// It was made from this version, which was no longer shown: a stale editor saved it.
+    Unshown(VersionId),
+}
+
+/// The file is open, and its content may be half-written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    /// The nodes that have yet to close it.
+    pub nodes: Vec<NodeId>,
+    /// The last content that other sites may see, if it has had any.
+    pub public: Option<(Body, Time)>,
+    /// A program has been told that it is durable. Otherwise it has only been created.
+    pub saved: bool,
+}
+
+/// A name that a file has just left. If the same user refills it, the file has been saved by replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vacancy {
+    pub uid: u32,
+    /// The file as it was under that name.
+    pub face: Face,
+}
+
+impl Slot {
+    pub fn new(before: Before, now: Face) -> Self {
+        Self { before, now: Some(now), hold: None, vacancies: Vec::new() }
+    }
+
+    pub fn shown_before(&self) -> Option<&Face> {
+        match &self.before {
+            Before::Shown(face) => Some(face),
+            Before::New | Before::Unshown(_) => None,
+        }
+    }
+
+    /// The face as other sites may see it. It differs from `now` only in content that is held.
+    pub fn public(&self) -> Option<Face> {
+        let now = self.now.clone()?;
+        match (self.hold.as_ref().map(|hold| hold.public.clone()), self.shown_before()) {
+            (None, _) => Some(now),
+            (Some(Some((body, mtime))), _) => Some(Face { body, mtime, ..now }),
+            (Some(None), Some(before)) => Some(Face {
+                body: before.body.clone(),
+                mtime: before.mtime,
+                attrs: before.attrs.clone(),
+                ..now
+            }),
+            (Some(None), None) => None,
+        }
+    }
+
+    /// Whether sealing would tell other sites anything.
+    pub fn is_ripe(&self) -> bool {
+        match (self.shown_before(), self.public()) {
+            (Some(before), Some(public)) if self.hold.is_some() => !before.looks_like(&public),
+            (Some(before), Some(public)) => *before != public,
+            (before, public) => before.is_some() || public.is_some(),
+        }
+    }
+}

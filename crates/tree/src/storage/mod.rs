@@ -1,0 +1,104 @@
+//! The narrow interface through which all of a site's metadata is read and written.
+//!
+//! It has no errors. Every node must compute the same rows from the same commands, so a node that
+//! cannot read one has nothing safe to do but stop, and be repaired from its neighbours.
+
+mod key;
+mod memory;
+mod txn;
+
+use hawser_model::codec;
+use serde::de::DeserializeOwned;
+
+pub use key::Key;
+pub use memory::MemoryRows;
+pub use txn::{Changes, Txn};
+
+/// A separately ordered set of rows. The numbers are part of the format on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Table {
+    /// A few named rows of counters and settings.
+    Meta = 0,
+    /// Site → its name, key and addresses.
+    Members = 1,
+    /// Object → its replicated state, and what this site has of it.
+    Objects = 2,
+    /// (Object, version) → a version that has been superseded.
+    Versions = 3,
+    /// (Directory, name) → the shown things that want that place.
+    Names = 4,
+    /// Inode number → the object that shows it.
+    Inodes = 5,
+    /// Directory → when its listing last changed here.
+    Listed = 6,
+    /// A bounded memory of inode numbers that were unlinked here.
+    Unlinked = 7,
+    /// Draft → the objects in it.
+    Drafts = 8,
+    /// (Deadline, draft).
+    Due = 9,
+    /// (Directory, name, object): names that a draft has vacated.
+    Vacancies = 10,
+    /// Objects with bytes on their way here.
+    Incoming = 11,
+    /// Objects with bytes that the primary does not hold yet.
+    Unstored = 12,
+    /// Objects with a conflict record.
+    Noted = 13,
+    /// Keys of `Names` that several things want.
+    Contested = 14,
+    /// Object → its committed state, while it has tentative operations.
+    Bases = 15,
+    /// (Object, position) → a tentative operation.
+    Pending = 16,
+    /// Position → the directory that a tentative operation moves.
+    Moves = 17,
+    /// (Origin, sequence number) → an entry.
+    Log = 18,
+    /// Origin → how much of its log is here.
+    Origins = 19,
+    /// CSN → the entry committed there.
+    Commits = 20,
+    /// Order of arrival → a run of tentative entries.
+    Runs = 21,
+    /// Not used by the replica: for whoever runs it to keep state in the same transactions.
+    Host = 22,
+}
+
+impl Table {
+    /// Every table, in the order of their numbers.
+    pub const ALL: [Self; 23] = {
+        use Table::*;
+        [
+            Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
+            Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
+        ]
+    };
+}
+
+/// Keys and values, in the order of the keys.
+pub type Scan<'a> = Box<dyn Iterator<Item = (Vec<u8>, Vec<u8>)> + 'a>;
+
+/// A consistent state of all tables.
+pub trait Rows {
+    /// The value of one row.
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
+    /// `from` itself starts with `prefix`.
+    fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_>;
+}
+
+/// Reads and decodes one row.
+pub fn load<T: DeserializeOwned>(rows: &dyn Rows, table: Table, key: impl AsRef<[u8]>) -> Option<T> {
+    rows.get(table, key.as_ref()).map(|value| decode_row(table, &value))
+}
+
+/// Decodes a value read from `table`.
+///
+/// # Panics
+/// If it does not decode. The store has checked its checksum, so this program wrote it wrongly.
+pub fn decode_row<T: DeserializeOwned>(table: Table, value: &[u8]) -> T {
+    codec::decode(value).unwrap_or_else(|error| panic!("a row of {table:?} cannot be read: {error}"))
+}

@@ -1,0 +1,91 @@
+//! Changes that are read back before they are made, and made all together or not at all.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use hawser_model::codec;
+use serde::Serialize;
+
+use super::{Rows, Scan, Table};
+
+/// Rows to put and to delete, atomically.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Changes([BTreeMap<Vec<u8>, Option<Vec<u8>>>; Table::ALL.len()]);
+
+impl Changes {
+    /// Whether nothing changes.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(BTreeMap::is_empty)
+    }
+
+    /// Each row, with its new value or `None` if it goes.
+    pub fn into_rows(self) -> impl Iterator<Item = (Table, Vec<u8>, Option<Vec<u8>>)> {
+        let tables = Table::ALL.into_iter().zip(self.0);
+        tables.flat_map(|(table, rows)| rows.into_iter().map(move |(key, value)| (table, key, value)))
+    }
+}
+
+/// Some rows as they would be after some changes. Dropping it undoes them.
+pub struct Txn<'a> {
+    below: &'a dyn Rows,
+    changes: Changes,
+}
+
+impl<'a> Txn<'a> {
+    /// No changes yet.
+    pub fn new(below: &'a dyn Rows) -> Self {
+        Self { below, changes: Changes::default() }
+    }
+
+    /// Goes on from changes that have not been made to `below` yet.
+    pub fn resume(below: &'a dyn Rows, changes: Changes) -> Self {
+        Self { below, changes }
+    }
+
+    /// Encodes and puts one row.
+    pub fn put<T: Serialize>(&mut self, table: Table, key: impl AsRef<[u8]>, value: &T) {
+        self.changes.0[table as usize].insert(key.as_ref().to_vec(), Some(codec::encode(value)));
+    }
+
+    /// Deletes one row, if it is there.
+    pub fn delete(&mut self, table: Table, key: impl AsRef<[u8]>) {
+        self.changes.0[table as usize].insert(key.as_ref().to_vec(), None);
+    }
+
+    /// Adds changes that were made on top of this transaction.
+    pub fn absorb(&mut self, later: Changes) {
+        for (rows, later) in self.changes.0.iter_mut().zip(later.0) {
+            rows.extend(later);
+        }
+    }
+
+    /// The changes, for the store to make.
+    pub fn into_changes(self) -> Changes {
+        self.changes
+    }
+}
+
+impl Rows for Txn<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        self.changes.0[table as usize].get(key).cloned().unwrap_or_else(|| self.below.get(table, key))
+    }
+
+    fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
+        let mut below = self.below.scan(table, prefix, from).peekable();
+        let prefix = prefix.to_vec();
+        let changed =
+            self.changes.0[table as usize].range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let mut changed = changed.take_while(move |(key, _)| key.starts_with(&prefix)).peekable();
+        Box::new(std::iter::from_fn(move || {
+            while let Some((key, value)) =
+                changed.next_if(|(key, _)| below.peek().is_none_or(|(unchanged, _)| *key <= unchanged))
+            {
+                below.next_if(|(replaced, _)| replaced == key);
+                if let Some(value) = value {
+                    return Some((key.clone(), value.clone()));
+                }
+            }
+            below.next()
+        }))
+    }
+}

@@ -1,0 +1,148 @@
+//! The tree while one command changes it.
+
+use hawser_model::{Genesis, Member, ObjectId, Origin, Seen, SiteId, Time};
+
+use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
+use crate::index::Touched;
+use crate::object::{Object, OldVersion};
+use crate::record::Record;
+use crate::sketch::{Before, Slot};
+use crate::storage::{Changes, Key, Rows, Table, Txn};
+use crate::{Event, Ino, Totals, View};
+
+/// The tree while one command changes it. Dropping it instead of [`Self::finish`] changes nothing.
+pub struct Tree<'a> {
+    pub(crate) txn: Txn<'a>,
+    pub(crate) header: Header,
+    pub(crate) now: Time,
+    pub(crate) touched: Touched,
+}
+
+impl<'a> Tree<'a> {
+    /// Whether `rows` hold a tree.
+    pub fn exists(rows: &dyn Rows) -> bool {
+        rows.get(Table::Meta, HEADER_KEY).is_some()
+    }
+
+    /// Makes a tree with only a root.
+    pub fn create(rows: &'a dyn Rows, now: Time, genesis: &Genesis, origin: Origin) -> Self {
+        let (names, totals) = (genesis.names, Totals::default());
+        let header =
+            Header { origin, names, serial: 0, last_ino: Ino::ROOT, clock_ms: 0, shared_places: 0, totals };
+        let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default() };
+        tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
+        tree.put_member(&genesis.primary);
+        let object = Object::root(genesis);
+        let head = OldVersion { branch: 0, version: object.trunk().head.clone() };
+        let mut root = Record { object: Some(object), ..Record::default() };
+        root.land(head, Ino::ROOT);
+        tree.store(ObjectId::ROOT, root);
+        tree.txn.put(Table::Listed, Key::of(ObjectId::ROOT), &now);
+        tree
+    }
+
+    /// Begins a command, made at `now` by the wall clock.
+    pub fn open(rows: &'a dyn Rows, now: Time) -> Self {
+        Self { txn: Txn::new(rows), header: View::new(rows).header, now, touched: Touched::default() }
+    }
+
+    /// Ends the command.
+    pub fn finish(mut self) -> (Changes, Vec<Event>) {
+        let events = std::mem::take(&mut self.touched).into_events(&self.view());
+        self.txn.put(Table::Meta, HEADER_KEY, &self.header);
+        (self.txn.into_changes(), events)
+    }
+
+    /// The tree with the changes so far.
+    pub fn view(&self) -> View<'_> {
+        View::with_header(&self.txn, self.header)
+    }
+
+    /// The transaction, for the tables that are not the tree's.
+    pub fn txn(&mut self) -> &mut Txn<'a> {
+        &mut self.txn
+    }
+
+    /// The rows with the changes so far.
+    pub fn rows(&self) -> &dyn Rows {
+        &self.txn
+    }
+
+    /// The wall clock when the command was made.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Adds a site, or changes what is known of it.
+    pub fn put_member(&mut self, member: &Member) {
+        self.txn.put(Table::Members, member_key(member.id), member);
+    }
+
+    /// See [`crate::rules::Surroundings::keep_old_version`].
+    pub fn keep_old_version(&mut self, object: ObjectId, old: &OldVersion) {
+        self.txn.put(Table::Versions, Key::of(object).version(old.version.id), old);
+    }
+
+    /// Shows `object` as the result of all entries held.
+    pub fn replace(&mut self, id: ObjectId, object: Object) {
+        let view = self.view();
+        let mut record = view.record(id);
+        for landed in &mut record.landed {
+            let is_head = object.branches.iter().any(|branch| branch.head.id == landed.version);
+            let seen = Seen { object: id, version: landed.version };
+            landed.superseded = if is_head { None } else { view.old_version(seen) };
+        }
+        record.object = Some(object);
+        record.occupied = record.is_removed_directory() && view.holds_anything(id);
+        refresh_arrivals(id, &mut record);
+        self.store(id, record);
+    }
+
+    /// Notes that the bytes of a version are here. Returns the version, unless it is unknown.
+    pub fn land(&mut self, seen: Seen) -> Option<OldVersion> {
+        let mut record = self.view().record(seen.object);
+        let found = self.view().find(record.object.as_ref()?, seen)?;
+        record.land(found.clone(), self.header.next_ino());
+        self.store(seen.object, record);
+        Some(found)
+    }
+
+    /// Forgets that the deleted versions of an object are here, so that their bytes may be dropped.
+    /// If one is revived it is fetched again.
+    pub fn discard(&mut self, id: ObjectId) {
+        let mut record = self.view().record(id);
+        let Some(object) = record.object.as_ref().filter(|_| record.sketch.is_none()) else { return };
+        // What a deleted version superseded stays hidden only because it is gone from `landed` too.
+        record.landed.retain(|landed| {
+            let found = object.find(landed.version, || landed.superseded.clone());
+            found.is_some_and(|found| {
+                found.version.body.bytes_apart().is_none() || !object.is_dismissed(found.position())
+            })
+        });
+        self.store(id, record);
+    }
+}
+
+/// A draft freezes what is shown of an object, but not its rank among others that want its place.
+pub(crate) fn refresh_arrivals(id: ObjectId, record: &mut Record) {
+    if record.sketch.is_none() {
+        return;
+    }
+    let sealed = record.sealed_faces(id);
+    for Slot { before, now, .. } in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
+        let Before::Shown(before) = before else { continue };
+        let Some(sealed) =
+            sealed.iter().find(|face| (face.seen, &face.place) == (before.seen, &before.place))
+        else {
+            continue;
+        };
+        if let Some(now) = now.as_mut().filter(|now| now.arrival == before.arrival) {
+            (now.arrival, now.line) = (sealed.arrival, sealed.line);
+        }
+        (before.arrival, before.line) = (sealed.arrival, sealed.line);
+    }
+}
+
+pub(crate) fn member_key(site: SiteId) -> [u8; 4] {
+    site.0.to_be_bytes()
+}

@@ -1,0 +1,238 @@
+//! Reading the tree as this site shows it.
+
+mod conflicts;
+mod names;
+mod progress;
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
+use hawser_model::{Attrs, Body, Genesis, Kind, Member, Name, ObjectId, Origin, Place, Seen, SiteId, Time};
+use serde::{Deserialize, Serialize};
+
+pub use conflicts::{Conflict, ConflictKind};
+pub(crate) use names::{Directory, Thing};
+pub use progress::{DraftInfo, Need, Want};
+
+use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
+use crate::index::{Tenant, name_key};
+use crate::object::{Object, OldVersion};
+use crate::record::Record;
+use crate::storage::{Key, Rows, Table, decode_row, load};
+use crate::tree::member_key;
+use crate::{At, CallError, Ino, Totals};
+
+/// The tree as this site shows it, in one consistent state.
+pub struct View<'a> {
+    pub(crate) rows: &'a dyn Rows,
+    pub(crate) header: Header,
+    genesis: OnceCell<Genesis>,
+}
+
+/// A shown file, directory or link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// Its inode number.
+    pub ino: Ino,
+    /// Its version: what to give as a basis, after reading it.
+    pub seen: Seen,
+    /// Its content.
+    pub body: Body,
+    /// Its attributes.
+    pub attrs: Attrs,
+    /// For a directory, when its listing last changed at this site, unless it was set since.
+    pub mtime: Time,
+    /// When it last changed at this site.
+    pub ctime: Time,
+    /// As last set at this site, or else its modification time.
+    pub atime: Time,
+    /// The site that saved this version.
+    pub author: SiteId,
+    /// It is shown under a conflict name.
+    pub is_copy: bool,
+}
+
+/// One name in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The name.
+    pub name: Name,
+    /// What it names.
+    pub ino: Ino,
+    /// What that is.
+    pub kind: Kind,
+}
+
+/// Part of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// The names. Conflict copies follow the name that they are copies of.
+    pub names: Vec<Listed>,
+    /// Where to go on, if there is more.
+    pub next: Option<Cursor>,
+}
+
+/// A position in a listing that stays valid while the directory changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor(Vec<u8>);
+
+impl<'a> View<'a> {
+    /// Reads the tree in `rows`.
+    ///
+    /// # Panics
+    /// If there is none; see [`crate::Tree::exists`].
+    pub fn new(rows: &'a dyn Rows) -> Self {
+        Self::with_header(rows, load(rows, Table::Meta, HEADER_KEY).expect("the site has been started"))
+    }
+
+    pub(crate) fn with_header(rows: &'a dyn Rows, header: Header) -> Self {
+        Self { rows, header, genesis: OnceCell::new() }
+    }
+
+    /// What a name in a directory stands for.
+    pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
+        let thing = self.thing_named(&self.directory(dir)?, name).ok_or(CallError::NotFound)?;
+        Ok(self.item(&thing))
+    }
+
+    /// What an inode number stands for, as long as it is shown.
+    pub fn stat(&self, ino: Ino) -> Result<Item, CallError> {
+        Ok(self.item(&self.thing(ino)?))
+    }
+
+    /// The next `limit` names of a directory, and the conflict copies of those.
+    pub fn list(&self, dir: Ino, after: Option<&Cursor>, limit: usize) -> Result<Page, CallError> {
+        let (dir, limit) = (self.directory(dir)?, limit.max(1));
+        let mut rows = BTreeMap::<Vec<u8>, Vec<Tenant>>::new();
+        for member in &dir.members {
+            let prefix = Key::of(*member);
+            let from = after.map_or_else(|| prefix.clone(), |after| name_key(*member, &after.0).successor());
+            for (key, value) in
+                self.rows.scan(Table::Names, prefix.as_ref(), from.as_ref()).take(limit.saturating_add(1))
+            {
+                let tenants: Vec<Tenant> = decode_row(Table::Names, &value);
+                rows.entry(key[prefix.as_ref().len()..].to_vec()).or_default().extend(tenants);
+            }
+        }
+        let next = rows.keys().nth(limit - 1).filter(|_| rows.len() > limit).cloned().map(Cursor);
+        let mut names = Vec::new();
+        for (key, mut tenants) in rows.into_iter().take(limit) {
+            if let [Tenant { ino, kind, spelling, .. }] = &mut tenants[..] {
+                let name =
+                    spelling.take().unwrap_or_else(|| Name::new(key).expect("an unspelt key is a name"));
+                names.push(Listed { name, ino: *ino, kind: *kind });
+                continue;
+            }
+            for thing in self.things(&dir, &key) {
+                names.push(Listed { ino: thing.ino(), kind: thing.leader().body.kind(), name: thing.name });
+            }
+        }
+        Ok(Page { names, next })
+    }
+
+    /// The directory that something is in, and its name there.
+    pub fn locate(&self, ino: Ino) -> Option<At> {
+        let thing = self.thing(ino).ok().filter(|_| ino != Ino::ROOT)?;
+        Some(At { dir: self.directory_of(thing.leader().place.parent)?.ino, name: thing.name })
+    }
+
+    /// The names that lead from the root to something.
+    pub fn path(&self, mut ino: Ino) -> Option<Vec<Name>> {
+        let mut path = Vec::new();
+        while ino != Ino::ROOT {
+            let at = self.locate(ino)?;
+            path.push(at.name);
+            ino = at.dir;
+        }
+        path.reverse();
+        Some(path)
+    }
+
+    /// The versions that show as this inode, each with the place that it is shown for.
+    /// There are several if equal files or directories have merged.
+    pub fn members_of(&self, ino: Ino) -> Result<Vec<(Seen, Place)>, CallError> {
+        Ok(self.thing(ino)?.faces.into_iter().map(|face| (face.seen, face.place)).collect())
+    }
+
+    /// The replicated state of an object, after all entries held.
+    pub fn object(&self, id: ObjectId) -> Option<Object> {
+        self.record(id).object
+    }
+
+    /// Finds a version in the given state of its object.
+    pub fn find(&self, object: &Object, seen: Seen) -> Option<OldVersion> {
+        object.find(seen.version, || self.old_version(seen))
+    }
+
+    /// See [`crate::rules::Surroundings::old_version`].
+    pub fn old_version(&self, seen: Seen) -> Option<OldVersion> {
+        load(self.rows, Table::Versions, Key::of(seen.object).version(seen.version))
+    }
+
+    /// What was fixed when the fleet was made.
+    pub fn genesis(&self) -> &Genesis {
+        self.genesis
+            .get_or_init(|| load(self.rows, Table::Meta, GENESIS_KEY).expect("written with the header"))
+    }
+
+    /// This site.
+    pub fn site(&self) -> SiteId {
+        self.header.origin.site
+    }
+
+    /// This site in its present life.
+    pub fn origin(&self) -> Origin {
+        self.header.origin
+    }
+
+    /// The sites that this one has heard of, itself included.
+    pub fn members(&self) -> Vec<Member> {
+        self.rows
+            .scan(Table::Members, &[], &[])
+            .map(|(_, value)| decode_row(Table::Members, &value))
+            .collect()
+    }
+
+    /// One site.
+    pub fn member(&self, site: SiteId) -> Option<Member> {
+        load(self.rows, Table::Members, member_key(site))
+    }
+
+    /// Figures for the whole tree.
+    pub fn totals(&self) -> Totals {
+        self.header.totals
+    }
+
+    /// An unknown object has an empty record.
+    pub(crate) fn record(&self, id: ObjectId) -> Record {
+        load(self.rows, Table::Objects, Key::of(id)).unwrap_or_default()
+    }
+
+    pub(crate) fn owner_of(&self, ino: Ino) -> Option<ObjectId> {
+        load(self.rows, Table::Inodes, Key::new().number(ino.0))
+    }
+
+    pub(crate) fn holds_anything(&self, directory: ObjectId) -> bool {
+        let prefix = Key::of(directory);
+        self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).next().is_some()
+    }
+
+    pub(crate) fn item(&self, thing: &Thing) -> Item {
+        let leader = thing.leader().clone();
+        let record = self.record(leader.seen.object);
+        let directories = thing.faces.iter().filter(|face| face.is_directory());
+        let listed =
+            directories.filter_map(|face| load(self.rows, Table::Listed, Key::of(face.seen.object))).max();
+        Item {
+            ino: thing.ino(),
+            seen: leader.seen,
+            mtime: listed.unwrap_or(leader.mtime),
+            ctime: listed.map_or(record.ctime, |listed| record.ctime.max(listed)),
+            atime: record.atime.unwrap_or(leader.mtime),
+            author: leader.author.site,
+            is_copy: thing.is_copy(),
+            body: leader.body,
+            attrs: leader.attrs,
+        }
+    }
+}

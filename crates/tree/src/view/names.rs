@@ -1,0 +1,181 @@
+//! From faces that may want the same place to things with unique names.
+//!
+//! Among the faces that want one place, directories merge and so do equal files, provided that the
+//! same people may read them. A directory keeps the name, or else the first to arrive; the rest are
+//! conflict copies. The children of merged directories then compete for places in the same way.
+
+use std::borrow::Cow;
+
+use hawser_model::{Name, ObjectId};
+
+use super::View;
+use crate::conflict_name::{self, Label, Original};
+use crate::face::Face;
+use crate::index::{Tenant, name_key};
+use crate::object::Stamp;
+use crate::storage::{Key, Table, load};
+use crate::{CallError, Ino};
+
+/// What one name stands for.
+#[derive(Clone, Debug)]
+pub(crate) struct Thing {
+    /// One, or several that have merged, in order of arrival.
+    pub faces: Vec<Face>,
+    /// The name that it is shown under.
+    pub name: Name,
+    /// Whether that is the name which it wants.
+    pub holds_place: bool,
+}
+
+/// A shown directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Directory {
+    pub ino: Ino,
+    /// The objects that have merged into it, in order of arrival.
+    pub members: Vec<ObjectId>,
+}
+
+impl Thing {
+    /// The face whose spelling, time and attributes are shown.
+    pub fn leader(&self) -> &Face {
+        &self.faces[0]
+    }
+
+    /// The oldest at this site, so that a newcomer which merges in does not change it.
+    pub fn ino(&self) -> Ino {
+        self.faces.iter().map(|face| face.ino).min().expect("a thing has a face")
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.leader().is_directory()
+    }
+
+    pub fn is_copy(&self) -> bool {
+        !self.holds_place || self.leader().pinned_from.is_some()
+    }
+
+    pub fn as_directory(&self) -> Directory {
+        Directory { ino: self.ino(), members: self.faces.iter().map(|face| face.seen.object).collect() }
+    }
+
+    fn alone(face: Face) -> Self {
+        Self { name: face.place.name.clone(), faces: vec![face], holds_place: true }
+    }
+}
+
+impl Directory {
+    pub fn is_merged(&self) -> bool {
+        self.members.len() > 1
+    }
+}
+
+impl View<'_> {
+    pub(crate) fn key<'n>(&self, name: &'n Name) -> Cow<'n, [u8]> {
+        self.header.names.key(name.as_bytes())
+    }
+
+    pub(crate) fn tenants(&self, parents: &[ObjectId], key: &[u8]) -> Vec<Tenant> {
+        let row = |parent: &ObjectId| load::<Vec<Tenant>>(self.rows, Table::Names, name_key(*parent, key));
+        parents.iter().filter_map(row).flatten().collect()
+    }
+
+    fn face(&self, object: ObjectId, ino: Ino) -> Face {
+        let face = self.record(object).faces(object).into_iter().find(|face| face.ino == ino);
+        face.expect("the indexes list only faces that are shown")
+    }
+
+    /// The things that want one place, starting with the one that holds it.
+    pub(crate) fn things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
+        let tenants = self.tenants(&dir.members, key);
+        let mut faces: Vec<Face> =
+            tenants.iter().map(|tenant| self.face(tenant.object, tenant.ino)).collect();
+        faces.sort_by_key(|face| (!face.is_directory(), face.arrival.rank(), face.seen));
+
+        let mut things: Vec<Thing> = Vec::new();
+        for face in faces {
+            if let Some(thing) = things.iter_mut().find(|thing| thing.leader().merges_with(&face)) {
+                thing.faces.push(face);
+            } else if things.is_empty() {
+                things.push(Thing::alone(face));
+            } else {
+                let taken: Vec<&Name> = things.iter().map(|thing| &thing.name).collect();
+                let name = self.free_copy_name(dir, &face, face.arrival.by, &taken);
+                things.push(Thing { faces: vec![face], name, holds_place: false });
+            }
+        }
+        things
+    }
+
+    /// The first conflict name for `face` that is not a real name in `dir`, nor among `taken`.
+    pub(crate) fn free_copy_name(&self, dir: &Directory, face: &Face, from: Stamp, taken: &[&Name]) -> Name {
+        let rules = self.header.names;
+        let site =
+            self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
+        let label = Label { site: &site, time: from.time(), line: face.line };
+        (0..)
+            .map(|attempt| conflict_name::derive(rules, &face.place.name, &label, attempt))
+            .find(|name| {
+                !taken.iter().any(|taken| rules.same(taken, name))
+                    && self.tenants(&dir.members, &self.key(name)).is_empty()
+            })
+            .expect("a directory has fewer names than there are attempts")
+    }
+
+    /// The key of the place whose copies `key` would name, if it has the form of a conflict name.
+    pub(crate) fn original_of(&self, dir: &Directory, key: &[u8]) -> Option<Vec<u8>> {
+        match conflict_name::parse(key)? {
+            Original::Exactly(original) => Some(original),
+            Original::Shortened { prefix, hash } => dir.members.iter().find_map(|member| {
+                let prefix = name_key(*member, prefix);
+                let rows = self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref());
+                rows.map(|(key, _)| Key::split_object(&key).1.to_vec())
+                    .find(|key| conflict_name::has_hash(key, hash))
+            }),
+        }
+    }
+
+    pub(crate) fn thing_named(&self, dir: &Directory, name: &Name) -> Option<Thing> {
+        let key = self.key(name);
+        self.things(dir, &key).into_iter().next().or_else(|| {
+            let copies = self.things(dir, &self.original_of(dir, &key)?);
+            copies.into_iter().skip(1).find(|copy| self.key(&copy.name) == key)
+        })
+    }
+
+    pub(crate) fn thing(&self, ino: Ino) -> Result<Thing, CallError> {
+        let face = self.face(self.owner_of(ino).ok_or(CallError::NotFound)?, ino);
+        if ino == Ino::ROOT {
+            return Ok(Thing::alone(face));
+        }
+        let dir =
+            self.directory_of(face.place.parent).expect("what is shown is in a directory that is shown");
+        Ok(self.thing_in(&dir, face))
+    }
+
+    fn thing_in(&self, dir: &Directory, face: Face) -> Thing {
+        let key = self.key(&face.place.name);
+        if self.tenants(&dir.members, &key).len() == 1 {
+            return Thing::alone(face);
+        }
+        let thing = self.things(dir, &key).into_iter().find(|thing| thing.faces.contains(&face));
+        thing.expect("a face is among those that want its place")
+    }
+
+    pub(crate) fn directory(&self, ino: Ino) -> Result<Directory, CallError> {
+        self.directory_of(self.owner_of(ino).ok_or(CallError::NotFound)?).ok_or(CallError::NotDirectory)
+    }
+
+    /// The shown directory that an object is, or has merged into.
+    pub(crate) fn directory_of(&self, id: ObjectId) -> Option<Directory> {
+        let face_of = |id: ObjectId| self.record(id).faces(id).pop().filter(Face::is_directory);
+        let mut top = face_of(id)?;
+        // Whether two directories merge depends on whether their parents did, so start from the root.
+        let mut below = Vec::new();
+        while self.header.shared_places > 0 && top.seen.object != ObjectId::ROOT {
+            let parent = face_of(top.place.parent)?;
+            below.push(std::mem::replace(&mut top, parent));
+        }
+        let top = Thing::alone(top).as_directory();
+        Some(below.into_iter().rev().fold(top, |dir, face| self.thing_in(&dir, face).as_directory()))
+    }
+}

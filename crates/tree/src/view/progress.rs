@@ -1,0 +1,175 @@
+//! What is still on its way: bytes to this site, bytes to the primary, and drafts to the log.
+
+use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
+
+use super::View;
+use crate::face::Face;
+use crate::local::Draft;
+use crate::object::Position;
+use crate::record::Record;
+use crate::storage::{Key, Table, decode_row};
+use crate::{DraftId, Ino};
+
+/// A version whose bytes this site should fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// The version, to land once the bytes are durable.
+    pub seen: Seen,
+    /// The bytes.
+    pub content: Content,
+    /// What this site has of the file, which the new bytes probably resemble.
+    pub base: Option<Content>,
+    /// The site that saved it, and so had the bytes.
+    pub author: SiteId,
+    /// The primary has them too.
+    pub stored: bool,
+    /// Where the file wants to be.
+    pub place: Place,
+}
+
+/// Why a site needs some content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// It is shown, or part of a draft.
+    Shown,
+    /// It is being fetched.
+    Wanted,
+    /// It is the last version that the primary is known to hold, and stays until a newer one is.
+    Fallback,
+    /// It is deleted, and could be revived. [`crate::Tree::discard`] gives it up.
+    Revivable,
+}
+
+/// A draft, as whoever waits for it needs to know it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DraftInfo {
+    /// Its id.
+    pub id: DraftId,
+    /// Files that have been saved by a close, and are still open.
+    pub held_saves: Vec<(Ino, Content)>,
+    /// It hides a change from another site until it is sealed.
+    pub masking: bool,
+}
+
+impl View<'_> {
+    /// The newest version of each file that is incoming, in the order of their objects.
+    pub fn wants(&self, after: Option<ObjectId>) -> impl Iterator<Item = Want> {
+        self.scan_after(Table::Incoming, after).flat_map(|(id, _)| self.wants_of(id))
+    }
+
+    /// The versions of one object that are incoming: one at most, unless it has forked.
+    pub fn wants_of(&self, id: ObjectId) -> Vec<Want> {
+        let record = self.record(id);
+        let base = record.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last();
+        let wants = record.incoming().filter_map(|branch| {
+            Some(Want {
+                seen: Seen { object: id, version: branch.head.id },
+                content: branch.head.body.bytes_apart()?,
+                base,
+                author: branch.head.by.site,
+                stored: branch.head.stored,
+                place: branch.place.clone(),
+            })
+        });
+        wants.collect()
+    }
+
+    /// Whether a newer version of a shown file is on its way.
+    pub fn is_incoming(&self, ino: Ino) -> bool {
+        let faces = self.thing(ino).map(|thing| thing.faces).unwrap_or_default();
+        faces.iter().any(|face| self.record(face.seen.object).incoming().next().is_some())
+    }
+
+    /// The newest version of each file whose bytes the primary does not hold.
+    pub fn unstored(&self) -> impl Iterator<Item = Seen> {
+        self.scan_after(Table::Unstored, None).flat_map(|(object, _)| {
+            let record = self.record(object);
+            record.unstored().map(|branch| Seen { object, version: branch.head.id }).collect::<Vec<_>>()
+        })
+    }
+
+    /// Whether a version, or one made from it, has landed or been deleted.
+    pub fn is_readable(&self, seen: Seen) -> bool {
+        let record = self.record(seen.object);
+        let Some(object) = &record.object else { return false };
+        let position = self.find(object, seen).map(|found| found.position());
+        position.is_some_and(|position| record.has_reached(position) || object.is_dismissed(position))
+    }
+
+    /// Whether the primary holds a version or one made from it, or it has been deleted.
+    pub fn is_stored(&self, seen: Seen) -> bool {
+        let Some(object) = self.object(seen.object) else { return false };
+        let Some(found) = self.find(&object, seen) else { return false };
+        let mut newest_stored = object.branches.iter().enumerate().filter_map(|(branch, line)| {
+            if line.head.stored {
+                return Some(Position { branch, depth: line.head.depth });
+            }
+            Some(self.find(&object, Seen { version: line.head.fallback?, ..seen })?.position())
+        });
+        found.version.stored
+            || object.is_dismissed(found.position())
+            || newest_stored.any(|stored| object.descends(stored, found.position()))
+    }
+
+    /// Every object after `after`, with the content that this site needs for it.
+    /// This is the one walk of the whole tree, for work in the background.
+    pub fn retained(
+        &self,
+        after: Option<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, Vec<(Content, Need)>)> {
+        let records = self.scan_after(Table::Objects, after);
+        records.map(|(id, value)| (id, self.needs(id, &decode_row(Table::Objects, &value))))
+    }
+
+    /// The content that this site needs for one object.
+    pub fn retained_of(&self, id: ObjectId) -> Vec<(Content, Need)> {
+        self.needs(id, &self.record(id))
+    }
+
+    fn needs(&self, id: ObjectId, record: &Record) -> Vec<(Content, Need)> {
+        let mut needs = Vec::new();
+        for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
+            let vacated = slot.vacancies.iter().map(|vacancy| vacancy.face.clone());
+            let faces = [slot.now.clone(), slot.public(), slot.shown_before().cloned()].into_iter().flatten();
+            needs.extend(faces.chain(vacated).map(|face| (face.body, Need::Shown)));
+        }
+        if let Some(object) = &record.object {
+            needs.extend(record.landed_versions().map(|(here, _)| {
+                let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };
+                (here.version.body, need)
+            }));
+        }
+        needs.extend(record.incoming().map(|branch| (branch.head.body.clone(), Need::Wanted)));
+        let fallbacks = record.unstored().filter_map(|branch| branch.head.fallback);
+        let fallbacks = fallbacks.filter_map(|version| self.old_version(Seen { object: id, version }));
+        needs.extend(fallbacks.map(|old| (old.version.body, Need::Fallback)));
+        needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()
+    }
+
+    /// All drafts, oldest first.
+    pub fn drafts(&self) -> Vec<DraftInfo> {
+        let describe = |(id, draft): (DraftId, Draft)| {
+            let mut info = DraftInfo { id, held_saves: Vec::new(), masking: false };
+            for object in draft.objects {
+                let record = self.record(object);
+                info.masking |= record.is_masking(object);
+                let slots = record.sketch.into_iter().flat_map(|sketch| sketch.slots);
+                let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.saved));
+                let content = |face: Face| (face.ino, face.body.bytes_apart().unwrap_or(Content::EMPTY));
+                info.held_saves.extend(held.filter_map(|slot| slot.now).map(content));
+            }
+            info
+        };
+        self.all_drafts().into_iter().map(describe).collect()
+    }
+
+    /// The rows of a table that is keyed by object.
+    pub(super) fn scan_after(
+        &self,
+        table: Table,
+        after: Option<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, Vec<u8>)> {
+        let from = after.map_or_else(Key::new, |after| Key::of(after).successor());
+        self.rows.scan(table, &[], from.as_ref()).map(|(key, value)| (Key::split_object(&key).0, value))
+    }
+}
