@@ -87,7 +87,7 @@ impl Entry {
             Action::SetAttrs(changes) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
-            Action::Move { .. } | Action::Delete { .. } | Action::Stored => Ok(()),
+            Action::Move { .. } | Action::Delete { .. } | Action::Stored | Action::Dropped => Ok(()),
         }
     }
 }

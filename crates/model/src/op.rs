@@ -63,4 +63,17 @@ pub enum Action {
     SetAttrs(Vec<AttrChange>),
     /// The primary site announces that it holds the version's bytes.
     Stored,
+    /// The version's author, or the primary, had a full disk and gave up its bytes after it was deleted.
+    Dropped,
+}
+
+impl Op {
+    /// The version that it makes, if any.
+    pub fn made(&self) -> Option<Seen> {
+        match self.action {
+            Action::Create { .. } => Some(self.seen),
+            Action::Write { version, .. } => Some(Seen { version, ..self.seen }),
+            _ => None,
+        }
+    }
 }

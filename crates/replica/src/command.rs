@@ -24,11 +24,13 @@ pub enum Command {
         /// Random, for its first origin.
         nonce: u32,
     },
-    /// The rows may be older than what this site has told others. It takes a new origin, and if it
-    /// is the primary, stops committing until [`Self::OpenEpoch`].
+    /// The site takes a new origin, because its rows may be older than what it has told others.
+    /// A primary that starts cold also stops committing until [`Self::OpenEpoch`].
     Restart {
         /// Random.
         nonce: u32,
+        /// The site as a whole may have forgotten something. Otherwise only its leader has changed.
+        cold: bool,
     },
     /// Has the primary resume committing. Repeat it until [`crate::Log::is_committing`].
     OpenEpoch,
@@ -145,7 +147,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             tree.put_member(site);
             writer.head.committing = writer.is_primary;
         }
-        Command::Restart { nonce } => {
+        Command::Restart { nonce, cold } => {
             let origins =
                 (0..).map(|step| Origin { site: tree.view().site(), nonce: nonce.wrapping_add(step) });
             let unused = |origin: &Origin| {
@@ -153,7 +155,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             };
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
             tree.change_origin(origin);
-            writer.head.committing = false;
+            writer.head.committing &= !cold;
         }
         Command::OpenEpoch if !writer.is_primary => return Err(FleetError::NotPrimary.into()),
         Command::OpenEpoch if writer.head.committing => {}
@@ -166,7 +168,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Ingest(batch) => ingest(tree, writer, batch)?,
         Command::Land(versions) => land(tree, writer, versions),
-        Command::Discard(objects) => objects.iter().for_each(|object| tree.discard(*object)),
+        Command::Discard(objects) => {
+            let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
+            writer.write_all(tree, &dropped);
+        }
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
     }
     Ok(Reply::Done)
@@ -177,9 +182,7 @@ fn land(tree: &mut Tree, writer: &mut Writer, versions: &[Seen]) {
         versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
     let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
     if writer.is_primary {
-        stored
-            .chunks(hawser_model::MAX_OPS_PER_ENTRY)
-            .for_each(|ops| writer.write(tree, 0, ops.to_vec(), None));
+        writer.write_all(tree, &stored);
     }
 }
 

@@ -1,10 +1,10 @@
 //! Whether a file is safe ashore.
 
 use hawser_model::{ObjectId, Place, Seen};
-use hawser_tree::{CallError, Ino, Object};
+use hawser_tree::{CallError, Ino};
 
 use crate::Log;
-use crate::replay::Base;
+use crate::replay::committed_state;
 
 impl Log<'_> {
     /// Whether the version shown, its name and those of all its ancestors have CSNs, and the primary
@@ -17,7 +17,7 @@ impl Log<'_> {
     }
 
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
-        let Some(object) = self.committed_state(seen.object) else { return false };
+        let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
         let Some(found) = self.view.find(&object, seen) else { return false };
         found.version.stored && object.branches[found.branch].place == *shown
     }
@@ -26,15 +26,13 @@ impl Log<'_> {
         while directory != ObjectId::ROOT {
             let shown =
                 self.view.object(directory).expect("a shown directory is in the log").trunk().place.clone();
-            if self.committed_state(directory).is_none_or(|committed| committed.trunk().place != shown) {
+            if committed_state(&self.view, self.rows, directory)
+                .is_none_or(|committed| committed.trunk().place != shown)
+            {
                 return false;
             }
             directory = shown.parent;
         }
         true
-    }
-
-    fn committed_state(&self, id: ObjectId) -> Option<Object> {
-        Base::load(self.rows, id).map_or_else(|| self.view.object(id), |base| base.object)
     }
 }

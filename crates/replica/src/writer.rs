@@ -1,13 +1,15 @@
 //! Adding to the logs. Nothing here checks an entry; see [`crate::ingest`].
 
-use hawser_model::{Entry, EntryId, FleetChange, Lamport, Member, Op};
+use std::collections::BTreeSet;
+
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Tree};
 
 use crate::Signature;
 use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::log::{CommitRow, EntryRow, HEAD_KEY, Head, OriginRow, RunRow};
-use crate::replay::Replay;
+use crate::replay::{Replay, committed_state};
 
 /// The logs while one command adds to them.
 pub(crate) struct Writer {
@@ -15,6 +17,8 @@ pub(crate) struct Writer {
     pub replay: Replay,
     pub is_primary: bool,
     loaded: Head,
+    /// Objects that a commit may have left alive without their newest bytes.
+    perhaps_lost: BTreeSet<ObjectId>,
 }
 
 impl Writer {
@@ -23,6 +27,7 @@ impl Writer {
         Self {
             head,
             loaded: head,
+            perhaps_lost: BTreeSet::new(),
             replay: Replay::default(),
             is_primary: view.site() == view.genesis().primary.id,
         }
@@ -31,6 +36,13 @@ impl Writer {
     /// Returns whether there is anything new to tell peers.
     pub fn finish(mut self, tree: &mut Tree) -> bool {
         self.replay.settle(tree);
+        // Only on a committed outcome, since a tentative one may yet turn out otherwise.
+        for id in std::mem::take(&mut self.perhaps_lost) {
+            let committed = committed_state(&tree.view(), tree.rows(), id);
+            let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
+            self.write_all(tree, &ops);
+            ops.iter().filter_map(Op::made).for_each(|version| drop(tree.land(version)));
+        }
         let changed = self.head != self.loaded;
         if changed {
             tree.txn().put(Table::Meta, HEAD_KEY, &self.head);
@@ -68,6 +80,11 @@ impl Writer {
         self.replay.settle(tree);
     }
 
+    /// Logs operations that no user asked for, and that do not depend on each other.
+    pub fn write_all(&mut self, tree: &mut Tree, ops: &[Op]) {
+        ops.chunks(TARGET_ENTRIES as usize).for_each(|ops| self.write(tree, 0, ops.to_vec(), None));
+    }
+
     /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.
     pub fn add_tentative(&mut self, tree: &mut Tree, entry: Entry, run: u64) {
         self.replay.add_tentative(tree, &entry);
@@ -102,6 +119,13 @@ impl Writer {
         if let Some(FleetChange::OpenEpoch(epoch)) = row.entry.fleet {
             self.head.epoch = epoch;
         }
+        let site = tree.view().site();
+        let may_lose = |op: &&Op| match op.action {
+            Action::Move { .. } => id.origin.site == site,
+            Action::Dropped => true,
+            _ => false,
+        };
+        self.perhaps_lost.extend(row.entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
         if let Some(run) = row.run {
             self.leave_run(tree, run, id);
         }

@@ -11,6 +11,7 @@
 
 mod call;
 mod conflict_name;
+mod discard;
 mod face;
 mod header;
 mod index;

@@ -57,6 +57,8 @@ pub struct Version {
     pub by: Stamp,
     /// The primary holds its bytes, or it has none.
     pub stored: bool,
+    /// Perhaps no site holds its bytes any more.
+    pub dropped: bool,
     /// Until it is stored, the nearest ancestor that was.
     pub fallback: Option<VersionId>,
 }
@@ -146,8 +148,16 @@ impl Object {
         let id = ObjectId::ROOT.0;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
         let arrival = Arrival { csn: Some(Csn(0)), lamport: Lamport(0), origin: id.origin, index: 0, by };
-        let head =
-            Version { id, depth: 0, body: Body::Directory, mtime: Time(0), by, stored: true, fallback: None };
+        let head = Version {
+            id,
+            depth: 0,
+            body: Body::Directory,
+            mtime: Time(0),
+            by,
+            stored: true,
+            dropped: false,
+            fallback: None,
+        };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }
 

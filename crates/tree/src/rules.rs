@@ -118,8 +118,15 @@ pub fn apply(
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
         Action::SetAttrs(changes) => Ok(set_attrs(branch, changes, &seen.version)),
+        Action::Dropped => {
+            // Only the primary can take back its word that it holds a version.
+            if branch.head.id == seen.version.id && (context.ashore || !branch.head.stored) {
+                (branch.head.stored, branch.head.dropped) = (false, true);
+            }
+            Ok(Outcome::Applied)
+        }
         Action::Stored => {
-            (seen.version.stored, seen.version.fallback) = (true, None);
+            seen.version = Version { stored: true, dropped: false, fallback: None, ..seen.version };
             if branch.head.id == seen.version.id {
                 branch.head = seen.version;
             } else {
@@ -143,6 +150,7 @@ fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, co
         mtime,
         by: context.arrival.by,
         stored,
+        dropped: false,
         fallback: fallback.filter(|_| !stored),
     }
 }

@@ -106,21 +106,6 @@ impl<'a> Tree<'a> {
         self.store(seen.object, record);
         Some(found)
     }
-
-    /// Forgets that the deleted versions of an object are here, so that their bytes may be dropped.
-    /// If one is revived it is fetched again.
-    pub fn discard(&mut self, id: ObjectId) {
-        let mut record = self.view().record(id);
-        let Some(object) = record.object.as_ref().filter(|_| record.sketch.is_none()) else { return };
-        // What a deleted version superseded stays hidden only because it is gone from `landed` too.
-        record.landed.retain(|landed| {
-            let found = object.find(landed.version, || landed.superseded.clone());
-            found.is_some_and(|found| {
-                found.version.body.bytes_apart().is_none() || !object.is_dismissed(found.position())
-            })
-        });
-        self.store(id, record);
-    }
 }
 
 /// A draft freezes what is shown of an object, but not its rank among others that want its place.

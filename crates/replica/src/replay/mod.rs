@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen};
 use hawser_tree::rules::{self, Context, Inapplicable, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table, load};
-use hawser_tree::{Object, OldVersion, Tree};
+use hawser_tree::{Object, OldVersion, Tree, View};
 use serde::{Deserialize, Serialize};
 
 use queue::{Line, Queue, Rank};
@@ -28,9 +28,9 @@ const MOVES_KEY: &[u8] = b"moves";
 
 /// One row of `Table::Bases`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Base {
+struct Base {
     /// `None` if its creation is tentative too.
-    pub object: Option<Object>,
+    object: Option<Object>,
     queue: Queue,
 }
 
@@ -196,8 +196,13 @@ impl Replay {
     }
 }
 
+/// The state of an object after the committed entries alone.
+pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Option<Object> {
+    Base::load(rows, id).map_or_else(|| view.object(id), |base| base.object)
+}
+
 impl Base {
-    pub fn load(rows: &dyn Rows, id: ObjectId) -> Option<Self> {
+    fn load(rows: &dyn Rows, id: ObjectId) -> Option<Self> {
         load(rows, Table::Bases, Key::of(id))
     }
 }
