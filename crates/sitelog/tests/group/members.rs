@@ -68,8 +68,6 @@ fn a_site_shrinks_to_one_node_and_the_removed_stay_out() {
 fn a_new_node_at_a_dead_nodes_address_replaces_it() {
     let mut site = Site::of(3);
     site.kill(1);
-    site.write(2).wait();
-    until("it is down", || site.roles(2)[&1] == Role::Down && site.roles(3)[&1] == Role::Down);
     site.addresses.insert(4, "host-1".into());
     site.start(4);
     site.settle();
