@@ -159,3 +159,6 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -78,8 +78,10 @@ impl Node {
                 // A node that answers at another's address is that machine with a new disk.
                 let address = roster.get_node(&from)?;
                 let replaced = roster.nodes().filter(|(id, node)| *node == address && **id != from);
-let replaced: BTreeSet<u64> = replaced.map(|(id, _)| *id).collect();
-if replaced.iter().any(|id| self.is_up(*id)) { return None; }
+                let replaced: BTreeSet<u64> = replaced.map(|(id, _)| *id).collect();
+                if replaced.iter().any(|id| self.is_up(*id)) {
+                    return None;
+                }
                 let voters = voters.difference(&replaced).copied().chain([from]).collect();
                 without(voters, replaced)
             }

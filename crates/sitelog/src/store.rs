@@ -118,4 +118,4 @@ impl RaftLogStorage<Types> for Store {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -12,7 +12,7 @@ use crate::types::{Batch, LeaderId};
 use crate::wal::{self, Found};
 
 /// Openraft's suite looks only at what this crate keeps for the machine.
-struct Rowless;
+pub(crate) struct Rowless;
 
 impl StateMachine for Rowless {
     fn open(&mut self) -> io::Result<Notes> {
