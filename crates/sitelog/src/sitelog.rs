@@ -265,6 +265,11 @@ impl SiteLog {
         self.node().group.subscribe()
     }
 
+    /// If this node leads and `heir` serves, asks `heir` to lead instead. Returns whether it asked.
+    pub async fn hand_over_to(&self, heir: NodeId) -> bool {
+        self.node().hand_over(|id| id == heir.0).await
+    }
+
     /// Removes a node for good. If it is running, it stops with [`Stopped::Removed`].
     pub async fn remove(&self, id: NodeId) -> Result<(), RemoveError> {
         let node = self.node();
@@ -310,9 +315,7 @@ impl SiteLog {
         let node = self.node();
         let mut leaders = node.leader.subscribe();
         let hand_over = async {
-            if let Some(raft) = node.raft()
-                && node.hand_over(&raft).await
-            {
+            if node.hand_over(|_| true).await {
                 leaders
                     .wait_for(|leader| leader.is_some_and(|leader| leader.node_id != node.id()))
                     .await

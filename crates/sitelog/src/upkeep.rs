@@ -89,7 +89,7 @@ pub(crate) async fn tend(node: &Node, raft: &Raft) -> Infallible {
         let stalled = node.store.writer().is_stalled();
         raft.runtime_config().elect(!stalled);
         if stalled {
-            node.hand_over(raft).await;
+            node.hand_over(|_| true).await;
         } else if node.is_leading() {
             node.finish_change(raft).await;
         }
@@ -149,10 +149,13 @@ impl Node {
         }
     }
 
-    /// If this node leads, asks the fittest other voter to. Returns whether it did.
-    pub async fn hand_over(&self, raft: &Raft) -> bool {
+    /// If this node leads, asks the fittest `eligible` voter to. Returns whether it did.
+    pub async fn hand_over(&self, eligible: impl Fn(u64) -> bool) -> bool {
+        let Some(raft) = self.raft() else { return false };
         let (roster, reports) = (self.roster(), self.link.peers.lock().reports());
-        let fit = reports.into_iter().filter(|(id, report)| is_voter(&roster, *id) && serves(report));
+        let fit = reports
+            .into_iter()
+            .filter(|(id, report)| eligible(*id) && is_voter(&roster, *id) && serves(report));
         match fit.max_by_key(|(_, report)| report.last) {
             Some((heir, _)) if self.is_leading() => raft.trigger().transfer_leader(heir).await.is_ok(),
             _ => false,

@@ -129,6 +129,16 @@ fn a_reply_survives_in_a_snapshot() {
 }
 
 #[test]
+fn the_leadership_can_be_handed_over() {
+    let site = Site::of(3);
+    let [leader, follower, heir] = site.settle()[..] else { panic!() };
+    let hand_over =
+        |on| site.on(on, |client| async move { client.log.hand_over_to(hawser_model::NodeId(heir)).await });
+    assert!(!hand_over(follower).wait() && hand_over(leader).wait());
+    until("the heir leads", || site.roles(follower)[&heir] == Role::Leader);
+}
+
+#[test]
 fn shutting_down_ends_waiting_calls() {
     let site = Site::of(3);
     let [leader, follower, _] = site.settle()[..] else { panic!() };

@@ -72,6 +72,29 @@ fn a_forgotten_vote_does_not_revive_a_deposed_leader() {
     site.check();
 }
 
+/// The forgetful node is admitted, but only the deposed leader can send it entries.
+#[test]
+fn a_forgotten_vote_is_learnt_back_before_any_entry_is_taken() {
+    let mut site = Site::of(5);
+    let [deposed, loyal, a, b, forgetful] = site.settle()[..] else { panic!() };
+    let backup = back_up(&mut site, forgetful);
+    site.part(&[deposed, loyal], &[a, b, forgetful]);
+    site.write(a).wait();
+    site.kill(forgetful);
+    site.restore(forgetful, &backup);
+    {
+        let mut network = site.network.lock();
+        network.cuts.retain(|&(from, to)| from != forgetful && to != forgetful);
+        network.refusals.extend([(a, forgetful), (b, forgetful)]);
+    }
+    site.start(forgetful);
+
+    let write = site.write(deposed).stays_waiting();
+    site.heal();
+    write.wait();
+    site.check();
+}
+
 #[test]
 fn of_five_nodes_one_catches_up_while_another_is_down() {
     let mut site = Site::of(5);

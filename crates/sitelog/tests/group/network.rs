@@ -16,6 +16,8 @@ pub struct Network {
     pub running: BTreeMap<u64, (SiteLog, Handle)>,
     /// Nothing gets from the first to the second, and nobody is told.
     pub cuts: BTreeSet<(u64, u64)>,
+    /// The first cannot call the second, though it can answer it.
+    pub refusals: BTreeSet<(u64, u64)>,
     /// The chance of each kind of mishap.
     pub mishaps: f64,
 }
@@ -41,6 +43,9 @@ impl Transport for Port {
         let (network, from, to) = (self.network.clone(), self.node, to.id.0);
         Box::pin(async move {
             travel(&network, from, to).await?;
+            if network.lock().refusals.contains(&(from, to)) {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
             let (log, runtime) =
                 network.lock().running.get(&to).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
             if rand::random_bool(network.lock().mishaps) {

@@ -184,13 +184,19 @@ impl Site {
         resume
     }
 
+    pub fn part(&self, some: &[u64], others: &[u64]) {
+        let pairs = some.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        self.network.lock().cuts.extend(pairs);
+    }
+
     pub fn isolate(&self, id: u64) {
-        let others = self.disks.keys();
-        self.network.lock().cuts.extend(others.flat_map(|&other| [(id, other), (other, id)]));
+        self.part(&[id], &self.disks.keys().copied().collect::<Vec<_>>());
     }
 
     pub fn heal(&self) {
-        self.network.lock().cuts.clear();
+        let mut network = self.network.lock();
+        network.cuts.clear();
+        network.refusals.clear();
     }
 
     /// Copies the disk of a node that is not running.
