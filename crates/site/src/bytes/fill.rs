@@ -1,0 +1,210 @@
+//! Work in the background, so that in the end every node holds every byte.
+//!
+//! A node looks for the bytes of whatever it sees change. When it may have missed something (it has
+//! just started, fell behind, or could not get a file) it sweeps the whole tree.
+
+use std::collections::HashSet;
+use std::mem::take;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use hawser_content::{Purpose, Store};
+use hawser_model::{Content, ObjectId, codec};
+use hawser_net::Service;
+use hawser_tree::{Event, Need};
+use tokio::sync::Notify;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::pull::{Goal, Trouble};
+use super::serve::{self, Keep};
+use super::{BytesError, MESSAGE_BYTES};
+use crate::{Change, Changes, Role, Site, address_of};
+
+/// Changes are collected for this long. Most bytes have arrived unasked by then.
+const SETTLE: Duration = Duration::from_secs(1);
+
+/// With more changes or missed reads than this waiting, they are left to a sweep.
+pub(super) const MAX_SUSPECTS: usize = 1 << 18;
+
+const OBJECTS_PER_PAGE: usize = 512;
+
+/// The wait before another sweep, which doubles while sweeps leave something lacking.
+const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
+
+/// Bytes that a neighbour sent are kept for this many seconds of a working site, named or not.
+const SECONDS_AWAITING_NAMES: usize = 120;
+
+const SHARE_DEADLINE: Duration = Duration::from_secs(2);
+
+impl Site {
+    pub(crate) async fn keep_bytes(self) {
+        let (changes, sweep_needed) = (self.changes(), Notify::new());
+        tokio::join!(
+            self.follow(changes, &sweep_needed),
+            self.sweep_when_needed(&sweep_needed),
+            self.age_pins(),
+            self.forward_shares()
+        );
+    }
+
+    /// Has `content` fetched soon.
+    pub(super) fn suspect(&self, content: Content) {
+        let mut missed = self.0.keeper.missed.lock();
+        if missed.len() < MAX_SUSPECTS && missed.last() != Some(&content) {
+            missed.push(content);
+        }
+    }
+
+    /// Replaces the blobs that have been found damaged, if a neighbour has them.
+    pub(super) async fn mend(&self) {
+        let goals = Vec::from_iter(self.content().damaged().into_iter().map(Goal::Repair));
+        if !goals.is_empty() {
+            let _ = self.pull_durably(goals, Vec::new(), None).await;
+        }
+    }
+
+    async fn follow(&self, mut changes: Changes, sweep_needed: &Notify) {
+        let mut earlier = HashSet::new();
+        loop {
+            let (mut events, until) = (HashSet::new(), Instant::now() + SETTLE);
+            let (site, settled) = (self.clone(), take(&mut earlier));
+            // Listening goes on during a fill, or a long one would lose its place in the changes.
+            let listen = async {
+                while let Ok(change) = timeout_at(until, changes.next()).await {
+                    match change {
+                        Change::Applied(applied) if events.len() < MAX_SUSPECTS => {
+                            let from_elsewhere =
+                                applied.events.iter().filter(|(by, _)| *by != Some(self.node()));
+                            events.extend(from_elsewhere.map(|(_, event)| event.clone()));
+                        }
+                        _ => sweep_needed.notify_one(),
+                    }
+                }
+            };
+            let fill = async {
+                let lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
+                if !self.fill(lacking).await {
+                    sweep_needed.notify_one();
+                }
+                self.mend().await;
+            };
+            tokio::join!(listen, fill);
+            earlier = events;
+        }
+    }
+
+    fn lacking_after(&self, store: &Store, events: HashSet<Event>) -> Vec<Content> {
+        let view = self.view();
+        let tree = view.tree();
+        let items = events.into_iter().filter_map(|event| match event {
+            Event::Inode(ino) => tree.stat(ino).ok(),
+            Event::Name(at) => tree.lookup(at.dir, &at.name).ok(),
+            _ => None,
+        });
+        let missed = take(&mut *self.0.keeper.missed.lock());
+        lacking(store, items.filter_map(|item| item.body.bytes_apart()).chain(missed))
+    }
+
+    async fn sweep_when_needed(&self, needed: &Notify) {
+        // A new node sweeps before it votes, so that every majority goes on including a holder of
+        // every byte. One that has only restarted still has all that it was counted on for.
+        let votes = self.nodes().iter().any(|node| node.member.id == self.node() && node.voter);
+        let mut whole = !votes && self.sweep().await;
+        let _ = self.0.log.promote().await;
+        let mut pause = SWEEP_PAUSE.start;
+        loop {
+            if whole {
+                needed.notified().await;
+                pause = SWEEP_PAUSE.start;
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(SWEEP_PAUSE.end);
+            whole = self.sweep().await;
+        }
+    }
+
+    /// Returns whether this node now holds all that it should and could.
+    async fn sweep(&self) -> bool {
+        let (mut after, mut whole) = (None, true);
+        while self.nodes().iter().any(|node| node.member.id != self.node()) {
+            let (site, started) = (self.clone(), Instant::now());
+            let (last, lacking) = self.with_store(move |store| site.lacking_in_page(store, after)).await;
+            whole &= self.fill(lacking).await;
+            let Some(last) = last else { break };
+            after = Some(last);
+            // Half of the time is left to saves, whichever of the disks or the network is the limit.
+            sleep(started.elapsed().min(SETTLE)).await;
+        }
+        whole
+    }
+
+    fn lacking_in_page(&self, store: &Store, after: Option<ObjectId>) -> (Option<ObjectId>, Vec<Content>) {
+        let view = self.view();
+        let page: Vec<_> = view.tree().retained(after).take(OBJECTS_PER_PAGE).collect();
+        let last = page.last().map(|(object, _)| *object);
+        let contents = page.into_iter().flat_map(|(_, contents)| contents);
+        (last, lacking(store, contents.filter(|(_, need)| *need != Need::Wanted).map(|(content, _)| content)))
+    }
+
+    /// Returns false if it is worth trying again.
+    async fn fill(&self, mut contents: Vec<Content>) -> bool {
+        let lacking = contents.len();
+        contents.retain(|content| !self.0.keeper.pulling.lock().contains_key(content));
+        let mut whole = contents.len() == lacking;
+        for contents in contents.chunks(OBJECTS_PER_PAGE) {
+            // As other sites' work does, this leaves the last of the disk to new saves.
+            let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
+            let pulled = self.pull_durably(goals, Vec::new(), None).await;
+            // A deleted file's bytes may be gone everywhere, and no sweep would bring them back.
+            whole &= matches!(pulled, Ok(_) | Err(Trouble::Certain(BytesError::Lost)));
+        }
+        whole
+    }
+
+    /// Ages only while the site works, since without a majority the naming call is still waiting.
+    async fn age_pins(&self) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            if self.0.keeper.awaiting_names.lock().iter().all(Vec::is_empty) {
+                continue;
+            }
+            self.fresh().await;
+            let mut pins = self.0.keeper.awaiting_names.lock();
+            pins.push_back(Vec::new());
+            if pins.len() > SECONDS_AWAITING_NAMES {
+                pins.pop_front();
+            }
+        }
+    }
+
+    async fn forward_shares(&self) {
+        let mut shares = self.0.keeper.shares.subscribe();
+        loop {
+            let mut ids = match shares.recv().await {
+                Ok(ids) => ids,
+                Err(RecvError::Lagged(_)) => continue,
+                Err(RecvError::Closed) => return,
+            };
+            ids.extend(std::iter::from_fn(|| shares.try_recv().ok()).flatten());
+            let mut neighbours = self.nodes();
+            neighbours.retain(|node| node.member.id != self.node() && node.role != Role::Down);
+            let neighbours: Vec<_> = neighbours.iter().map(address_of).collect();
+            for ids in
+                ids.chunks(MESSAGE_BYTES / hawser_content::MAX_BLOB_BYTES).filter(|_| !neighbours.is_empty())
+            {
+                let ids = ids.to_vec();
+                let blobs = self.with_store(move |store| serve::load(store, &ids, usize::MAX)).await;
+                let request = Bytes::from(codec::encode(&Keep::Parts(blobs)));
+                let send = |node| self.ask::<Result<(), Trouble>>(node, Service::Site, request.clone());
+                let _ = timeout(SHARE_DEADLINE, join_all(neighbours.iter().map(send))).await;
+            }
+        }
+    }
+}
+
+fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> Vec<Content> {
+    let distinct: HashSet<_> = contents.collect();
+    distinct.into_iter().filter(|&content| !store.holds(content).unwrap_or(false)).collect()
+}

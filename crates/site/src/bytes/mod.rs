@@ -1,0 +1,155 @@
+//! File bytes inside a site: on a majority before they are named, and on every node in the end.
+//!
+//! There is one way for bytes to move: a node that should hold a file [pulls](pull) the blobs that it
+//! lacks from whichever neighbour has them. A save [asks](secure) its neighbours to do so, and a node
+//! that was not asked [finds out](fill) by itself.
+
+mod fill;
+mod pull;
+mod secure;
+mod serve;
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_content::{self as content, BlobId, Pin, Purpose, Store};
+use hawser_model::Content;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
+
+use crate::Site;
+use pull::{Goal, Trouble};
+
+/// How soon a neighbour that could not be reached is tried again.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// The most that one message carries, or one read asks of a neighbour.
+const MESSAGE_BYTES: usize = 4 << 20;
+
+/// Batches from [`Site::share`] that may wait. Older ones are dropped, and pulled when the file is whole.
+const QUEUED_SHARES: usize = 4096;
+
+/// Why bytes cannot be kept or read. An unreachable node is never the reason: then calls wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BytesError {
+    /// `ENOSPC`.
+    #[error("the disk is full on this node, or on too many of its site's nodes")]
+    Full,
+    /// `EIO`.
+    #[error("no node of this site has a good copy of the bytes")]
+    Lost,
+}
+
+impl From<content::Error> for BytesError {
+    fn from(error: content::Error) -> Self {
+        match error {
+            content::Error::Full => Self::Full,
+            error => {
+                tracing::warn!(%error, "cannot use this node's content store");
+                Self::Lost
+            }
+        }
+    }
+}
+
+/// This node's bytes, and what is on its way in and out.
+pub(crate) struct Keeper {
+    store: Store,
+    /// Keeps what neighbours sent until the tree has had time to name it. Newest last; see [`fill`].
+    awaiting_names: Mutex<VecDeque<Vec<Pin>>>,
+    /// How many pulls of each content are under way.
+    pulling: Mutex<HashMap<Content, usize>>,
+    /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
+    missed: Mutex<Vec<Content>>,
+    shares: broadcast::Sender<Vec<BlobId>>,
+}
+
+impl Keeper {
+    pub fn new(store: Store) -> Self {
+        Self {
+            store,
+            awaiting_names: Mutex::new([Vec::new()].into()),
+            pulling: Mutex::default(),
+            missed: Mutex::default(),
+            shares: broadcast::Sender::new(QUEUED_SHARES),
+        }
+    }
+
+    fn await_names(&self, pins: Vec<Pin>) {
+        self.awaiting_names.lock().back_mut().expect("there is always a newest").extend(pins);
+    }
+}
+
+impl Site {
+    /// This node's content store.
+    pub fn content(&self) -> &Store {
+        &self.0.keeper.store
+    }
+
+    /// Reads up to `length` bytes, from a neighbour if this node lacks them or finds them damaged.
+    pub async fn read(&self, content: Content, offset: u64, length: usize) -> Result<Bytes, BytesError> {
+        let mut mended = Vec::new();
+        loop {
+            let outcome = match self.with_store(move |store| store.read(content, offset, length)).await {
+                Ok(bytes) => return Ok(bytes.into()),
+                // Blob by blob, since each node may have damage of its own in the range.
+                Err(content::Error::Damaged(blob)) if !mended.contains(&blob) => {
+                    self.pull(vec![Goal::Repair(blob)], Vec::new(), None).await.map(|_| mended.push(blob))
+                }
+                Err(_) => Err(Trouble::Unreachable),
+            };
+            if outcome.is_ok() {
+                continue;
+            }
+            // A whole file may take long to come, and may not fit.
+            self.suspect(content);
+            match self.read_from_neighbours(content, offset, length).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(Trouble::Certain(error)) => return Err(error),
+                Err(Trouble::Unreachable) => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Makes this node hold all of `content`, replacing any blobs that have been found damaged.
+    pub async fn hold(&self, content: Content) -> Result<(), BytesError> {
+        self.mend().await;
+        loop {
+            match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
+                Ok(_) => return Ok(()),
+                Err(Trouble::Certain(error)) => return Err(error),
+                Err(Trouble::Unreachable) => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Takes those of `contents` that a neighbour has, so that they need not cross a slow link again.
+    pub async fn gather(&self, contents: &[Content]) {
+        let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
+        if let Ok(pins) = self.pull(goals, Vec::new(), None).await {
+            self.0.keeper.await_names(pins);
+        }
+    }
+
+    /// Copies blobs of unfinished files to the neighbours in the background, children before their
+    /// lists. Whichever node next talks to other sites then carries on from there.
+    pub fn share(&self, blobs: Vec<BlobId>) {
+        let _ = self.0.keeper.shares.send(blobs);
+    }
+
+    async fn with_store<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {
+        let store = self.content().clone();
+        blocking(move || work(&store)).await
+    }
+}
+
+/// Runs `work` where it may wait for the disk.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_runtime_is_closing) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,245 @@
+//! Getting from neighbours what this node lacks.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Purpose, Store};
+use hawser_model::{Content, NodeId, codec};
+use hawser_net::{NodeAddr, Service};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::serve::Give;
+use super::{BytesError, Keeper, MESSAGE_BYTES, blocking};
+use crate::{Role, Site, address_of};
+
+/// A neighbour that has not answered after this may be paused, so the next is asked as well.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// After this it counts as unreachable.
+const DEADLINE: Duration = Duration::from_secs(5);
+
+/// Whoever borrows can do without, and should not be kept waiting by a paused node.
+const BORROW_DEADLINE: Duration = Duration::from_secs(1);
+
+const BLOBS_PER_REQUEST: usize = 1024;
+
+/// Something that this node should have.
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    Hold(Content, Purpose),
+    Repair(BlobId),
+}
+
+/// Why a pull did not finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Trouble {
+    /// A node that may have the bytes did not answer.
+    Unreachable,
+    /// Trying again would not help.
+    Certain(BytesError),
+}
+
+impl From<content::Error> for Trouble {
+    fn from(error: content::Error) -> Self {
+        Self::Certain(error.into())
+    }
+}
+
+/// Many files on their way in, sharing round trips.
+struct Pull {
+    assemblies: Vec<Assembly>,
+    /// What is being asked for, and the assemblies that wait for each.
+    asked: Vec<BlobId>,
+    waiting: HashMap<BlobId, Vec<usize>>,
+}
+
+impl Pull {
+    fn begin(store: &Store, goals: &[Goal], offered: &[Blob]) -> content::Result<Self> {
+        let mut pull = Self { assemblies: Vec::new(), asked: Vec::new(), waiting: HashMap::new() };
+        for goal in goals {
+            let mut assembly = match *goal {
+                Goal::Hold(content, purpose) => Assembly::new(store, content, purpose)?,
+                Goal::Repair(blob) => Assembly::repair(store, blob)?,
+            };
+            assembly.offer(offered)?;
+            pull.assemblies.push(assembly);
+        }
+        pull.request();
+        Ok(pull)
+    }
+
+    fn accept(mut self, blobs: &[Blob]) -> content::Result<Self> {
+        for blob in blobs {
+            for waiting in self.waiting.remove(&blob.id).unwrap_or_default() {
+                self.assemblies[waiting].accept(blob)?;
+            }
+        }
+        self.asked.retain(|id| self.waiting.contains_key(id));
+        self.request();
+        Ok(self)
+    }
+
+    /// Tops up what is asked for. The neighbour sends as much of it as fits a message.
+    fn request(&mut self) {
+        for (number, assembly) in self.assemblies.iter_mut().enumerate() {
+            for id in assembly.request(BLOBS_PER_REQUEST - self.asked.len(), MESSAGE_BYTES as u64) {
+                let waiting = self.waiting.entry(id).or_default();
+                if waiting.is_empty() {
+                    self.asked.push(id);
+                }
+                waiting.push(number);
+            }
+        }
+    }
+
+    /// Leaves unfinished the files that need what is being asked for, and turns to the rest.
+    fn skip(&mut self) {
+        self.asked.clear();
+        self.waiting.clear();
+        self.request();
+    }
+}
+
+/// Marks contents as being pulled, for as long as it lives.
+struct Pulling<'a>(&'a Keeper, Vec<Content>);
+
+impl<'a> Pulling<'a> {
+    fn new(keeper: &'a Keeper, goals: &[Goal]) -> Self {
+        let contents = goals.iter().filter_map(|goal| match goal {
+            Goal::Hold(content, _) => Some(*content),
+            Goal::Repair(_) => None,
+        });
+        let (contents, mut pulling) = (Vec::from_iter(contents), keeper.pulling.lock());
+        contents.iter().for_each(|&content| *pulling.entry(content).or_default() += 1);
+        Self(keeper, contents)
+    }
+}
+
+impl Drop for Pulling<'_> {
+    fn drop(&mut self) {
+        let mut pulling = self.0.pulling.lock();
+        for content in &self.1 {
+            if let Some(count @ 2..) = pulling.remove(content) {
+                pulling.insert(*content, count - 1);
+            }
+        }
+    }
+}
+
+impl Site {
+    /// Like [`Self::pull`], and syncs.
+    pub(super) async fn pull_durably(
+        &self,
+        goals: Vec<Goal>,
+        offered: Vec<Blob>,
+        first: Option<NodeId>,
+    ) -> Result<Vec<Pin>, Trouble> {
+        let pins = self.pull(goals, offered, first).await?;
+        self.with_store(Store::sync).await?;
+        Ok(pins)
+    }
+
+    /// Gets as much of `goals` as can be had, asking `first` first. Succeeds if that was all.
+    pub(super) async fn pull(
+        &self,
+        goals: Vec<Goal>,
+        offered: Vec<Blob>,
+        first: Option<NodeId>,
+    ) -> Result<Vec<Pin>, Trouble> {
+        let _pulling = Pulling::new(&self.0.keeper, &goals);
+        let mut pull = self.with_store(move |store| Pull::begin(store, &goals, &offered)).await?;
+        let mut trouble = None;
+        while !pull.asked.is_empty() {
+            let useful = |blobs: Vec<Blob>| {
+                Some(blobs).filter(|blobs| blobs.iter().any(|blob| pull.waiting.contains_key(&blob.id)))
+            };
+            match self.ask_any(first, &Give::Blobs(pull.asked.clone()), useful).await {
+                Ok(blobs) => pull = blocking(move || pull.accept(&blobs)).await?,
+                Err(why) => {
+                    trouble.get_or_insert(why);
+                    pull.skip();
+                }
+            }
+        }
+        trouble.map_or_else(|| Ok(pull.assemblies.into_iter().map(Assembly::finish).collect()), Err)
+    }
+
+    /// Those of `ids` that neighbours have and send soon. They are neither checked nor stored here.
+    pub async fn borrow(&self, ids: &[BlobId]) -> Vec<Blob> {
+        let (mut wanted, mut found) = (ids.to_vec(), Vec::new());
+        let ask = async {
+            while !wanted.is_empty() {
+                let useful = |mut blobs: Vec<Blob>| {
+                    blobs.retain(|blob| wanted.contains(&blob.id));
+                    Some(blobs).filter(|blobs| !blobs.is_empty())
+                };
+                let Ok(blobs) = self.ask_any(None, &Give::Blobs(wanted.clone()), useful).await else { break };
+                wanted.retain(|id| blobs.iter().all(|blob| blob.id != *id));
+                found.extend(blobs);
+            }
+        };
+        let _ = timeout(BORROW_DEADLINE, ask).await;
+        found
+    }
+
+    pub(super) async fn read_from_neighbours(
+        &self,
+        content: Content,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes, Trouble> {
+        let end = content.size.min(offset.saturating_add(length as u64));
+        let mut bytes = Vec::new();
+        for offset in (offset..end).step_by(MESSAGE_BYTES) {
+            let length = MESSAGE_BYTES.min((end - offset) as usize);
+            let whole = |piece: Option<Bytes>| piece.filter(|piece| piece.len() == length);
+            bytes.extend_from_slice(
+                &self.ask_any(None, &Give::Range { content, offset, length }, whole).await?,
+            );
+        }
+        Ok(bytes.into())
+    }
+
+    /// Asks one neighbour after another, until one's reply is `useful`.
+    async fn ask_any<R: DeserializeOwned, T>(
+        &self,
+        first: Option<NodeId>,
+        request: &Give,
+        useful: impl Fn(R) -> Option<T>,
+    ) -> Result<T, Trouble> {
+        let mut nodes = self.nodes();
+        // A node that has only just joined may not know all of them, and then cannot say that none has it.
+        let mut unreachable = !nodes.iter().any(|node| node.member.id == self.node());
+        nodes.retain(|node| node.member.id != self.node());
+        // The leader has the most to do already.
+        nodes.sort_by_key(|node| {
+            (Some(node.member.id) != first, node.role == Role::Down, node.role != Role::Follower)
+        });
+
+        let request = Bytes::from(codec::encode(request));
+        let ask = async |node: NodeAddr| {
+            timeout(DEADLINE, self.ask(&node, Service::Content, request.clone())).await
+        };
+        let (mut unasked, mut replies) =
+            (nodes.iter().map(address_of).collect::<Vec<_>>().into_iter(), FuturesUnordered::new());
+        loop {
+            replies.extend(unasked.next().map(&ask));
+            tokio::select! {
+                reply = replies.next() => match reply {
+                    Some(Ok(Some(reply))) => if let Some(found) = useful(reply) {
+                        return Ok(found);
+                    },
+                    Some(_) => unreachable = true,
+                    None if unreachable => return Err(Trouble::Unreachable),
+                    None => return Err(Trouble::Certain(BytesError::Lost)),
+                },
+                () = sleep(PATIENCE) => {}
+            }
+        }
+    }
+}

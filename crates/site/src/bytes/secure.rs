@@ -1,0 +1,109 @@
+//! Making bytes durable on a majority.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hawser_content::{Blob, Purpose, Saved};
+use hawser_model::{Content, NodeId, codec};
+use hawser_net::{NodeAddr, Service};
+
+use super::pull::{Goal, Trouble};
+use super::serve::{self, Keep};
+use super::{BytesError, RETRY};
+use crate::{Site, address_of, or_wait};
+
+/// A save sends this much unasked. Neighbours pull the rest, at their own pace.
+const OFFERED_BYTES: usize = 1 << 20;
+
+const CONTENTS_PER_REQUEST: usize = 4096;
+
+impl Site {
+    /// Makes what was just written to [`Self::content`] durable on a majority of the site's nodes.
+    /// Only then may a call name it.
+    pub async fn secure(&self, saved: &Saved) -> Result<(), BytesError> {
+        if saved.content == Content::EMPTY {
+            return Ok(());
+        }
+        let fresh = saved.fresh.clone();
+        let offered = match self.0.log.group().borrow().nodes.len() {
+            1 => None,
+            _ => Some(self.with_store(move |store| serve::load(store, &fresh, OFFERED_BYTES))),
+        };
+        let offered = match offered {
+            Some(loading) => loading.await,
+            None => Vec::new(),
+        };
+        self.on_majority(&[saved.content], Purpose::Save, offered).await
+    }
+
+    /// Like [`Self::secure`] for many contents that this node holds and has pinned, in few rounds.
+    pub async fn secure_all(&self, contents: &[Content], purpose: Purpose) -> Result<(), BytesError> {
+        for contents in contents.chunks(CONTENTS_PER_REQUEST) {
+            self.on_majority(contents, purpose, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks every node, and returns with the first majority. Those that have been asked carry on.
+    async fn on_majority(
+        &self,
+        contents: &[Content],
+        purpose: Purpose,
+        offered: Vec<Blob>,
+    ) -> Result<(), BytesError> {
+        self.ready().await;
+        let request =
+            Bytes::from(codec::encode(&Keep::Whole { contents: contents.to_vec(), purpose, offered }));
+        let mut group = self.0.log.group();
+        let (mut asked, mut replies) = (HashSet::new(), FuturesUnordered::new());
+        let (mut holders, mut refusals) = (Vec::new(), Vec::<(NodeId, BytesError)>::new());
+        loop {
+            {
+                let group = group.borrow_and_update();
+                if group.is_majority(&holders) {
+                    return Ok(());
+                }
+                let members = group.nodes.iter().map(|node| node.member.id);
+                let willing: Vec<_> =
+                    members.filter(|id| refusals.iter().all(|(node, _)| node != id)).collect();
+                if let Some(&(_, error)) = refusals.first().filter(|_| !group.is_majority(&willing)) {
+                    return Err(error);
+                }
+                for node in group.nodes.iter().filter(|node| asked.insert(node.member.id)) {
+                    replies.push(self.until_answered(address_of(node), contents, purpose, &request));
+                }
+            }
+            tokio::select! {
+                Some((node, reply)) = replies.next() => match reply {
+                    Ok(()) => holders.push(node),
+                    Err(error) => refusals.push((node, error)),
+                },
+                changed = group.changed() => or_wait(changed).await,
+            }
+        }
+    }
+
+    async fn until_answered(
+        &self,
+        node: NodeAddr,
+        contents: &[Content],
+        purpose: Purpose,
+        request: &Bytes,
+    ) -> (NodeId, Result<(), BytesError>) {
+        loop {
+            let reply = if node.id == self.node() {
+                let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
+                Some(self.pull_durably(goals, Vec::new(), None).await.map(drop))
+            } else {
+                self.ask(&node, Service::Site, request.clone()).await
+            };
+            match reply {
+                Some(Ok(())) => return (node.id, Ok(())),
+                Some(Err(Trouble::Certain(error))) => return (node.id, Err(error)),
+                Some(Err(Trouble::Unreachable)) | None => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What neighbours ask of each other.
+//!
+//! Serving a [`Keep`] may need a [`Give`] in the other direction. The two have separate connections,
+//! or nodes with full queues of the first would wait on each other for ever.
+
+use bytes::Bytes;
+use hawser_content::{Blob, BlobId, Purpose, Store};
+use hawser_model::{Content, NodeId, codec};
+use hawser_net::{NodeAddr, Service};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::MESSAGE_BYTES;
+use super::pull::{Goal, Trouble};
+use crate::Site;
+
+/// Asks a node to store something. The reply is `Result<(), Trouble>`.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Keep {
+    /// Hold these durably. `offered` saves asking for a small file's blobs.
+    Whole { contents: Vec<Content>, purpose: Purpose, offered: Vec<Blob> },
+    /// Parts of files that are still coming from another site.
+    Parts(Vec<Blob>),
+}
+
+/// Asks a node for what it has.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Give {
+    /// The reply is `Vec<Blob>`: those that it has, as many as fit a message.
+    Blobs(Vec<BlobId>),
+    /// The reply is `Option<Bytes>`.
+    Range { content: Content, offset: u64, length: usize },
+}
+
+impl Site {
+    pub(crate) fn serve_bytes(&self) {
+        let site = self.clone();
+        self.0.net.serve(Service::Site, move |from, request| site.clone().keep(from, request));
+        let site = self.clone();
+        self.0.net.serve(Service::Content, move |_, request| site.clone().give(request));
+    }
+
+    /// `None` if the node cannot be reached, or is not understood.
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        to: &NodeAddr,
+        service: Service,
+        request: Bytes,
+    ) -> Option<T> {
+        codec::decode(&self.0.net.call(to, service, request).await.ok()?).ok()
+    }
+
+    async fn keep(self, from: NodeId, request: Bytes) -> Bytes {
+        let pins = match codec::decode(&request) {
+            Ok(Keep::Whole { contents, purpose, offered }) => {
+                let goals = contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
+                self.pull_durably(goals, offered, Some(from)).await
+            }
+            Ok(Keep::Parts(blobs)) => {
+                let put = move |store: &Store| {
+                    blobs.iter().filter_map(|blob| store.put(blob, Purpose::Incoming).ok()).collect()
+                };
+                Ok(self.with_store(put).await)
+            }
+            Err(_) => return Bytes::new(),
+        };
+        let reply: Result<(), Trouble> = pins.map(|pins| self.0.keeper.await_names(pins));
+        codec::encode(&reply).into()
+    }
+
+    async fn give(self, request: Bytes) -> Bytes {
+        let answer = move |store: &Store| match codec::decode(&request) {
+            Ok(Give::Blobs(ids)) => codec::encode(&load(store, &ids, MESSAGE_BYTES)),
+            Ok(Give::Range { content, offset, length }) => {
+                codec::encode(&store.read(content, offset, length.min(MESSAGE_BYTES)).ok().map(Bytes::from))
+            }
+            Err(_) => Vec::new(),
+        };
+        self.with_store(answer).await.into()
+    }
+}
+
+/// Those of `ids` that the store has, in order, until they come to `max_bytes`.
+pub(super) fn load(store: &Store, ids: &[BlobId], max_bytes: usize) -> Vec<Blob> {
+    let mut bytes = 0;
+    let blobs = ids.iter().filter_map(|&id| store.get(id).ok());
+    blobs
+        .take_while(|blob| {
+            let fits = bytes < max_bytes;
+            bytes += blob.len();
+            fits
+        })
+        .collect()
+}

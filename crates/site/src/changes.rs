@@ -1,0 +1,88 @@
+//! How what the state machine has applied reaches the rest of the node.
+
+use std::sync::Arc;
+
+use hawser_model::NodeId;
+use hawser_tree::Event;
+use parking_lot::RwLock;
+use tokio::sync::{Notify, broadcast, watch};
+
+use crate::{Position, View};
+
+/// A subscriber that is this many batches behind gets [`Change::Missed`].
+const QUEUED_BATCHES: usize = 1024;
+
+/// One batch of the site log, which [`crate::Site::view`] already includes.
+#[derive(Debug)]
+pub struct Applied {
+    /// Where the batch ends.
+    pub position: Position,
+    /// What changed. With each, the node whose call it was; `None` if no local call did it.
+    pub events: Vec<(Option<NodeId>, Event)>,
+}
+
+/// News for a subscriber.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// These things changed.
+    Applied(Arc<Applied>),
+    /// Anything may have changed: the subscriber fell behind, or the node did and was sent all rows.
+    Missed,
+}
+
+/// A subscription to changes.
+pub struct Changes(broadcast::Receiver<Change>);
+
+impl Changes {
+    /// The next change. Cancel-safe.
+    pub async fn next(&mut self) -> Change {
+        match self.0.recv().await {
+            Ok(change) => change,
+            Err(broadcast::error::RecvError::Lagged(_)) => Change::Missed,
+            Err(broadcast::error::RecvError::Closed) => std::future::pending().await,
+        }
+    }
+}
+
+/// Written by the state machine, and read by everyone.
+pub(crate) struct Published {
+    view: RwLock<View>,
+    positions: watch::Sender<Position>,
+    changes: broadcast::Sender<Change>,
+    /// Notified when the view may hold fewer locks than before.
+    pub locks_changed: Notify,
+}
+
+impl Published {
+    pub fn new() -> Self {
+        Self {
+            view: RwLock::default(),
+            positions: watch::Sender::default(),
+            changes: broadcast::Sender::new(QUEUED_BATCHES),
+            locks_changed: Notify::new(),
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view.read().clone()
+    }
+
+    pub fn positions(&self) -> watch::Receiver<Position> {
+        self.positions.subscribe()
+    }
+
+    pub fn changes(&self) -> Changes {
+        Changes(self.changes.subscribe())
+    }
+
+    pub fn publish(&self, view: View, change: Option<Change>) {
+        let position = view.position;
+        // Outside the lock, since the last view of a replaced store removes its files.
+        let previous = std::mem::replace(&mut *self.view.write(), view);
+        self.positions.send_replace(position);
+        if let Some(change) = change {
+            let _ = self.changes.send(change);
+        }
+        drop(previous);
+    }
+}

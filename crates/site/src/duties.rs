@@ -1,0 +1,99 @@
+//! What only the leader does: keep time for drafts, give up dead nodes, and publish addresses.
+//!
+//! All of it runs on the monotonic clock, and none of it does harm if the node has in fact been
+//! deposed.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hawser_model::{FleetChange, NodeId};
+use hawser_replica::Command;
+use tokio::time::{Instant, sleep};
+
+use crate::order::{self, Life, Order, Row};
+use crate::{Role, Site, or_wait};
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// While the site stalls, so does a program in the middle of a save. That time is not held against it.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+
+const ROLL_CALL: Duration = Duration::from_millis(250);
+
+/// A node is given up after missing this many roll calls in a row, which is 10 s. That costs its
+/// programs their locks, so it is far longer than an election. Counting rather than timing means
+/// that a leader which was itself paused does not find everyone dead on waking.
+const MISSED_ROLL_CALLS: u32 = 40;
+
+impl Site {
+    pub(crate) async fn lead_when_elected(&self) {
+        let mut group = self.0.log.group();
+        let leads = |leader| leader == Some(self.node());
+        loop {
+            let elected = group.wait_for(|group| leads(group.leader)).await.map(|group| group.term);
+            let term = or_wait(elected).await;
+            tokio::select! {
+                () = self.lead() => {}
+                _ = group.wait_for(|group| !leads(group.leader) || group.term != term) => {}
+            }
+            self.0.leading.send_replace(false);
+        }
+    }
+
+    async fn lead(&self) {
+        self.submit(Order::Lead).await;
+        self.0.leading.send_replace(true);
+        tokio::join!(self.tick_drafts(), self.call_the_roll(), self.publish_addresses());
+    }
+
+    async fn tick_drafts(&self) {
+        loop {
+            // Time counts only from when a draft is seen, so none falls due early.
+            let mut last = Instant::now();
+            while self.view().tree().totals().timed_drafts > 0 {
+                sleep(TICK).await;
+                let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
+                self.submit(Order::Replica(Command::Tick { elapsed_ms: elapsed.as_millis() as u64 })).await;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    async fn call_the_roll(&self) {
+        let era = order::era(&self.view());
+        let mut missed = HashMap::<NodeId, u32>::new();
+        loop {
+            sleep(ROLL_CALL).await;
+            let nodes = self.nodes();
+            let present =
+                |id: NodeId| nodes.iter().any(|node| node.member.id == id && node.role != Role::Down);
+            missed.retain(|&node, _| !present(node));
+            let absent = Row::Life.all::<Life>(&self.view()).into_iter().map(|(node, _)| NodeId(node));
+            for node in absent.filter(|&node| !present(node)) {
+                let count = missed.entry(node).or_default();
+                *count += 1;
+                if *count >= MISSED_ROLL_CALLS {
+                    tracing::warn!(%node, "a node is down: releasing its locks and open files");
+                    self.submit(Order::GiveUp { node, era }).await;
+                    missed.remove(&node);
+                }
+            }
+        }
+    }
+
+    async fn publish_addresses(&self) {
+        loop {
+            let mut addresses: Vec<_> = self.nodes().into_iter().map(|node| node.member.address).collect();
+            addresses.sort();
+            addresses.dedup();
+            let published = {
+                let view = self.view();
+                view.tree().member(view.tree().site()).map(|site| site.addresses)
+            };
+            if published.is_none_or(|published| published != addresses) {
+                self.submit(Order::Replica(Command::Fleet(FleetChange::Addresses(addresses)))).await;
+            }
+            sleep(ROLL_CALL).await;
+        }
+    }
+}

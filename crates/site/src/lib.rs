@@ -1,0 +1,183 @@
+//! One site as one machine, whether it has one node, three or five.
+//!
+//! Every change is an [order](order) in the site log, which every node [executes](machine) on its
+//! own rows. File bytes stay out of the log, and are [made durable on a majority](Site::secure)
+//! before the order that names them.
+//!
+//! Calls on a [`Site`] wait while there is no majority: none fails for that, and none answers from
+//! stale state. To stop waiting, drop the future. What it had submitted takes effect at most once.
+
+mod bytes;
+mod changes;
+mod duties;
+mod locks;
+mod machine;
+mod order;
+mod start;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod view;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use hawser_model::{NodeId, codec};
+use hawser_net::{Net, NodeAddr};
+use hawser_replica::{Command, Refusal, Reply};
+use hawser_sitelog::{SiteLog, SubmitError};
+use hawser_tree::{Call, CallError, Item};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+
+pub use bytes::BytesError;
+pub use changes::{Applied, Change, Changes};
+pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
+pub use locks::{Family, Lock, LockLost, Mode};
+use order::{Answer, Order, Stamped};
+pub use start::{Config, StartError, found};
+pub use view::View;
+
+/// How long the kernel may cache in a site of one node, where every call passes through it.
+const CACHE_ALONE: Duration = Duration::from_secs(1);
+
+/// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
+#[derive(Clone)]
+pub struct Site(Arc<Shared>);
+
+struct Shared {
+    node: NodeId,
+    net: Net,
+    log: SiteLog,
+    published: Arc<changes::Published>,
+    holdings: locks::Holdings,
+    keeper: bytes::Keeper,
+    /// One permit: a local call then never has more than one slice of remote work ahead of it.
+    remote_turn: Semaphore,
+    ready: watch::Sender<bool>,
+    leading: watch::Sender<bool>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl Site {
+    /// This node.
+    pub fn node(&self) -> NodeId {
+        self.0.node
+    }
+
+    /// Waits until this node has caught up, and what it held before a restart has been released.
+    pub async fn ready(&self) {
+        if !*self.0.ready.borrow() {
+            let _ = self.0.ready.subscribe().wait_for(|&ready| ready).await;
+        }
+    }
+
+    /// Makes a change for user `uid`, and returns the item that it made, saved, moved or changed.
+    pub async fn call(&self, uid: u32, call: Call) -> Result<Option<Item>, CallError> {
+        item_of(self.execute(Command::Call { uid, call }).await)
+    }
+
+    /// Executes `command`. On return it is durable on a majority, and [`Self::view`] includes it.
+    pub async fn execute(&self, command: Command) -> Result<Reply, Refusal> {
+        self.ready().await;
+        self.submit(Order::Replica(command)).await.into_reply()
+    }
+
+    /// Like [`Self::execute`], for a slice of other sites' work. Slices go one at a time.
+    pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
+        let _turn = self.0.remote_turn.acquire().await;
+        self.execute(command).await
+    }
+
+    /// Whether this is the first time that any node of the site has claimed `key`.
+    pub async fn claim(&self, key: [u8; 16]) -> bool {
+        self.ready().await;
+        matches!(self.submit(Order::Claim(key)).await, Answer::Claimed)
+    }
+
+    /// A view that includes every change that had returned, on any node, when this was called.
+    pub async fn fresh(&self) -> View {
+        self.ready().await;
+        or_wait(self.0.log.barrier().await).await;
+        self.view()
+    }
+
+    /// What this node has applied. All of it is durable on a majority, but there may be more.
+    ///
+    /// It includes every change that has returned on this node, and is empty until [`Self::ready`].
+    pub fn view(&self) -> View {
+        self.0.published.view()
+    }
+
+    /// How long the kernel may keep what a later view says, if it is told of [`Self::changes`].
+    pub fn cache_for(&self) -> Duration {
+        if self.0.log.group().borrow().nodes.len() == 1 { CACHE_ALONE } else { Duration::ZERO }
+    }
+
+    /// What is applied on this node from now on.
+    pub fn changes(&self) -> Changes {
+        self.0.published.changes()
+    }
+
+    /// Changes whenever [`Self::view`] does.
+    pub fn positions(&self) -> watch::Receiver<Position> {
+        self.0.published.positions()
+    }
+
+    /// True while this node leads. For a moment two nodes may both think so, which must do no harm.
+    pub fn leading(&self) -> watch::Receiver<bool> {
+        self.0.leading.subscribe()
+    }
+
+    /// The leader, as far as this node knows.
+    pub fn leader(&self) -> Option<NodeAddr> {
+        self.nodes().iter().find(|node| node.role == Role::Leader).map(address_of)
+    }
+
+    /// The site's nodes and their roles, as far as this node knows.
+    pub fn nodes(&self) -> Vec<NodeStatus> {
+        self.0.log.group().borrow().nodes.clone()
+    }
+
+    /// The site log, for changing its members and for recovery.
+    pub fn log(&self) -> &SiteLog {
+        &self.0.log
+    }
+
+    async fn submit(&self, order: Order) -> Answer {
+        let stamped = Stamped { by: self.0.node, at: SystemTime::now().into(), order };
+        let submitted = self.0.log.submit(codec::encode(&stamped).into()).await;
+        if let Err(SubmitError::TooLarge(_)) = submitted {
+            return Answer::TooLarge;
+        }
+        codec::decode(&or_wait(submitted).await.reply).expect("this program wrote the answer")
+    }
+
+    /// Runs `task` until it ends or the node shuts down.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut tasks = self.0.tasks.lock();
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(task);
+    }
+}
+
+/// A node whose log has stopped is one without a majority, until its process ends a moment later.
+async fn or_wait<T, E>(result: Result<T, E>) -> T {
+    match result {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn item_of(reply: Result<Reply, Refusal>) -> Result<Option<Item>, CallError> {
+    match reply {
+        Ok(Reply::Item(item)) => Ok(Some(item)),
+        Ok(Reply::Done) => Ok(None),
+        Err(Refusal::Call(error)) => Err(error),
+        Err(_) => Err(CallError::Invalid),
+    }
+}
+
+fn address_of(node: &NodeStatus) -> NodeAddr {
+    NodeAddr { id: node.member.id, address: node.member.address.clone() }
+}

@@ -1,0 +1,219 @@
+//! Advisory locks, atomic across the nodes of a site.
+//!
+//! Only its own node ever adds to what an owner holds. So that node works out the new ranges, and the
+//! site log merely swaps them in if nothing is in the way. Locking, unlocking and undoing an abandoned
+//! lock are all that one order, and waiting is only trying again, so the log keeps no queue.
+
+mod table;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::sync::Arc;
+
+use hawser_replica::Command;
+use hawser_tree::{Call, CallError, Ino, Item};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
+
+use crate::order::{Answer, Life, Order};
+use crate::{Site, item_of, or_wait};
+pub(crate) use table::{Holding, release_all, replace};
+
+/// The two kinds of lock. As on Linux, neither sees the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Family {
+    /// From `fcntl`, on a range of bytes.
+    Posix,
+    /// From `flock`, on the whole file.
+    Flock,
+}
+
+/// Whom a lock keeps out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Exclusive lockers.
+    Shared,
+    /// All other lockers.
+    Exclusive,
+}
+
+/// A lock that is held or wanted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    /// On what.
+    pub file: Ino,
+    /// Which kind.
+    pub family: Family,
+    /// Tells owners on one node apart. An owner's locks replace each other and never conflict.
+    pub owner: u64,
+    /// The process, or 0 if it is on another node.
+    pub pid: u32,
+    /// The bytes. Not empty.
+    pub range: RangeInclusive<u64>,
+    /// Whom it keeps out.
+    pub mode: Mode,
+}
+
+/// This node was given up for dead while a program on it held a lock on the file. Another may have
+/// taken the lock since, so the program must not write as if it still had it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a lock on the file was lost while this node was out of touch with its site")]
+pub struct LockLost;
+
+type Owner = (Ino, Family, u64);
+
+/// What the owners on this node believe that they hold.
+#[derive(Default)]
+pub(crate) struct Holdings(Mutex<BTreeMap<Owner, Belief>>);
+
+struct Belief {
+    /// Locked while a change is in the log, so that one owner's changes never overlap.
+    holding: Arc<Turn<Holding>>,
+    /// The life in which the owner last went from holding nothing to holding something.
+    since: Option<Life>,
+}
+
+/// The sole right to change what one owner holds.
+struct OwnersTurn {
+    site: Site,
+    owner: Owner,
+    holding: OwnedMutexGuard<Holding>,
+}
+
+/// A lock that its caller has not heard of yet. If it never does, the lock is undone.
+struct Grant(Option<(OwnersTurn, Holding)>);
+
+impl Site {
+    /// Takes `lock`, or returns one that is in its way. Afterwards [`Self::view`] is fresh.
+    pub async fn try_lock(&self, lock: Lock) -> Result<(), Lock> {
+        let mut turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
+        // In a task of its own, which sees the order through even if this future is dropped.
+        let (answer, answered) = oneshot::channel();
+        self.spawn(async move {
+            let before = turn.holding.clone();
+            let wanted = Holding { pid: lock.pid, ..before.with(&lock.range, Some(lock.mode)) };
+            let result = turn.replace(wanted).await;
+            // As on Linux; otherwise two holders of a shared lock who both upgrade would wait for ever.
+            if result.is_err() && lock.family == Family::Flock {
+                turn.reduce(before.with(&(0..=u64::MAX), None)).await;
+            }
+            let _ = answer.send(result.map(|()| Grant(Some((turn, before)))));
+        });
+        or_wait(answered.await).await.map(|mut grant| grant.0 = None)
+    }
+
+    /// Takes `lock` once nothing is in its way. Waiters are in no order, and deadlocks are not detected.
+    pub async fn lock(&self, lock: Lock) {
+        while self.try_lock(lock.clone()).await.is_err() {
+            loop {
+                let changed = pin!(self.0.published.locks_changed.notified());
+                if table::in_the_way(&self.view(), lock.file, &self.only(&lock)).is_none() {
+                    break;
+                }
+                changed.await;
+            }
+        }
+    }
+
+    /// A lock that is in the way of `lock`.
+    pub async fn test_lock(&self, lock: Lock) -> Option<Lock> {
+        table::in_the_way(&self.fresh().await, lock.file, &self.only(&lock))
+    }
+
+    /// Whether `owner` has, or is taking, any lock of that family on `file`.
+    pub fn is_locking(&self, file: Ino, family: Family, owner: u64) -> bool {
+        self.0.holdings.0.lock().contains_key(&(file, family, owner))
+    }
+
+    /// Releases what `owner` holds in `range`, even if the future is dropped after its first poll.
+    /// It costs nothing if that is nothing, which matters because every `close` asks.
+    pub async fn unlock(&self, file: Ino, family: Family, owner: u64, range: RangeInclusive<u64>) {
+        if !self.is_locking(file, family, owner) {
+            return;
+        }
+        let (site, (answer, answered)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            let mut turn = site.turn_of((file, family, owner)).await;
+            turn.reduce(turn.holding.with(&range, None)).await;
+            drop(turn);
+            let _ = answer.send(());
+        });
+        or_wait(answered.await).await
+    }
+
+    /// Like [`Self::call`], but only if all locks taken on `file` through this node are still held.
+    pub async fn call_under_locks(
+        &self,
+        file: Ino,
+        uid: u32,
+        call: Call,
+    ) -> Result<Result<Option<Item>, CallError>, LockLost> {
+        let owners = (file, Family::Posix, 0)..=(file, Family::Flock, u64::MAX);
+        let since = self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min();
+        let Some(since) = since else { return Ok(self.call(uid, call).await) };
+        match self.submit(Order::Fenced(since, Command::Call { uid, call })).await {
+            Answer::Refused => Err(LockLost),
+            answer => Ok(item_of(answer.into_reply())),
+        }
+    }
+
+    fn only(&self, &Lock { family, owner, pid, ref range, mode, .. }: &Lock) -> Holding {
+        Holding { node: self.node(), family, owner, pid, ranges: vec![(range.clone(), mode)] }
+    }
+
+    async fn turn_of(&self, owner: Owner) -> OwnersTurn {
+        self.ready().await;
+        let nothing =
+            Holding { node: self.node(), family: owner.1, owner: owner.2, pid: 0, ranges: Vec::new() };
+        let belief = || Belief { holding: Arc::new(Turn::new(nothing)), since: None };
+        let holding = self.0.holdings.0.lock().entry(owner).or_insert_with(belief).holding.clone();
+        OwnersTurn { site: self.clone(), owner, holding: holding.lock_owned().await }
+    }
+}
+
+impl OwnersTurn {
+    async fn replace(&mut self, wanted: Holding) -> Result<(), Lock> {
+        match self.site.submit(Order::Hold(self.owner.0, wanted.clone())).await {
+            Answer::Granted(life) => {
+                self.believe(wanted, Some(life));
+                Ok(())
+            }
+            Answer::InTheWay(lock) => Err(lock),
+            _ => unreachable!("no owner has ranges enough to fill a log entry"),
+        }
+    }
+
+    /// Nothing is in the way of holding less, unless the locks were lost already.
+    async fn reduce(&mut self, less: Holding) {
+        if less != *self.holding && self.replace(less.clone()).await.is_err() {
+            self.believe(less, None);
+        }
+    }
+
+    fn believe(&mut self, holding: Holding, life: Option<Life>) {
+        if let Some(belief) = self.site.0.holdings.0.lock().get_mut(&self.owner) {
+            belief.since = belief.since.or(life).filter(|_| !holding.ranges.is_empty());
+        }
+        *self.holding = holding;
+    }
+}
+
+impl Drop for OwnersTurn {
+    fn drop(&mut self) {
+        let mut holdings = self.site.0.holdings.0.lock();
+        let nobody_waits = Arc::strong_count(OwnedMutexGuard::mutex(&self.holding)) == 2;
+        if self.holding.ranges.is_empty() && nobody_waits {
+            holdings.remove(&self.owner);
+        }
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        if let Some((mut turn, before)) = self.0.take() {
+            turn.site.clone().spawn(async move { drop(turn.replace(before).await) });
+        }
+    }
+}

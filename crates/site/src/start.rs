@@ -1,0 +1,175 @@
+//! Starting and stopping one node of a site.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{Genesis, Member};
+use hawser_net::{Net, NodeAddr, Service};
+use hawser_replica::Command;
+use hawser_sitelog::{self as sitelog, SiteLog, Transport};
+use hawser_store::Store;
+use tokio::sync::{Semaphore, watch};
+
+use crate::bytes::Keeper;
+use crate::changes::Published;
+use crate::machine::Machine;
+use crate::order::Order;
+use crate::{Shared, Site, or_wait};
+
+const ROWS_DIR: &str = "rows";
+const LOG_DIR: &str = "log";
+const CONTENT_DIR: &str = "content";
+
+/// A node without a majority must still be able to stop.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// What a node needs to know at each start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node's data directory. The site keeps `rows`, `log` and `content` in it.
+    pub dir: PathBuf,
+    /// Where other nodes reach this one.
+    pub address: String,
+    /// Any other nodes of the site, for a node that does not know its neighbours yet.
+    pub seeds: Vec<NodeAddr>,
+    /// The fleet.
+    pub genesis: Genesis,
+    /// This site.
+    pub site: Member,
+}
+
+/// Why a node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The metadata cannot be opened.
+    #[error(transparent)]
+    Rows(#[from] hawser_store::OpenError),
+    /// The site log cannot be opened.
+    #[error(transparent)]
+    Log(#[from] sitelog::OpenError),
+    /// The metadata is damaged, and the site log cannot make it again.
+    #[error("{0}; {1}")]
+    BeyondRepair(hawser_store::OpenError, sitelog::OpenError),
+    /// The file bytes cannot be opened.
+    #[error(transparent)]
+    Content(#[from] hawser_content::Error),
+}
+
+/// Prepares `dir` for the first node of a new site. A node that joins a site needs no preparing.
+pub fn found(dir: &Path, node: &NodeAddr) -> Result<(), StartError> {
+    Ok(sitelog::found(&dir.join(LOG_DIR), &member(node.clone()))?)
+}
+
+impl Site {
+    /// Opens the node's files and starts to take part. It does not wait for a majority.
+    pub async fn start(config: Config, net: Net) -> Result<Self, StartError> {
+        let dir = config.dir.clone();
+        let (store, damage, content) = crate::bytes::blocking(move || open_stores(&dir)).await?;
+
+        let published = Arc::new(Published::new());
+        let me = member(NodeAddr { id: net.node(), address: config.address });
+        let seeds = config.seeds.into_iter().map(member).collect();
+        let log_config = sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds);
+        let opened =
+            SiteLog::open(log_config, Machine::new(store, published.clone()), Calls(net.clone())).await;
+        let log = opened.map_err(|error| match damage {
+            Some(damage) => StartError::BeyondRepair(damage, error),
+            None => StartError::Log(error),
+        })?;
+
+        let site = Self(Arc::new(Shared {
+            node: net.node(),
+            net,
+            log,
+            published,
+            holdings: Default::default(),
+            keeper: Keeper::new(content),
+            remote_turn: Semaphore::new(1),
+            ready: watch::Sender::new(false),
+            leading: watch::Sender::new(false),
+            tasks: Default::default(),
+        }));
+        site.serve_log();
+        site.serve_bytes();
+        site.spawn(site.clone().arrive(config.genesis, config.site));
+        Ok(site)
+    }
+
+    pub(crate) fn serve_log(&self) {
+        let log = self.0.log.clone();
+        self.0.net.serve(Service::Raft, move |from, request| {
+            let log = log.clone();
+            async move { log.handle(from, request).await }
+        });
+    }
+
+    async fn arrive(self, genesis: Genesis, site: Member) {
+        or_wait(self.0.log.ready().await).await;
+        // Besides its effect, this gives a restarted node its first view.
+        self.submit(Order::LetGo).await;
+        if !hawser_replica::is_started(&self.view()) {
+            let start = Command::Start { genesis, site, nonce: rand::random() };
+            self.submit(Order::Replica(start)).await;
+        }
+        // The list of nodes follows the log with a delay.
+        let listed = |group: &sitelog::Group| group.nodes.iter().any(|node| node.member.id == self.node());
+        or_wait(self.0.log.group().wait_for(listed).await.map(drop)).await;
+        self.0.ready.send_replace(true);
+        self.spawn(self.clone().keep_bytes());
+        self.lead_when_elected().await;
+    }
+
+    /// Releases this node's locks and drafts, hands on the leadership, and stops. Calls that are
+    /// waiting never return. The files close once the [`Net`] and every clone of this are gone.
+    pub async fn shutdown(&self) {
+        if *self.0.ready.borrow() {
+            let _ = tokio::time::timeout(FAREWELL, self.submit(Order::LetGo)).await;
+        }
+        self.halt().await;
+    }
+
+    pub(crate) async fn halt(&self) {
+        let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
+        tasks.shutdown().await;
+        self.0.leading.send_replace(false);
+        self.0.log.shutdown().await;
+        self.0.tasks.lock().abort_all();
+    }
+}
+
+/// Damaged rows are left as they are until the site log has found something to replace them with.
+fn open_stores(
+    dir: &Path,
+) -> Result<(Store, Option<hawser_store::OpenError>, hawser_content::Store), StartError> {
+    let (store, damage) = match Store::open(&dir.join(ROWS_DIR)) {
+        Ok(store) => (store, None),
+        Err(damage @ hawser_store::OpenError::Damaged { .. }) => {
+            tracing::error!("{damage}; trying to make it again from the site log or a neighbour");
+            (Store::blank(&dir.join(ROWS_DIR)), Some(damage))
+        }
+        Err(error) => return Err(error.into()),
+    };
+    Ok((store, damage, hawser_content::Store::open(&dir.join(CONTENT_DIR), Default::default())?))
+}
+
+fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {
+    sitelog::Member { id, address }
+}
+
+/// The site log's messages, on a connection of their own.
+struct Calls(Net);
+
+impl Transport for Calls {
+    fn call(
+        &self,
+        to: &sitelog::Member,
+        request: Bytes,
+    ) -> Pin<Box<dyn Future<Output = io::Result<Bytes>> + Send>> {
+        let (net, to) = (self.0.clone(), NodeAddr { id: to.id, address: to.address.clone() });
+        Box::pin(async move { net.call(&to, Service::Raft, request).await.map_err(io::Error::other) })
+    }
+}

@@ -1,0 +1,120 @@
+//! Bytes on a majority, and in the end on every node.
+
+use std::os::unix::fs::FileExt;
+
+use hawser_content::{Purpose, Saved};
+use hawser_site::BytesError;
+use hawser_site::testing::{Group, until};
+use rand::RngCore;
+
+use super::*;
+
+fn write(site: &Site, length: usize) -> (Saved, Vec<u8>) {
+    let mut bytes = vec![0; length];
+    rand::rng().fill_bytes(&mut bytes);
+    (site.content().save(&bytes).unwrap(), bytes)
+}
+
+async fn save(site: &Site, name: &str, length: usize) -> (Content, Vec<u8>) {
+    let (saved, bytes) = write(site, length);
+    soon(site.secure(&saved)).await.unwrap();
+    soon(create(site, name, saved.content)).await.unwrap();
+    (saved.content, bytes)
+}
+
+fn holds(site: &Site, content: Content) -> bool {
+    site.content().holds(content).unwrap()
+}
+
+fn flip_a_stored_byte(group: &Group, node: usize, offset: u64) {
+    let pack = std::fs::read_dir(group.dir(node).join("content/packs")).unwrap().next().unwrap().unwrap();
+    let pack = std::fs::File::options().read(true).write(true).open(pack.path()).unwrap();
+    let mut byte = [0];
+    pack.read_exact_at(&mut byte, offset).unwrap();
+    pack.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bytes_are_secure_on_a_majority_and_on_no_fewer() {
+    let mut group = Group::start(3).await;
+    group.stop(2).await;
+    let site = group.site(0);
+    for length in [1, 20 << 20] {
+        let (content, _) = save(&site, &length.to_string(), length).await;
+        assert!(holds(&group.site(1), content));
+    }
+    let many: Vec<_> = (1..5000).map(|length| write(&site, length).0).collect();
+    let contents: Vec<_> = many.iter().map(|saved| saved.content).collect();
+    site.secure_all(&contents, Purpose::Incoming).await.unwrap();
+    assert!(contents.iter().all(|&content| holds(&group.site(1), content)));
+
+    group.stop(1).await;
+    let (saved, _) = write(&site, 100);
+    let mut securing = Box::pin(site.secure(&saved));
+    assert_waits("securing", &mut securing).await;
+    group.restart(2).await;
+    soon(securing).await.unwrap();
+    assert!(holds(&group.site(2), saved.content));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_was_away_reads_from_a_neighbour_and_fills_itself() {
+    let mut group = Group::start(3).await;
+    group.stop(2).await;
+    let (read, bytes) = save(&group.site(0), "read", 6 << 20).await;
+    let (unread, _) = save(&group.site(0), "unread", 100_000).await;
+    group.restart(2).await;
+    let site = group.site(2);
+    assert!(soon(site.read(read, 5, usize::MAX >> 1)).await.unwrap() == bytes[5..]);
+    until("it holds both", async || holds(&site, read) && holds(&site, unread)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_fetches_what_it_was_not_sent() {
+    let group = Group::start(3).await;
+    let (saved, _) = write(&group.site(0), 100_000);
+    create(&group.site(0), "a", saved.content).await.unwrap();
+    until("all hold it", async || group.all().all(|node| holds(&group.site(node), saved.content))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_has_the_bytes_before_it_votes() {
+    let mut group = Group::start(1).await;
+    let (content, _) = save(&group.site(0), "a", 10 << 20).await;
+    let node = group.add_node().await;
+    assert!(holds(&group.site(node), content));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_is_mended_from_neighbours_that_have_other_damage() {
+    let group = Group::start(3).await;
+    let (content, bytes) = save(&group.site(0), "a", 3 << 20).await;
+    until("all hold it", async || group.all().all(|node| holds(&group.site(node), content))).await;
+    for node in group.all() {
+        group.site(node).content().sync().unwrap();
+        flip_a_stored_byte(&group, node, 500_000 + node as u64 * 1_000_000);
+    }
+    let site = group.site(1);
+    assert_eq!(site.content().verify(content).unwrap().len(), 1);
+    assert!(soon(site.read(content, 0, bytes.len())).await.unwrap() == bytes);
+    until("it is mended", async || site.content().verify(content).unwrap().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_waits_for_a_node_that_may_have_the_bytes_and_fails_if_none_has() {
+    let mut group = Group::start(3).await;
+    let nowhere = Content { id: hawser_model::ContentId([9; 32]), size: 10 };
+    assert_eq!(group.site(0).read(nowhere, 0, 10).await, Err(BytesError::Lost));
+    group.stop(2).await;
+    assert_waits("a read", group.site(0).read(nowhere, 0, 10)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shared_parts_of_a_file_reach_the_neighbours() {
+    let group = Group::start(3).await;
+    let (saved, _) = write(&group.site(0), 4 << 20);
+    let half = saved.fresh[..saved.fresh.len() / 2].to_vec();
+    group.site(0).share(half.clone());
+    let has_half = |node| half.iter().all(|&blob| group.site(node).content().get(blob).is_ok());
+    until("all have the first half", async || group.all().all(has_half)).await;
+}

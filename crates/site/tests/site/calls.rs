@@ -1,0 +1,103 @@
+//! Calls, fresh views, and the leader's duties.
+
+use futures_util::future::join_all;
+use hawser_site::Change;
+use hawser_site::testing::{Group, until};
+use hawser_tree::Event;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_keeps_the_tree_and_draws_a_new_origin() {
+    let mut group = Group::start(1).await;
+    let made = create(&group.site(0), "a", Content::EMPTY).await.unwrap();
+    assert!(group.site(0).claim([1; 16]).await);
+    let origin = group.site(0).view().log().origin();
+
+    group.restart(0).await;
+    let site = group.site(0);
+    assert_eq!(soon(lookup(&site, "a")).await.unwrap().ino, made.ino);
+    assert_ne!(site.view().log().origin(), origin);
+    assert!(!site.claim([1; 16]).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_returned_on_one_node_is_in_a_fresh_view_on_the_others() {
+    let group = Group::start(3).await;
+    for round in 0..150 {
+        let name = round.to_string();
+        create(&group.site(round % 3), &name, Content::EMPTY).await.unwrap();
+        for seen in join_all(group.all().map(async |node| lookup(&group.site(node), &name).await)).await {
+            seen.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_racing_creates_one_wins_and_every_node_hears_whose_it_was() {
+    let group = Group::start(3).await;
+    let mut changes = group.site(2).changes();
+    let race = group.all().map(async |node| create(&group.site(node), "a", Content::EMPTY).await);
+    let results = join_all(race).await;
+    assert_eq!(results.iter().filter(|result| **result == Err(CallError::Exists)).count(), 2);
+
+    let winner = group.site(results.iter().position(Result::is_ok).unwrap()).node();
+    let event = (Some(winner), Event::Name(at("a")));
+    while !matches!(soon(changes.next()).await, Change::Applied(applied) if applied.events.contains(&event)) {
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_a_majority_calls_wait_and_then_take_effect_once() {
+    let mut group = Group::start(3).await;
+    let leader = group.leader().await;
+    let (site, others) = (group.site(leader), [(leader + 1) % 3, (leader + 2) % 3]);
+    for node in others {
+        group.stop(node).await;
+    }
+    let mut creating = Box::pin(create(&site, "a", Content::EMPTY));
+    assert_waits("a call", &mut creating).await;
+    until("no view is fresh", async || {
+        tokio::time::timeout(Duration::from_secs(1), site.fresh()).await.is_err()
+    })
+    .await;
+
+    for node in others {
+        group.restart(node).await;
+    }
+    soon(creating).await.unwrap();
+    soon(lookup(&group.site(others[0]), "a")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_leader_seals_the_drafts_that_fall_due() {
+    let mut group = Group::start(3).await;
+    let leader = group.leader().await;
+    let site = group.site((leader + 1) % 3);
+    create(&site, "a", Content::EMPTY).await.unwrap();
+    site.execute(hawser_replica::Command::Seal).await.unwrap();
+    group.stop(leader).await;
+
+    soon(site.call(0, Call::Unlink(at("a")))).await.unwrap();
+    assert_eq!(site.view().tree().drafts().len(), 1);
+    until("the draft is sealed", async || site.view().tree().drafts().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_fleet_is_told_every_address() {
+    let group = Group::start(3).await;
+    let site = group.site(0);
+    let mut addresses: Vec<_> = group.all().map(|node| group.net(node).local_addr().to_string()).collect();
+    addresses.sort();
+    until("all are published", async || site.view().tree().members()[0].addresses == addresses).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_rows_are_made_again() {
+    let mut group = Group::start(3).await;
+    create(&group.site(0), "a", Content::EMPTY).await.unwrap();
+    group.stop(2).await;
+    std::fs::write(group.dir(2).join("rows/current"), "rubbish").unwrap();
+    group.restart(2).await;
+    soon(lookup(&group.site(2), "a")).await.unwrap();
+}

@@ -1,0 +1,115 @@
+//! Locks across nodes.
+
+use std::ops::RangeInclusive;
+
+use futures_util::FutureExt;
+use hawser_site::testing::{Group, until};
+use hawser_site::{Family, Lock, LockLost, Mode};
+
+use super::*;
+
+const FILE: Ino = Ino(7);
+const ALL: RangeInclusive<u64> = 0..=u64::MAX;
+
+/// Always the same owner number: on different nodes those are different owners.
+fn posix(range: RangeInclusive<u64>, mode: Mode) -> Lock {
+    Lock { file: FILE, family: Family::Posix, owner: 1, pid: 42, range, mode }
+}
+
+fn flock(mode: Mode) -> Lock {
+    Lock { family: Family::Flock, ..posix(ALL, mode) }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ranges_modes_and_families_conflict_as_on_one_machine() {
+    let group = Group::start(3).await;
+    let [a, b, c] = [0, 1, 2].map(|node| group.site(node));
+    a.try_lock(posix(10..=29, Mode::Exclusive)).await.unwrap();
+    b.try_lock(posix(30..=39, Mode::Shared)).await.unwrap();
+    c.try_lock(posix(35..=50, Mode::Shared)).await.unwrap();
+    c.try_lock(flock(Mode::Exclusive)).await.unwrap();
+    assert_eq!(b.try_lock(posix(0..=10, Mode::Shared)).await.unwrap_err().range, 10..=29);
+    assert_eq!(b.try_lock(posix(30..=39, Mode::Exclusive)).await.unwrap_err().range, 35..=50);
+
+    a.unlock(FILE, Family::Posix, 1, 15..=19).await;
+    assert_eq!(c.test_lock(posix(15..=19, Mode::Exclusive)).await, None);
+    assert_eq!(
+        c.test_lock(posix(15..=20, Mode::Shared)).await,
+        Some(Lock { pid: 0, ..posix(20..=29, Mode::Exclusive) })
+    );
+    assert_eq!(a.test_lock(Lock { owner: 2, ..posix(0..=10, Mode::Shared) }).await.unwrap().pid, 42);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiter_gets_the_lock_when_it_is_released_and_two_upgrades_do_not_deadlock() {
+    let group = Group::start(3).await;
+    let [a, b] = [0, 1].map(|node| group.site(node));
+    a.lock(flock(Mode::Shared)).await;
+    b.lock(flock(Mode::Shared)).await;
+    let mut upgrading = Box::pin(a.lock(flock(Mode::Exclusive)));
+    assert_waits("an upgrade", &mut upgrading).await;
+
+    until("a has given up its shared lock", async || b.test_lock(flock(Mode::Exclusive)).await.is_none())
+        .await;
+    soon(b.lock(flock(Mode::Exclusive))).await;
+    assert_waits("an upgrade", &mut upgrading).await;
+    b.unlock(FILE, Family::Flock, 1, ALL).await;
+    soon(upgrading).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_abandoned_lock_is_undone_and_leaves_what_was_held_before() {
+    let group = Group::start(3).await;
+    let [a, b] = [0, 1].map(|node| group.site(node));
+    a.lock(posix(0..=9, Mode::Shared)).await;
+    assert!(a.lock(posix(ALL, Mode::Exclusive)).now_or_never().is_none());
+
+    // An owner's changes go in order, so the undoing is over once this returns.
+    a.lock(posix(100..=100, Mode::Shared)).await;
+    assert_eq!(b.test_lock(posix(ALL, Mode::Shared)).await, None);
+    assert_eq!(b.test_lock(posix(ALL, Mode::Exclusive)).await.unwrap().range, 0..=9);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_or_restarted_node_loses_its_locks_and_open_drafts() {
+    let mut group = Group::start(3).await;
+    let site = group.site(0);
+    for (node, restarts) in [(1, true), (2, false)] {
+        let mut call = creation(&node.to_string(), Content::EMPTY);
+        let Call::Create { held_by, .. } = &mut call else { unreachable!() };
+        *held_by = Some(group.site(node).node());
+        group.site(node).call(0, call).await.unwrap();
+        group.site(node).lock(flock(Mode::Exclusive)).await;
+        assert_eq!(site.fresh().await.tree().drafts().len(), 1);
+
+        group.stop(node).await;
+        if restarts {
+            group.restart(node).await;
+        }
+        soon(site.lock(flock(Mode::Exclusive))).await;
+        site.unlock(FILE, Family::Flock, 1, ALL).await;
+        until("the draft is sealed", async || site.view().tree().drafts().is_empty()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
+    let group = Group::start(3).await;
+    let leader = group.leader().await;
+    let (node, other) = ((leader + 1) % 3, group.site(leader));
+    let site = group.site(node);
+    site.lock(posix(0..=0, Mode::Shared)).await;
+    site.call_under_locks(FILE, 0, creation("a", Content::EMPTY)).await.unwrap().unwrap();
+
+    group.deafen(node, true);
+    soon(other.lock(posix(ALL, Mode::Exclusive))).await;
+    other.unlock(FILE, Family::Posix, 1, ALL).await;
+    group.deafen(node, false);
+
+    // Taking more does not make up for it: the program still trusts what it read under the first.
+    soon(site.lock(posix(ALL, Mode::Exclusive))).await;
+    assert_eq!(site.call_under_locks(FILE, 0, creation("b", Content::EMPTY)).await, Err(LockLost));
+    site.unlock(FILE, Family::Posix, 1, ALL).await;
+    site.lock(posix(ALL, Mode::Exclusive)).await;
+    site.call_under_locks(FILE, 0, creation("b", Content::EMPTY)).await.unwrap().unwrap();
+}

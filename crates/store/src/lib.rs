@@ -1,0 +1,161 @@
+//! A site's metadata on one node's disk: the tree's storage interface on fjall, an LSM store.
+//!
+//! One thread owns the [`Store`] and commits batches; everyone else reads a [`Snapshot`]. A commit
+//! is atomic but not synced, because the site log is the write-ahead log: after a crash the store
+//! holds some prefix of its commits, and the *notes* written with each batch say which.
+//!
+//! Reads have no errors. A node that meets damage marks the directory and stops, and the next
+//! [`Store::open`] reports it, so that the rows are fetched again from a neighbour.
+
+mod generation;
+mod marker;
+mod snapshot;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fjall::PersistMode;
+use hawser_tree::storage::Changes;
+
+use generation::Generation;
+use snapshot::Resident;
+pub use snapshot::{Export, Snapshot};
+
+/// Every key starts with its table's number. Notes take one that no table has, after them all.
+const NOTES: u8 = u8::MAX;
+
+/// Fjall refuses all further work after one failed write, so a commit is not tried with less room.
+const MIN_FREE_BYTES: u64 = 1 << 20;
+
+/// Why a store cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// A checksum is wrong, or a file is missing.
+    #[error("the metadata in {dir} is damaged: {reason}")]
+    Damaged {
+        /// The store's directory.
+        dir: PathBuf,
+        /// What was found.
+        reason: String,
+    },
+    /// Written by another version of Hawser.
+    #[error(
+        "the metadata in {dir} has format {found}, which this program cannot read; run the version that wrote it"
+    )]
+    Format {
+        /// The store's directory.
+        dir: PathBuf,
+        /// The format on disk.
+        found: u8,
+    },
+    /// Another process has it open.
+    #[error("the metadata in {0} is in use by another process; stop that one first")]
+    InUse(PathBuf),
+    /// The disk or its permissions are at fault, rather than what is stored.
+    #[error("cannot use the metadata in {0}: {1}")]
+    Io(PathBuf, io::Error),
+}
+
+/// The writing end of a store.
+pub struct Store {
+    dir: PathBuf,
+    /// Snapshots are only ever taken here, between commits, and then shared.
+    latest: Snapshot,
+}
+
+impl Store {
+    /// Opens the store in `dir`, which is empty if there is none.
+    pub fn open(dir: &Path) -> Result<Self, OpenError> {
+        let Some(number) = marker::read_current(dir)? else {
+            return Ok(Self::blank(dir));
+        };
+        let generation = Arc::new(Generation::open(dir, number)?);
+        let resident = Resident::load(&generation).map_err(|error| generation::explain(dir, error))?;
+        generation::remove_all_but(dir, number);
+        Ok(Self { dir: dir.to_owned(), latest: Snapshot::take(generation, resident) })
+    }
+
+    /// An empty store. What is in `dir` stays untouched until the first write replaces it.
+    pub fn blank(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), latest: Snapshot::default() }
+    }
+
+    /// The rows as of the last commit.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.latest
+    }
+
+    /// The notes as of the last commit.
+    pub fn notes(&self) -> BTreeMap<u64, Bytes> {
+        let number = |key: Vec<u8>| u64::from_be_bytes(key.try_into().expect("a note's key is a number"));
+        self.latest.scan_disk(NOTES, &[], &[]).map(|(key, note)| (number(key), note.into())).collect()
+    }
+
+    /// Atomically makes `changes`, and writes `notes`; `None` deletes one.
+    ///
+    /// Fails, with nothing changed, only if the disk is full.
+    pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
+        let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
+        let notes = notes.iter().map(|(number, note)| {
+            (full_key(NOTES, &number.to_be_bytes()), note.as_deref().map(<[u8]>::to_vec))
+        });
+        self.write(rows.chain(notes).collect())
+    }
+
+    /// Adds one piece of another store's [`Snapshot::export`].
+    pub fn import(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.write(snapshot::unpack(piece)?.into_iter().map(|(key, value)| (key, Some(value))).collect())
+    }
+
+    /// Makes every commit so far durable.
+    pub fn sync(&self) {
+        if let Some((generation, _)) = self.latest.parts() {
+            generation.database.persist(PersistMode::SyncAll).unwrap_or_else(|error| generation.stop(error));
+        }
+    }
+
+    /// Atomically and durably removes all rows and notes. Older snapshots keep reading the old ones.
+    pub fn clear(&mut self) -> io::Result<()> {
+        let generation = Generation::create(&self.dir)?;
+        marker::write_current(&self.dir, generation.number)?;
+        match self.latest.parts() {
+            Some((old, _)) => old.retire(),
+            None => generation::remove_all_but(&self.dir, generation.number),
+        }
+        self.latest = Snapshot::take(Arc::new(generation), Resident::default());
+        Ok(())
+    }
+
+    fn write(&mut self, rows: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> io::Result<()> {
+        if self.latest.parts().is_none() {
+            self.clear()?;
+        }
+        let bytes: usize =
+            rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum();
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        if disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES + 2 * bytes as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+
+        let (generation, resident) = self.latest.parts().expect("made above");
+        let (generation, mut resident) = (generation.clone(), resident.clone());
+        let mut batch = generation.database.batch();
+        for (key, value) in rows {
+            resident.apply(&key, value.as_deref());
+            match value {
+                Some(value) => batch.insert(&generation.rows, key, value),
+                None => batch.remove(&generation.rows, key),
+            }
+        }
+        batch.commit().unwrap_or_else(|error| generation.stop(error));
+        self.latest = Snapshot::take(generation, resident);
+        Ok(())
+    }
+}
+
+fn full_key(table: u8, key: &[u8]) -> Vec<u8> {
+    [&[table], key].concat()
+}

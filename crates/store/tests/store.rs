@@ -1,0 +1,169 @@
+//! The store against rows in memory, and against damage.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use hawser_store::{OpenError, Store};
+use hawser_tree::storage::{Changes, MemoryRows, Rows, Table, Txn};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// On disk only and resident, with neighbours on both sides, and the last one before the notes.
+const TABLES: [Table; 5] = [Table::Meta, Table::Members, Table::Drafts, Table::Due, Table::Host];
+
+fn random_key(rng: &mut impl Rng, longest: usize) -> Vec<u8> {
+    (0..rng.random_range(0..=longest)).map(|_| [0, 1, 254, 255][rng.random_range(0..4)]).collect()
+}
+
+fn random_changes(rng: &mut impl Rng, rows: usize, value_bytes: usize) -> Changes {
+    let empty = MemoryRows::default();
+    let mut txn = Txn::new(&empty);
+    for _ in 0..rows {
+        let (table, key) = (TABLES[rng.random_range(0..TABLES.len())], random_key(rng, 4));
+        match rng.random_bool(0.7) {
+            true => txn.put(table, key, &vec![rng.random::<u8>(); value_bytes]),
+            false => txn.delete(table, key),
+        }
+    }
+    txn.into_changes()
+}
+
+fn all_rows(rows: &dyn Rows) -> Vec<Vec<(Vec<u8>, Vec<u8>)>> {
+    Table::ALL.iter().map(|&table| rows.scan(table, &[], &[]).collect()).collect()
+}
+
+fn note(number: u64) -> [(u64, Option<Bytes>); 1] {
+    [(0, Some(Bytes::from(number.to_string())))]
+}
+
+#[test]
+fn reads_equal_those_of_rows_in_memory_across_reopening() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let (mut store, mut model) = (Store::open(dir.path()).unwrap(), MemoryRows::default());
+    for round in 0..300 {
+        let changes = random_changes(&mut rng, 20, 8);
+        store.commit(changes.clone(), &note(round)).unwrap();
+        model.apply(changes);
+        if round % 100 == 50 {
+            drop(store);
+            store = Store::open(dir.path()).unwrap();
+            assert_eq!(store.notes()[&0], round.to_string());
+        }
+        for table in TABLES {
+            let prefix = random_key(&mut rng, 2);
+            let from = [prefix.clone(), random_key(&mut rng, 2)].concat();
+            assert_eq!(store.snapshot().get(table, &from), model.get(table, &from));
+            assert!(store.snapshot().scan(table, &prefix, &from).eq(model.scan(table, &prefix, &from)));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_outlives_commits_and_clearing() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(2));
+    let mut store = Store::open(dir.path()).unwrap();
+    store.commit(random_changes(&mut rng, 200, 8), &note(1)).unwrap();
+    let (snapshot, before) = (store.snapshot().clone(), all_rows(store.snapshot()));
+
+    store.commit(random_changes(&mut rng, 200, 8), &note(2)).unwrap();
+    store.clear().unwrap();
+    assert_eq!(all_rows(&snapshot), before);
+    assert!(store.notes().is_empty() && all_rows(store.snapshot()).concat().is_empty());
+
+    assert!(dir.path().join("1").exists());
+    drop(snapshot);
+    assert!(!dir.path().join("1").exists());
+}
+
+#[test]
+fn an_export_carries_every_row_and_no_note_and_is_checked() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(3));
+    let [mut from, mut to] = ["a", "b"].map(|name| Store::open(&dir.path().join(name)).unwrap());
+    from.commit(random_changes(&mut rng, 2000, 8000), &note(1)).unwrap();
+
+    let pieces: Vec<_> = from.snapshot().export().collect();
+    assert!(pieces.len() > 2);
+    let mut altered = pieces[0].to_vec();
+    altered[5000] ^= 1;
+    assert!(to.import(&altered).is_err());
+
+    pieces.iter().for_each(|piece| to.import(piece).unwrap());
+    assert!(all_rows(to.snapshot()) == all_rows(from.snapshot()));
+    assert!(to.notes().is_empty());
+}
+
+#[test]
+fn a_second_open_and_a_newer_format_are_told_apart_from_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::open(dir.path()).unwrap();
+    store.commit(Changes::default(), &note(1)).unwrap();
+    assert!(matches!(Store::open(dir.path()), Err(OpenError::InUse(_))));
+    drop(store);
+
+    let record = [2, 0, 0];
+    fs::write(dir.path().join("current"), [&record[..], blake3::hash(&record).as_bytes()].concat()).unwrap();
+    assert!(matches!(Store::open(dir.path()), Err(OpenError::Format { found: 2, .. })));
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// The site log can replay what is missing from the end. It cannot know of anything else.
+#[test]
+fn damage_to_any_file_is_reported_or_leaves_a_prefix_of_the_commits() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(4));
+    let good = dir.path().join("good");
+    let mut store = Store::open(&good).unwrap();
+    let mut history = vec![all_rows(store.snapshot())];
+    for round in 1..=8 {
+        // Enough, in the middle, for some rows to move from the journal into a table.
+        let value_bytes = if round == 4 { 150_000 } else { 8 };
+        store
+            .commit(random_changes(&mut rng, if round == 4 { 900 } else { 40 }, value_bytes), &note(round))
+            .unwrap();
+        history.push(all_rows(store.snapshot()));
+    }
+    while !files_under(&good.join("1/keyspaces/1")).iter().any(|file| file.ends_with("v1")) {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    drop(store);
+    drop(Store::open(&good).unwrap());
+
+    let files = files_under(&good);
+    let mut reported = 0;
+    for (victim, fault) in files.iter().flat_map(|file| (0..8).map(move |fault| (file, fault))) {
+        let copy = dir.path().join("copy");
+        for file in &files {
+            let mut bytes = fs::read(file).unwrap();
+            match fault {
+                _ if file != victim || bytes.is_empty() => {}
+                0 => continue,
+                1 => bytes.truncate(bytes.len() / 2),
+                _ => {
+                    let at = rng.random_range(0..bytes.len());
+                    bytes[at] ^= 1 << rng.random_range(0..8);
+                }
+            }
+            let path = copy.join(file.strip_prefix(&good).unwrap());
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        match Store::open(&copy) {
+            Ok(store) => {
+                let round = store.notes().get(&0).map_or(0, |note| usize::from(note[0] - b'0'));
+                assert!(all_rows(store.snapshot()) == history[round], "fault {fault} in {victim:?}");
+            }
+            Err(OpenError::Damaged { .. }) => {
+                reported += 1;
+                Store::blank(&copy).commit(Changes::default(), &note(9)).unwrap();
+                assert_eq!(Store::open(&copy).unwrap().notes()[&0], "9");
+            }
+            Err(error) => panic!("fault {fault} in {victim:?}: {error}"),
+        }
+        fs::remove_dir_all(copy).unwrap();
+    }
+    assert!(reported >= 10, "only {reported} faults were reported");
+}
