@@ -1,0 +1,265 @@
+//! Sizes, modes, owners, times and extended attributes.
+
+use hawser_model::{AttrChange, Attrs, Body, Kind, Time};
+use hawser_site::View;
+use hawser_tree::{Call, CallError, Ino, Item};
+
+use crate::error::Cause;
+use crate::file::OpenFile;
+use crate::file_system::now;
+use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
+
+/// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
+pub const STATE_XATTR: &[u8] = b"user.hawser.state";
+const CAPABILITY_XATTR: &[u8] = b"security.capability";
+/// `system.` is left out: an access control list would be stored but not enforced.
+const XATTR_NAMESPACES: [&[u8]; 3] = [b"user.", b"security.", b"trusted."];
+
+const SET_UID: u16 = 0o4000;
+pub(crate) const SET_GID: u16 = 0o2000;
+const GROUP_EXECUTES: u16 = 0o010;
+
+/// What `stat` reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// The inode.
+    pub ino: Ino,
+    /// What it is.
+    pub kind: Kind,
+    /// Its length, counting unsaved writes on this node.
+    pub size: u64,
+    /// Permission bits.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
+    /// The access time that was last set. Reading does not change it.
+    pub atime: Time,
+    /// When its bytes last changed.
+    pub mtime: Time,
+    /// When anything about it last changed.
+    pub ctime: Time,
+    /// Whether it still has a name.
+    pub linked: bool,
+}
+
+impl Metadata {
+    pub(crate) fn of(item: &Item, linked: bool) -> Self {
+        let size = match &item.body {
+            Body::File(content) => content.size,
+            Body::Symlink(target) => target.len() as u64,
+            Body::Directory | Body::Special(_) => 0,
+        };
+        let Item { ino, atime, mtime, ctime, attrs: Attrs { mode, uid, gid, .. }, .. } = *item;
+        Self { ino, kind: item.body.kind(), size, mode, uid, gid, atime, mtime, ctime, linked }
+    }
+}
+
+/// What `chmod`, `chown`, `truncate` and `utimensat` change.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SetMetadata {
+    /// New permission bits.
+    pub mode: Option<u16>,
+    /// A new owner.
+    pub uid: Option<u32>,
+    /// A new group.
+    pub gid: Option<u32>,
+    /// A new length.
+    pub size: Option<u64>,
+    /// A new access time.
+    pub atime: Option<Time>,
+    /// A new modification time.
+    pub mtime: Option<Time>,
+    /// As in [`Access`]; a change of owner always sets it.
+    pub drop_set_id: bool,
+}
+
+impl FileSystem {
+    /// `stat`, counting every call that has returned on any node of the site.
+    pub async fn metadata(&self, ino: Ino) -> Result<Metadata> {
+        let rows = self.0.site.fresh().await;
+        match self.0.files.get(ino) {
+            Some(file) => Ok(self.observed(&file, &rows).await),
+            // Not `rows`: this node may have saved and closed the file since.
+            None => self.item(&self.0.site.view(), ino).map(|(item, shown)| Metadata::of(&item, shown)),
+        }
+    }
+
+    /// `item`, which is from `rows`, with the writes that programs on this node have made to it.
+    pub(crate) async fn with_unsaved(&self, rows: &View, item: &Item) -> Metadata {
+        if let Some(file) = self.0.files.get(item.ino) {
+            return self.observed(&file, rows).await;
+        }
+        let latest = self.0.site.view();
+        let newer = (latest.position() != rows.position()).then(|| latest.tree().stat(item.ino).ok());
+        Metadata::of(newer.flatten().as_ref().unwrap_or(item), true)
+    }
+
+    async fn observed(&self, file: &OpenFile, rows: &View) -> Metadata {
+        let mut state = file.state.lock().await;
+        state.observe(&self.0.site, rows);
+        state.metadata(file.ino)
+    }
+
+    /// As the site shows it, or as its handles keep it.
+    async fn current(&self, rows: &View, ino: Ino) -> Result<Item> {
+        let Some(file) = self.0.files.get(ino) else { return Ok(self.item(rows, ino)?.0) };
+        let mut state = file.state.lock().await;
+        state.observe(&self.0.site, rows);
+        Ok(state.item.clone())
+    }
+
+    /// The target of a symbolic link.
+    pub async fn read_link(&self, ino: Ino) -> Result<Vec<u8>> {
+        match self.item(&self.0.site.fresh().await, ino)?.0.body {
+            Body::Symlink(target) => Ok(target),
+            _ => Err(Errno::INVAL),
+        }
+    }
+
+    /// A new size through a `handle` is staged, and one by name is saved at once. A new modification
+    /// time joins any unsaved writes, since their save would otherwise undo it.
+    pub async fn set_metadata(
+        &self,
+        caller: Caller,
+        ino: Ino,
+        handle: Option<HandleId>,
+        set: SetMetadata,
+    ) -> Result<Metadata> {
+        match (set.size, handle) {
+            (Some(size), Some(handle)) => self.edit(handle, Edit::Truncate(size), set.drop_set_id).await?,
+            (Some(size), None) => {
+                let handle =
+                    self.open(caller, ino, Access { write: true, ..Access::default() }).await?.handle;
+                self.0.handles.get(handle)?.is_not_the_kernels();
+                let edited = self.edit(handle, Edit::Truncate(size), set.drop_set_id).await;
+                edited.and(self.release(handle).await)?;
+            }
+            (None, _) => {}
+        }
+
+        let mut changes = Vec::new();
+        if set.uid.is_some() || set.gid.is_some() {
+            let item = self.current(&self.0.site.view(), ino).await?;
+            if !item.body.is_directory() {
+                changes = without_privileges(&item.attrs, set.drop_set_id);
+            }
+        }
+        changes.extend(set.uid.map(AttrChange::Uid).into_iter().chain(set.gid.map(AttrChange::Gid)));
+        changes.extend(set.mode.map(AttrChange::Mode));
+
+        let file = self.0.files.get(ino);
+        let mut mtime = set.mtime;
+        if let Some(file) = &file
+            && let Some(unsaved) = &mut file.state.lock().await.unsaved
+            && let Some(time) = mtime.take()
+        {
+            (unsaved.mtime, unsaved.ctime) = (time, now());
+        }
+        changes.extend(mtime.map(AttrChange::Mtime));
+        if !changes.is_empty() || set.atime.is_some() {
+            self.set_attrs(caller.uid, ino, changes, set.atime).await?;
+        }
+        let rows = self.0.site.view();
+        match &file {
+            Some(file) => Ok(self.observed(file, &rows).await),
+            None => self.metadata(ino).await,
+        }
+    }
+
+    async fn set_attrs(
+        &self,
+        uid: u32,
+        ino: Ino,
+        changes: Vec<AttrChange>,
+        atime: Option<Time>,
+    ) -> Result<()> {
+        let site = &self.0.site;
+        let called = self.0.site.call(uid, Call::SetAttrs { ino, changes: changes.clone(), atime }).await;
+        match (called, self.0.files.get(ino)) {
+            (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
+            (Ok(_), None) => {}
+            // It has no name any more, so only its handles can tell.
+            (Err(CallError::NotFound), Some(file)) => {
+                let item = &mut file.state.lock().await.item;
+                for change in &changes {
+                    item.mtime = item.attrs.apply(change).unwrap_or(item.mtime);
+                }
+                (item.atime, item.ctime) = (atime.unwrap_or(item.atime), now());
+            }
+            (Err(CallError::NotFound), None) => return Err(Errno::STALE),
+            (Err(error), _) => return Err(error.errno()),
+        }
+        Ok(())
+    }
+
+    /// A program that is about to change must not keep the rights that were given to the old one.
+    pub(crate) async fn drop_privileges(&self, uid: u32, file: &OpenFile, drop_set_id: bool) -> Result<()> {
+        let changes = without_privileges(&file.state.lock().await.item.attrs, drop_set_id);
+        if changes.is_empty() { Ok(()) } else { self.set_attrs(uid, file.ino, changes, None).await }
+    }
+
+    /// The value of an extended attribute.
+    pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        check_namespace(name)?;
+        let rows = self.0.site.fresh().await;
+        if name != STATE_XATTR {
+            return self.current(&rows, ino).await?.attrs.xattrs.remove(name).ok_or(Errno::NODATA);
+        }
+        let unsaved = match self.0.files.get(ino) {
+            Some(file) => file.state.lock().await.unsaved.is_some(),
+            None => false,
+        };
+        // A version that is no longer shown may or may not have been committed; never claim that it was.
+        let committed = !unsaved && self.0.site.view().log().is_committed(ino).unwrap_or(false);
+        Ok(if committed { "committed" } else { "tentative" }.into())
+    }
+
+    /// The names of the extended attributes that `caller` may know of, each followed by a NUL.
+    pub async fn xattr_names(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
+        let item = self.current(&self.0.site.fresh().await, ino).await?;
+        let names =
+            item.attrs.xattrs.into_keys().filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
+        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
+    }
+
+    /// Sets an extended attribute, or removes it. Fails unless its being there matches `must_exist`.
+    pub async fn set_xattr(
+        &self,
+        caller: Caller,
+        ino: Ino,
+        name: Vec<u8>,
+        value: Option<Vec<u8>>,
+        must_exist: Option<bool>,
+    ) -> Result<()> {
+        check_namespace(&name)?;
+        if name == STATE_XATTR {
+            return Err(Errno::PERM);
+        }
+        if let Some(must_exist) = must_exist
+            && self.current(&self.0.site.fresh().await, ino).await?.attrs.xattrs.contains_key(&name)
+                != must_exist
+        {
+            return Err(if must_exist { Errno::NODATA } else { Errno::EXIST });
+        }
+        self.set_attrs(caller.uid, ino, vec![AttrChange::Xattr { name, value }], None).await
+    }
+}
+
+fn check_namespace(name: &[u8]) -> Result<()> {
+    XATTR_NAMESPACES.iter().any(|space| name.starts_with(space)).then_some(()).ok_or(Errno::OPNOTSUPP)
+}
+
+fn without_privileges(attrs: &Attrs, drop_set_id: bool) -> Vec<AttrChange> {
+    let mut changes = Vec::new();
+    // Set-group-id on a file that its group cannot run grants nothing, and stays.
+    let set_id = if attrs.mode & GROUP_EXECUTES == 0 { SET_UID } else { SET_UID | SET_GID };
+    if drop_set_id && attrs.mode & set_id != 0 {
+        changes.push(AttrChange::Mode(attrs.mode & !set_id));
+    }
+    if attrs.xattrs.contains_key(CAPABILITY_XATTR) {
+        changes.push(AttrChange::Xattr { name: CAPABILITY_XATTR.to_vec(), value: None });
+    }
+    changes
+}

@@ -1,0 +1,189 @@
+//! One file that is open on this node. All of its handles share it, so each sees the others' writes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hawser_content::Pin;
+use hawser_model::{Body, Content, Seen, Time};
+use hawser_site::{Family, Position, Site, View};
+use hawser_tree::{Ino, Item};
+use tokio::sync::Mutex;
+
+use crate::open_files::OpenFiles;
+use crate::process::Process;
+use crate::stage::Stage;
+use crate::{Errno, HandleId, Metadata};
+
+pub(crate) struct OpenFile {
+    pub ino: Ino,
+    /// Held for the whole of an edit, a save or a release, and taken before `state`. Readers do not
+    /// take it, so they go on while a large file is cut into chunks.
+    pub turn: Mutex<()>,
+    pub state: Mutex<State>,
+    /// Who may hold locks on the file, and through which handle they last asked.
+    pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
+    unlinked: AtomicBool,
+    table: OpenFiles,
+}
+
+pub(crate) struct State {
+    /// As the site shows it, or last showed it.
+    pub item: Item,
+    /// False once it has been unlinked, or another site has replaced it. Its handles then keep `item`.
+    pub shown: bool,
+    /// How far the site log had got when `item` was read.
+    position: Position,
+    /// Keeps the bytes of `item` on the disk.
+    _pin: Pin,
+    pub unsaved: Option<Unsaved>,
+    /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
+    pub holders: Vec<HandleId>,
+    /// Handles whose writes were thrown away, and the error that their writes and saves now get.
+    pub abandoned: HashMap<HandleId, Errno>,
+    pub pages: PageCache,
+}
+
+/// What the next save will consist of.
+pub(crate) struct Unsaved {
+    /// Shared only with a save in progress.
+    pub stage: Arc<Stage>,
+    pub mtime: Time,
+    pub ctime: Time,
+    /// The user who wrote last.
+    pub uid: u32,
+    /// An earlier version, if that is the last one that a writer saw.
+    pub basis: Option<Seen>,
+    /// A writer opened the file under its real name, and not as a conflict copy.
+    pub by_real_name: bool,
+    /// The handles that wrote, each with the process to credit with having seen the result.
+    pub writers: HashMap<HandleId, Option<Process>>,
+}
+
+/// Whether the pages that the kernel has cached can be trusted.
+///
+/// The kernel drops them when told to, but a moment later, and a second open in that moment must
+/// not be told to keep them. So a drop counts only once the caller that asked for it is back.
+#[derive(Clone, Copy)]
+pub(crate) struct PageCache {
+    /// Counts the changes to the bytes that did not pass through the cache.
+    pub changes: u64,
+    /// The cache was dropped after this many of them.
+    pub dropped_after: u64,
+}
+
+impl PageCache {
+    pub fn is_current(self) -> bool {
+        self.changes == self.dropped_after
+    }
+}
+
+impl OpenFile {
+    pub fn new(
+        site: &Site,
+        table: OpenFiles,
+        item: Item,
+        position: Position,
+        cached: Option<Content>,
+    ) -> Self {
+        let content = content_of(&item);
+        let pages = PageCache { changes: (cached != Some(content)).into(), dropped_after: 0 };
+        let (ino, _pin) = (item.ino, site.content().pin(content));
+        let state = State {
+            item,
+            shown: true,
+            position,
+            _pin,
+            unsaved: None,
+            holders: Vec::new(),
+            abandoned: HashMap::new(),
+            pages,
+        };
+        Self {
+            ino,
+            turn: Mutex::new(()),
+            state: state.into(),
+            lock_owners: Default::default(),
+            unlinked: false.into(),
+            table,
+        }
+    }
+
+    /// Whether it is known to have been unlinked at this site, so that saves have nowhere to go.
+    pub fn is_unlinked(&self) -> bool {
+        self.unlinked.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_unlinked(&self) {
+        self.unlinked.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        let cached = (state.pages.is_current() && state.unsaved.is_none()).then(|| state.base());
+        self.table.closed(self.ino, cached);
+    }
+}
+
+impl State {
+    /// The saved bytes, to which the unsaved writes apply.
+    pub fn base(&self) -> Content {
+        content_of(&self.item)
+    }
+
+    pub fn size(&self) -> u64 {
+        let base_size = self.base().size;
+        self.unsaved.as_ref().map_or(base_size, |unsaved| unsaved.stage.size(base_size))
+    }
+
+    /// Catches up with `rows`, unless it has seen later ones.
+    pub fn observe(&mut self, site: &Site, rows: &View) {
+        if rows.position() < self.position {
+            return;
+        }
+        self.position = rows.position();
+        let found = rows.tree().stat(self.item.ino);
+        self.shown = found.is_ok();
+        if let Ok(item) = found {
+            if content_of(&item) != self.base() {
+                self.pages.changes += 1;
+                self._pin = site.content().pin(content_of(&item));
+            }
+            self.item = item;
+        }
+    }
+
+    /// The unsaved writes have become `item`.
+    pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
+        self._pin = site.content().pin(content_of(&item));
+        self.item = item;
+        self.observe(site, &site.view());
+        self.unsaved.take()
+    }
+
+    /// Throws the unsaved writes away.
+    pub fn abandon_writes(&mut self, reason: Errno) {
+        if let Some(unsaved) = self.unsaved.take() {
+            self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
+            self.pages.changes += 1;
+        }
+    }
+
+    pub fn metadata(&self, ino: Ino) -> Metadata {
+        let mut metadata = Metadata { ino, size: self.size(), ..Metadata::of(&self.item, self.shown) };
+        if let Some(unsaved) = &self.unsaved {
+            metadata.mtime = unsaved.mtime;
+            metadata.ctime = metadata.ctime.max(unsaved.ctime);
+        }
+        metadata
+    }
+}
+
+fn content_of(item: &Item) -> Content {
+    match item.body {
+        Body::File(content) => content,
+        _ => unreachable!("only regular files are opened, and an inode keeps its kind"),
+    }
+}

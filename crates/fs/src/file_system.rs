@@ -1,0 +1,121 @@
+//! What all calls share, and how they reach the site.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use hawser_content::Space;
+use hawser_model::Time;
+use hawser_site::{Change, Position, Site, View};
+use hawser_tree::{Event, Ino, Item};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use crate::editors::Editors;
+use crate::error::Cause;
+use crate::handles::{Handle, Handles};
+use crate::listing::DirHandle;
+use crate::open_files::OpenFiles;
+use crate::recent::Recent;
+use crate::stage::StagingSpace;
+use crate::{Errno, Result};
+
+/// Enough to cover every system call that is between two of its requests.
+const REMEMBERED_ITEMS: usize = 4096;
+
+/// Who makes a call. The kernel has already checked that they may.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    /// The user.
+    pub uid: u32,
+    /// The group that new files get.
+    pub gid: u32,
+    /// The calling thread's id, or 0 if it is not known.
+    pub thread: u32,
+}
+
+/// A site's tree, as the programs on one node see it.
+///
+/// Without a majority, calls wait. A call that only reads, opens or takes a lock may be dropped at
+/// any point. Any other must be run to its end, because its effect may be in the site log already.
+#[derive(Clone)]
+pub struct FileSystem(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub site: Site,
+    pub staging: StagingSpace,
+    pub files: OpenFiles,
+    pub handles: Handles<Handle>,
+    pub dir_handles: Handles<DirHandle>,
+    pub editors: Mutex<Editors>,
+    /// A system call looks a name up, and only then opens or examines the inode. If the inode is
+    /// replaced in between, the call goes on with what it found, as it would on a local disk.
+    found: Mutex<Recent<Ino, (Position, Item)>>,
+    _tasks: JoinSet<()>,
+}
+
+impl FileSystem {
+    /// Unsaved writes that outgrow memory go to the directory `staging`. Needs a tokio runtime.
+    pub fn new(site: Site, staging: PathBuf) -> Self {
+        let files = OpenFiles::new();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(mark_unlinked_files(site.clone(), files.clone()));
+        Self(Arc::new(Shared {
+            site,
+            staging: StagingSpace::new(staging),
+            files,
+            handles: Handles::new(),
+            dir_handles: Handles::new(),
+            editors: Mutex::new(Editors::new()),
+            found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
+            _tasks: tasks,
+        }))
+    }
+
+    /// The room on this node's disk.
+    pub fn space(&self) -> Result<Space> {
+        self.0.site.content().space().map_err(Cause::errno)
+    }
+
+    /// Whether any file is open.
+    pub fn is_busy(&self) -> bool {
+        !self.0.files.is_empty()
+    }
+
+    pub(crate) fn remember(&self, position: Position, item: &Item) {
+        let mut found = self.0.found.lock();
+        if found.get(&item.ino).is_none_or(|(known, _)| *known <= position) {
+            found.insert(item.ino, (position, item.clone()));
+        }
+    }
+
+    /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.
+    /// On `ESTALE` the kernel looks the path up again.
+    pub(crate) fn item(&self, rows: &View, ino: Ino) -> Result<(Item, bool)> {
+        match rows.tree().stat(ino) {
+            Ok(item) => Ok((item, true)),
+            Err(_) => {
+                self.0.found.lock().get(&ino).map(|(_, item)| (item.clone(), false)).ok_or(Errno::STALE)
+            }
+        }
+    }
+}
+
+/// Spares the site the bytes of temporary files. A missed event costs only that: the save is refused.
+async fn mark_unlinked_files(site: Site, files: OpenFiles) {
+    let mut changes = site.changes();
+    loop {
+        let Change::Applied(applied) = changes.next().await else { continue };
+        for (_, event) in &applied.events {
+            if let Event::Unlinked(ino) = event
+                && let Some(file) = files.get(*ino)
+            {
+                file.mark_unlinked();
+            }
+        }
+    }
+}
+
+pub(crate) fn now() -> Time {
+    SystemTime::now().into()
+}

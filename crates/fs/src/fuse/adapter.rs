@@ -1,0 +1,615 @@
+//! Translates each FUSE request into one call on the [`FileSystem`], and decides nothing.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
+    LockOwner, LockType, Mode, Notifier, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
+};
+use hawser_model::{Body, MAX_NAME_BYTES};
+use hawser_site::Family;
+use hawser_tree::{Ino, RenameMode};
+use tokio::sync::watch;
+
+use super::calls::Nature::{Change, Closing, LockWait, Query};
+use super::calls::{Calls, Nature};
+use super::convert::{self, attr, bytes, caller, errno};
+use crate::{Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
+
+/// How long the kernel may answer from a name or attributes that it was given. Any other node may
+/// change them at any moment, so it must ask each time.
+const TTL: Duration = Duration::ZERO;
+/// A site never reuses an inode number.
+const GENERATION: Generation = Generation(0);
+const BLOCK_BYTES: u32 = 4096;
+/// The most reads ahead, write-backs and releases in progress at once.
+const MAX_BACKGROUND: u16 = 1024;
+
+/// Without these the mount would give wrong answers. Linux has had them all since 5.11.
+const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
+    .union(InitFlags::FUSE_DO_READDIRPLUS)
+    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+
+pub(super) struct Adapter {
+    pub fs: FileSystem,
+    pub calls: Calls,
+    /// Set as soon as the session exists, before it reads any request.
+    pub notifier: Arc<OnceLock<Notifier>>,
+    pub ended: watch::Sender<bool>,
+}
+
+/// A reply that can carry an error instead, as all of fuser's can.
+trait Reply: Send + 'static {
+    fn fail(self, error: Errno);
+}
+
+macro_rules! replies {
+    { $($type:ty),* } => {
+        $(impl Reply for $type {
+            fn fail(self, error: Errno) {
+                self.error(errno(error))
+            }
+        })*
+    };
+}
+
+replies! {
+    ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
+    ReplyOpen, ReplyWrite, ReplyXattr
+}
+
+impl Adapter {
+    /// Runs `work`, and if it succeeds has `answer` make the reply.
+    fn run<T: Send + 'static, R: Reply>(
+        &self,
+        req: &Request,
+        nature: Nature,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+        reply: R,
+        answer: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.calls.run(req.request_id(), nature, work, drop, move |result| match result {
+            Ok(value) => answer(reply, value),
+            Err(error) => reply.fail(error),
+        })
+    }
+
+    fn make(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        body: Result<Body>,
+        mode: u16,
+        reply: ReplyEntry,
+    ) {
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let work = async move { fs.make(caller, Ino(parent.0), &name, body?, mode).await };
+        self.run(req, Change, work, reply, entry)
+    }
+
+    /// Closes a handle that the kernel never heard of, because its open was interrupted.
+    fn discard(&self) -> impl FnOnce(Opened) + Send + 'static {
+        let fs = self.fs.clone();
+        move |opened| drop(tokio::spawn(async move { fs.release(opened.handle).await }))
+    }
+
+    fn lock(
+        &self,
+        req: &Request,
+        ino: INodeNo,
+        lock: LockRequest,
+        kind: LockType,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let Some(mode) = convert::lock_mode(kind) else {
+            let fs = self.fs.clone();
+            let work = async move { fs.unlock(lock).await };
+            return self.run(req, Change, work, reply, done);
+        };
+        let notifier = self.notifier.clone();
+        let drop_cache_and_answer = move |reply: ReplyEmpty| {
+            // It waits for reads and write-backs in progress, so not on a thread that serves those.
+            drop(tokio::task::spawn_blocking(move || match notifier.wait().inval_inode(ino, 0, 0) {
+                Ok(()) => reply.ok(),
+                Err(error) => reply.error(error.into()),
+            }))
+        };
+        let fs = self.fs.clone();
+        let work = async move { fs.lock(lock, mode, wait).await };
+        self.run(req, if wait { LockWait } else { Query }, work, reply, move |reply, changed| {
+            if changed { drop_cache_and_answer(reply) } else { reply.ok() }
+        })
+    }
+}
+
+fn done(reply: ReplyEmpty, (): ()) {
+    reply.ok()
+}
+
+fn entry(reply: ReplyEntry, metadata: Metadata) {
+    reply.entry(&TTL, &attr(&metadata), GENERATION)
+}
+
+fn attributes(reply: ReplyAttr, metadata: Metadata) {
+    reply.attr(&TTL, &attr(&metadata))
+}
+
+fn answer_xattr(value: &[u8], room: u32, reply: ReplyXattr) {
+    match room {
+        0 => reply.size(value.len() as u32),
+        _ if value.len() > room as usize => reply.error(fuser::Errno::ERANGE),
+        _ => reply.data(value),
+    }
+}
+
+impl fuser::Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let too_old =
+            |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
+        config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
+        config.set_max_background(MAX_BACKGROUND).expect("any limit but zero is taken");
+        Ok(())
+    }
+
+    fn destroy(&self) {
+        self.ended.send_replace(true);
+    }
+
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
+        if self.calls.interrupt(id) { Ok(()) } else { Err(fuser::Errno::EAGAIN) }
+    }
+
+    fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (fs, name) = (self.fs.clone(), bytes(name));
+        let work = async move { fs.lookup(Ino(parent.0), &name).await };
+        self.run(req, Query, work, reply, entry)
+    }
+
+    fn getattr(&self, req: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let fs = self.fs.clone();
+        let work = async move { fs.metadata(Ino(ino.0)).await };
+        self.run(req, Query, work, reply, attributes)
+    }
+
+    fn setattr(
+        &self,
+        req: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        fh: Option<FileHandle>,
+        drop_set_id: bool,
+        reply: ReplyAttr,
+    ) {
+        let (caller, changes) = (caller(req), convert::changes(&changes, drop_set_id));
+        let handle = fh.map(|fh| HandleId(fh.0));
+        let fs = self.fs.clone();
+        let work = async move { fs.set_metadata(caller, Ino(ino.0), handle, changes).await };
+        self.run(req, Change, work, reply, attributes)
+    }
+
+    fn readlink(&self, req: &Request, ino: INodeNo, reply: ReplyData) {
+        let fs = self.fs.clone();
+        let work = async move { fs.read_link(Ino(ino.0)).await };
+        self.run(req, Query, work, reply, move |reply, target| reply.data(&target))
+    }
+
+    fn mknod(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _umask: Mode,
+        device: u32,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.make(req, parent, name, convert::body(kind, device), mode.bits(), reply)
+    }
+
+    fn mkdir(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.make(req, parent, name, Ok(Body::Directory), mode.bits(), reply)
+    }
+
+    fn symlink(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.make(req, parent, name, Ok(Body::Symlink(bytes(target.as_os_str()))), 0o777, reply)
+    }
+
+    fn unlink(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let work = async move { fs.unlink(caller, Ino(parent.0), &name).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let work = async move { fs.remove_dir(caller, Ino(parent.0), &name).await };
+        self.run(req, Change, work, reply, move |reply, ()| reply.ok())
+    }
+
+    fn rename(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        to: INodeNo,
+        to_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            _ if flags.is_empty() => RenameMode::Replace,
+            RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
+            RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return reply.error(fuser::Errno::EINVAL),
+        };
+        let (fs, caller, from, to) =
+            (self.fs.clone(), caller(req), (Ino(parent.0), bytes(name)), (Ino(to.0), bytes(to_name)));
+        let work = async move { fs.rename(caller, (from.0, &from.1), (to.0, &to.1), mode).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    /// `EPERM` is how Linux says that a file system has no hard links. Git then renames instead.
+    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.error(fuser::Errno::EPERM)
+    }
+
+    fn create(
+        &self,
+        req: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        drop_set_id: bool,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyCreate,
+    ) {
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let access = convert::access(flags, drop_set_id);
+        let work = async move {
+            match fs.create(caller, Ino(parent.0), &name, mode.bits(), access).await {
+                // Another node took the name since the kernel looked. On this error it looks again,
+                // and so checks the permissions of the file that it then opens.
+                Err(Errno::EXIST) if flags.0 & libc::O_EXCL == 0 => Err(Errno::STALE),
+                result => result,
+            }
+        };
+        let answer = move |result: Result<Opened>| match result {
+            Ok(opened) => {
+                let (handle, flags) = (FileHandle(opened.handle.0), convert::open_flags(&opened, access));
+                reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags)
+            }
+            Err(error) => reply.error(errno(error)),
+        };
+        self.calls.run(req.request_id(), Change, work, self.discard(), answer)
+    }
+
+    fn open(&self, req: &Request, ino: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+        let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
+        let work = async move { fs.open(caller, Ino(ino.0), access).await };
+        // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
+        self.run(req, Query, work, reply, move |reply, opened| {
+            reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access))
+        })
+    }
+
+    fn read(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let fs = self.fs.clone();
+        let work = async move { fs.read(HandleId(fh.0), offset, size as usize).await };
+        self.run(req, Query, work, reply, move |reply, data| reply.data(&data))
+    }
+
+    fn write(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        data: &[u8],
+        how: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        let append = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let edit = if append { Edit::Append(data) } else { Edit::Write { offset, data } };
+        let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        // For `O_SYNC` the kernel follows a write with an `fsync`, but only one that it has cached.
+        let sync = append && flags.0 & libc::O_DSYNC != 0;
+        let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
+        let work = async move {
+            fs.edit(handle, edit, drop_set_id).await?;
+            if sync { fs.sync(handle).await } else { Ok(()) }
+        };
+        self.run(req, Change, work, reply, move |reply, ()| reply.written(len))
+    }
+
+    fn fallocate(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        len: u64,
+        how: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let (caller, range) = (caller(req), offset..offset + len);
+        let keep_size = how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let zero =
+            how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        let fs = self.fs.clone();
+        let work = async move { fs.allocate(caller, HandleId(fh.0), range, zero, keep_size).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    fn lseek(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let seek = if whence == Whence::Data { Seek::Data } else { Seek::Hole };
+        let fs = self.fs.clone();
+        let work = async move { fs.seek(HandleId(fh.0), offset, seek).await };
+        self.run(req, Query, work, reply, move |reply, found| reply.offset(found))
+    }
+
+    fn flush(&self, req: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let fs = self.fs.clone();
+        let work = async move { fs.close(HandleId(fh.0), owner.0).await };
+        self.run(req, Closing, work, reply, done)
+    }
+
+    fn fsync(&self, req: &Request, _: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        let fs = self.fs.clone();
+        let work = async move { fs.sync(HandleId(fh.0)).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    fn release(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let fs = self.fs.clone();
+        let work = async move { fs.release(HandleId(fh.0)).await };
+        self.run(req, Closing, work, reply, done)
+    }
+
+    fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(FileHandle(self.fs.open_dir(Ino(ino.0)).0), FopenFlags::empty())
+    }
+
+    fn readdir(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
+        let fs = self.fs.clone();
+        let work = async move { fs.read_dir(HandleId(fh.0), offset).await };
+        self.run(req, Query, work, reply, move |mut reply, page| {
+            for (next, item) in page.items() {
+                if reply.add(
+                    INodeNo(item.ino.0),
+                    next,
+                    convert::file_type(item.kind),
+                    OsStr::from_bytes(&item.name),
+                ) {
+                    break;
+                }
+            }
+            reply.ok()
+        })
+    }
+
+    fn readdirplus(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
+        // An item with its attributes takes at least this much of the reply.
+        let most = reply.remaining_capacity() / 160;
+        let fs = self.fs.clone();
+        let work = async move { fs.read_dir_plus(HandleId(fh.0), offset, most).await };
+        self.run(req, Query, work, reply, move |mut reply, (page, found)| {
+            for ((next, item), metadata) in page.items().zip(found) {
+                let name = OsStr::from_bytes(&item.name);
+                let full = match metadata {
+                    Some(metadata) => reply.add(next, name, &TTL, &attr(&metadata), GENERATION),
+                    None => {
+                        reply.add_without_attr(INodeNo(item.ino.0), next, convert::file_type(item.kind), name)
+                    }
+                };
+                if full {
+                    break;
+                }
+            }
+            reply.ok()
+        })
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.fs.release_dir(HandleId(fh.0));
+        reply.ok()
+    }
+
+    /// Every change to a directory was durable when it returned.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok()
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        match self.fs.space() {
+            Ok(space) => {
+                let (total, free) =
+                    (space.total_bytes / u64::from(BLOCK_BYTES), space.free_bytes / u64::from(BLOCK_BYTES));
+                // There is no limit on files but space, so say that one fits in each block.
+                reply.statfs(total, free, free, total, free, BLOCK_BYTES, MAX_NAME_BYTES as u32, BLOCK_BYTES)
+            }
+            Err(error) => reply.error(errno(error)),
+        }
+    }
+
+    fn getxattr(&self, req: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let (fs, name) = (self.fs.clone(), bytes(name));
+        let work = async move { fs.xattr(Ino(ino.0), &name).await };
+        self.run(req, Query, work, reply, move |reply, value| answer_xattr(&value, room, reply))
+    }
+
+    fn listxattr(&self, req: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        let (fs, caller) = (self.fs.clone(), caller(req));
+        let work = async move { fs.xattr_names(caller, Ino(ino.0)).await };
+        self.run(req, Query, work, reply, move |reply, names| answer_xattr(&names, room, reply))
+    }
+
+    fn setxattr(
+        &self,
+        req: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (caller, name, value) = (caller(req), bytes(name), value.to_vec());
+        let must_exist = (!flags.is_empty()).then(|| flags.contains(XattrFlags::XATTR_REPLACE));
+        let fs = self.fs.clone();
+        let work = async move { fs.set_xattr(caller, Ino(ino.0), name, Some(value), must_exist).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    fn removexattr(&self, req: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let work = async move { fs.set_xattr(caller, Ino(ino.0), name, None, Some(true)).await };
+        self.run(req, Change, work, reply, done)
+    }
+
+    fn getlk(
+        &self,
+        req: &Request,
+        _: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = LockRequest {
+            handle: HandleId(fh.0),
+            family: Family::Posix,
+            owner: owner.0,
+            pid: 0,
+            range: start..=end,
+        };
+        let mode = convert::lock_mode(kind).ok_or(Errno::INVAL);
+        let fs = self.fs.clone();
+        let work = async move { fs.test_lock(lock, mode?).await };
+        self.run(req, Query, work, reply, move |reply, held| match held {
+            Some(held) => {
+                reply.locked(*held.range.start(), *held.range.end(), convert::lock_type(held.mode), held.pid)
+            }
+            None => reply.locked(start, end, LockType::Unlock, 0),
+        })
+    }
+
+    fn setlk(
+        &self,
+        req: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest {
+            handle: HandleId(fh.0),
+            family: Family::Posix,
+            owner: owner.0,
+            pid,
+            range: start..=end,
+        };
+        self.lock(req, ino, lock, kind, wait, reply)
+    }
+
+    fn flock(
+        &self,
+        req: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest {
+            handle: HandleId(fh.0),
+            family: Family::Flock,
+            owner: owner.0,
+            pid,
+            range: 0..=u64::MAX,
+        };
+        self.lock(req, ino, lock, kind, wait, reply)
+    }
+}

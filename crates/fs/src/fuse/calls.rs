@@ -1,0 +1,126 @@
+//! Runs the kernel's requests, and decides what a signal does to one that is waiting.
+//!
+//! The kernel reports every signal that a waiting process handles, down to a timer's tick, and most
+//! programs treat `EINTR` from `open` or `close` as fatal. So, as on a local disk, a signal does not
+//! cut short a call that the site is working on. It ends only a wait for a lock, or for a site that
+//! has gone silent.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use fuser::RequestId;
+use hawser_site::Site;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Errno, Result};
+
+/// A call younger than this is never given up. It covers a change of leader.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A site that takes longer than this to confirm its majority is silent.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// What becomes of a call's work when its caller is told `EINTR`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Nature {
+    /// It changes nothing, and is dropped.
+    Query,
+    /// It may be in the site log already, so once begun it runs to its end.
+    Change,
+    /// Like a change, but it must begin too: the kernel never sends it again.
+    Closing,
+    /// It waits for another program, so any signal drops it.
+    LockWait,
+}
+
+/// The calls in progress. The kernel bounds their number: one a thread, and its background limit.
+#[derive(Clone)]
+pub(super) struct Calls {
+    site: Site,
+    runtime: Handle,
+    waiting: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
+    /// Changes that still run though their callers have left. New calls wait for them, so that an
+    /// interrupted `unlink` can never hit a file that was saved after it.
+    stragglers: watch::Sender<usize>,
+}
+
+impl Calls {
+    pub fn new(site: Site) -> Self {
+        Self { site, runtime: Handle::current(), waiting: Arc::default(), stragglers: watch::Sender::new(0) }
+    }
+
+    /// Runs `work`, and hands its result to `answer`, or else `EINTR`. A result that comes too late
+    /// goes to `discard`.
+    pub fn run<T: Send + 'static>(
+        &self,
+        id: RequestId,
+        nature: Nature,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+        discard: impl FnOnce(T) + Send + 'static,
+        answer: impl FnOnce(Result<T>) + Send + 'static,
+    ) {
+        let _context = self.runtime.enter();
+        let mut work = Box::pin(work);
+        let mut begun = nature == Nature::Closing || *self.stragglers.borrow() == 0;
+        // Most calls never wait, and are spared two switches of thread by being tried right here.
+        if begun && let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return answer(result);
+        }
+
+        let (calls, signal) = (self.clone(), Arc::new(Notify::new()));
+        self.waiting.lock().insert(id, signal.clone());
+        self.runtime.spawn(async move {
+            let mut given_up = pin!(calls.given_up(nature, &signal));
+            if !begun {
+                let mut stragglers = calls.stragglers.subscribe();
+                begun = tokio::select! {
+                    _ = stragglers.wait_for(|count| *count == 0) => true,
+                    () = &mut given_up => false,
+                };
+            }
+            let result = tokio::select! {
+                biased;
+                result = &mut work, if begun => Some(result),
+                () = given_up, if begun => None,
+                else => None,
+            };
+            calls.waiting.lock().remove(&id);
+            match result {
+                Some(result) => answer(result),
+                None if begun && matches!(nature, Nature::Change | Nature::Closing) => {
+                    calls.stragglers.send_modify(|count| *count += 1);
+                    answer(Err(Errno::INTR));
+                    if let Ok(value) = work.await {
+                        discard(value);
+                    }
+                    calls.stragglers.send_modify(|count| *count -= 1);
+                }
+                None => {
+                    drop(work);
+                    answer(Err(Errno::INTR));
+                }
+            }
+        });
+    }
+
+    /// Passes a signal on to a call. False if the call is not waiting, or not yet.
+    pub fn interrupt(&self, id: RequestId) -> bool {
+        self.waiting.lock().get(&id).inspect(|signal| signal.notify_one()).is_some()
+    }
+
+    async fn given_up(&self, nature: Nature, signal: &Notify) {
+        let patient_until = Instant::now() + PATIENCE;
+        signal.notified().await;
+        if nature == Nature::LockWait {
+            return;
+        }
+        while timeout_at(patient_until.max(Instant::now() + SILENCE), self.site.fresh()).await.is_ok() {
+            tokio::time::sleep(SILENCE / 4).await;
+        }
+    }
+}

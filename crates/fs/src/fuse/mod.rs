@@ -1,0 +1,167 @@
+//! Mounts a [`FileSystem`] through FUSE.
+
+mod adapter;
+mod calls;
+mod convert;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
+use hawser_site::Site;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::mount::UnmountFlags;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use self::adapter::Adapter;
+use self::calls::Calls;
+use crate::{Errno, FileSystem, locate};
+
+/// Requests that wait leave these threads, so more would only share out the same processors.
+const MAX_THREADS: usize = 16;
+/// How long a node that is stopping waits for open files, whose releases may be on their way.
+const LAST_RELEASES: Duration = Duration::from_secs(1);
+
+/// Where to mount.
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// The directory that shows the tree. It is made if it is missing.
+    pub mountpoint: PathBuf,
+    /// The node's data directory, which [`locate`] reports. Large unsaved writes are kept under it.
+    pub data_dir: PathBuf,
+}
+
+/// Why the tree could not be mounted or unmounted.
+#[derive(Debug, thiserror::Error)]
+pub enum MountError {
+    /// A running node already serves the mount point.
+    #[error("{mountpoint} is already served by the node in {data_dir}; stop it, or mount elsewhere")]
+    InUse {
+        /// The mount point.
+        mountpoint: PathBuf,
+        /// The other node's data directory.
+        data_dir: PathBuf,
+    },
+    /// The directory for unsaved writes could not be made.
+    #[error("cannot use {0}: {1}")]
+    DataDir(PathBuf, io::Error),
+    /// The system refused the mount.
+    #[error(
+        "cannot mount on {0}: {1}; check the directory, and that fuse3 is installed and /dev/fuse can be opened"
+    )]
+    Mount(PathBuf, io::Error),
+    /// The system refused to let go of the mount.
+    #[error("cannot unmount {0}: {1}; try `fusermount3 -uz` on it")]
+    Unmount(PathBuf, io::Error),
+}
+
+/// A mounted tree. Call [`Mount::unmount`] to end it; dropping it unmounts too, but blocks the thread.
+pub struct Mount {
+    fs: FileSystem,
+    mountpoint: PathBuf,
+    session: BackgroundSession,
+    unmounter: SessionUnmounter,
+    ended: watch::Receiver<bool>,
+}
+
+/// Mounts `site`'s tree, after clearing any mount that a killed node left there.
+pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountError> {
+    let MountOptions { mountpoint, data_dir } = options;
+    let staging = data_dir.join("staging");
+    let data_dir = fs::create_dir_all(&staging)
+        .and_then(|()| data_dir.canonicalize())
+        .map_err(|error| MountError::DataDir(staging.clone(), error))?;
+    let fs = FileSystem::new(site.clone(), staging);
+    let (notifier, (ended_sender, ended)) = (Arc::new(OnceLock::new()), watch::channel(false));
+    let adapter =
+        Adapter { fs: fs.clone(), calls: Calls::new(site), notifier: notifier.clone(), ended: ended_sender };
+    let mounting = spawn_blocking(move || {
+        let failed = |error| MountError::Mount(mountpoint.clone(), error);
+        clear_dead_mounts(&mountpoint)?;
+        fs::create_dir_all(&mountpoint).map_err(failed)?;
+        let mut session = Session::new(adapter, &mountpoint, &config(&data_dir)).map_err(failed)?;
+        notifier.get_or_init(|| session.notifier());
+        let unmounter = session.unmount_callable();
+        let session = session.spawn().map_err(failed)?;
+        Ok(Mount { fs, mountpoint, session, unmounter, ended })
+    });
+    mounting.await.expect("mounting does not panic")
+}
+
+impl Mount {
+    /// Detaches the tree, even if programs are using it. What they have written and not saved is
+    /// dropped: it may be half of a file.
+    pub async fn unmount(self) -> Result<(), MountError> {
+        let Self { fs, mountpoint, session, mut unmounter, .. } = self;
+        let deadline = Instant::now() + LAST_RELEASES;
+        while fs.is_busy() && Instant::now() < deadline {
+            sleep(LAST_RELEASES / 100).await;
+        }
+        let detached = spawn_blocking(move || unmounter.unmount()).await;
+        // The session lasts while any program has a file open, and dropping it waits for that.
+        thread::spawn(move || drop(session));
+        detached.expect("detaching does not panic").map_err(|error| MountError::Unmount(mountpoint, error))
+    }
+
+    /// Resolves once somebody else has unmounted the tree.
+    pub async fn ended(&self) {
+        drop(self.ended.clone().wait_for(|ended| *ended).await);
+    }
+}
+
+fn config(data_dir: &Path) -> Config {
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName(data_dir.to_string_lossy().into_owned()),
+        MountOption::Subtype(locate::SUBTYPE.to_owned()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        // Root at one site must not thereby be root at all of them.
+        MountOption::NoSuid,
+        MountOption::NoDev,
+    ];
+    config.n_threads = Some(thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS));
+    if may_allow_others() {
+        config.acl = SessionACL::All;
+    } else {
+        tracing::warn!(
+            "only this user can use the mount; to share it, put user_allow_other in /etc/fuse.conf"
+        );
+    }
+    config
+}
+
+fn may_allow_others() -> bool {
+    let allows = |conf: String| conf.lines().any(|line| line.trim() == "user_allow_other");
+    rustix::process::geteuid().is_root() || fs::read_to_string("/etc/fuse.conf").is_ok_and(allows)
+}
+
+fn clear_dead_mounts(path: &Path) -> Result<(), MountError> {
+    let failed = |error| MountError::Mount(path.to_owned(), error);
+    while let Some(found) = locate(path).map_err(failed)? {
+        // Forced, because the kernel may have attributes cached from before the node died.
+        let probe =
+            rustix::fs::statx(CWD, &found.mountpoint, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+        if !matches!(probe, Err(Errno::NOTCONN | Errno::CONNABORTED)) {
+            return Err(MountError::InUse { mountpoint: found.mountpoint, data_dir: found.data_dir });
+        }
+        detach(&found.mountpoint).map_err(|error| MountError::Unmount(found.mountpoint, error))?;
+    }
+    Ok(())
+}
+
+fn detach(mountpoint: &Path) -> io::Result<()> {
+    match rustix::mount::unmount(mountpoint, UnmountFlags::DETACH) {
+        Err(Errno::PERM) => {
+            let helper = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mountpoint).output()?;
+            let complaint = || io::Error::other(String::from_utf8_lossy(&helper.stderr).trim().to_owned());
+            helper.status.success().then_some(()).ok_or_else(complaint)
+        }
+        result => Ok(result?),
+    }
+}

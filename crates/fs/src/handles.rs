@@ -1,0 +1,389 @@
+//! Opening, reading, writing and closing files.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use hawser_content::Purpose;
+use hawser_model::{Body, Seen};
+use hawser_site::Family;
+use hawser_tree::Ino;
+use parking_lot::{Mutex, RwLock};
+
+use crate::editors::NameKey;
+use crate::error::Cause;
+use crate::file::{OpenFile, State, Unsaved};
+use crate::file_system::now;
+use crate::process::Process;
+use crate::save::Occasion;
+use crate::stage::{Piece, Stage};
+use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
+
+/// The largest file: 8 TiB, which the file system under the staging directory can hold too.
+pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
+
+/// One open of a file or directory, however many descriptors share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HandleId(pub u64);
+
+/// How a file is opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Access {
+    /// For reading.
+    pub read: bool,
+    /// For writing.
+    pub write: bool,
+    /// `O_APPEND`.
+    pub append: bool,
+    /// `O_TRUNC`.
+    pub truncate: bool,
+    /// The caller lacks the privilege to truncate a file and leave it set-user-id.
+    pub drop_set_id: bool,
+}
+
+/// A file that has just been opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Opened {
+    /// For later calls, and at last for [`FileSystem::release`].
+    pub handle: HandleId,
+    /// The file.
+    pub metadata: Metadata,
+    /// What the caller has cached from earlier opens is still right. If not, it must drop that.
+    pub unchanged: bool,
+}
+
+/// What `lseek` looks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seek {
+    /// `SEEK_DATA`.
+    Data,
+    /// `SEEK_HOLE`.
+    Hole,
+}
+
+pub(crate) struct Handle {
+    pub id: HandleId,
+    pub file: Arc<OpenFile>,
+    pub uid: u32,
+    access: Access,
+    process: Option<Process>,
+    by_real_name: bool,
+    /// What the process had seen before it opened the file blind. The first write uses it up.
+    basis: Mutex<Option<Seen>>,
+    /// The kernel was last told through this handle to drop its pages after this many changes.
+    pub dropping_pages: AtomicU64,
+}
+
+/// Handles by id. Each is a descriptor in some process, so the kernel bounds their number.
+pub(crate) struct Handles<T> {
+    open: RwLock<HashMap<HandleId, Arc<T>>>,
+    next: AtomicU64,
+}
+
+impl<T> Handles<T> {
+    pub fn new() -> Self {
+        Self { open: RwLock::default(), next: AtomicU64::new(1) }
+    }
+
+    pub fn add(&self, handle: impl FnOnce(HandleId) -> T) -> (HandleId, Arc<T>) {
+        let id = HandleId(self.next.fetch_add(1, Ordering::Relaxed));
+        let handle = Arc::new(handle(id));
+        self.open.write().insert(id, handle.clone());
+        (id, handle)
+    }
+
+    pub fn get(&self, id: HandleId) -> Result<Arc<T>> {
+        self.open.read().get(&id).cloned().ok_or(Errno::BADF)
+    }
+
+    pub fn remove(&self, id: HandleId) -> Result<Arc<T>> {
+        self.open.write().remove(&id).ok_or(Errno::BADF)
+    }
+}
+
+impl FileSystem {
+    /// Opens a regular file. A truncation is staged like any write, so nobody else sees it yet.
+    pub async fn open(&self, caller: Caller, ino: Ino, access: Access) -> Result<Opened> {
+        let site = &self.0.site;
+        let rows = site.fresh().await;
+        let file = match self.0.files.get(ino) {
+            Some(file) => file,
+            None => match self.item(&rows, ino)?.0 {
+                item @ hawser_tree::Item { body: Body::File(_), .. } => {
+                    self.0.files.get_or_open(site, item, rows.position())
+                }
+                item => return Err(if item.body.is_directory() { Errno::ISDIR } else { Errno::INVAL }),
+            },
+        };
+        let process = Process::of_thread(caller.thread);
+        let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
+        if access.truncate {
+            self.drop_privileges(caller.uid, &file, access.drop_set_id).await?;
+        }
+        let mut state = file.state.lock().await;
+        state.observe(site, &rows);
+        // This node may have saved and closed the file since `rows`.
+        state.observe(site, &site.view());
+
+        let view = rows.tree();
+        let mut basis = None;
+        if let Some(at) = view.locate(ino) {
+            let name = NameKey::new(view.genesis().names, &at);
+            let mut editors = self.0.editors.lock();
+            if access.read && !access.truncate {
+                editors.saw(process, name, state.item.seen);
+            } else if access.truncate || !access.append {
+                basis = editors.basis(process, name);
+            }
+        }
+        let handle = self.add_handle(caller, process, &file, &state, access, basis);
+        if access.truncate {
+            self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
+        }
+        Ok(Opened { handle: handle.id, metadata: state.metadata(ino), unchanged: state.pages.is_current() })
+    }
+
+    pub(crate) fn add_handle(
+        &self,
+        caller: Caller,
+        process: Option<Process>,
+        file: &Arc<OpenFile>,
+        state: &State,
+        access: Access,
+        basis: Option<Seen>,
+    ) -> Arc<Handle> {
+        let handle = |id| Handle {
+            id,
+            file: file.clone(),
+            uid: caller.uid,
+            access,
+            process,
+            by_real_name: !state.item.is_copy,
+            basis: Mutex::new(basis),
+            dropping_pages: state.pages.changes.into(),
+        };
+        self.0.handles.add(handle).1
+    }
+
+    /// Up to `len` bytes; fewer only at the end of the file.
+    pub async fn read(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
+        let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
+        // Before a read through its cache the kernel asks for the attributes, which refreshes the view.
+        let rows = if handle.access.append { site.fresh().await } else { site.view() };
+        let mut state = handle.file.state.lock().await;
+        state.observe(site, &rows);
+        let base = state.base();
+        let _pin = site.content().pin(base);
+        let Some(Unsaved { stage, .. }) = &state.unsaved else {
+            drop(state);
+            let len = len.min(base.size.saturating_sub(offset) as usize);
+            return if len == 0 {
+                Ok(Bytes::new())
+            } else {
+                site.read(base, offset, len).await.map_err(Cause::errno)
+            };
+        };
+        let mut bytes = Vec::with_capacity(len);
+        for piece in stage.pieces(base.size, offset..offset.saturating_add(len as u64)) {
+            let filled = bytes.len();
+            match piece {
+                Piece::Base(range) => bytes.extend_from_slice(
+                    &site.read(base, range.start, range.count()).await.map_err(Cause::errno)?,
+                ),
+                Piece::Staged(range) => {
+                    bytes.resize((range.end - offset) as usize, 0);
+                    stage.read(base.size, range.start, &mut bytes[filled..]).map_err(Cause::errno)?;
+                }
+                Piece::Zeros(range) => bytes.resize((range.end - offset) as usize, 0),
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].
+    pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
+        let handle = self.0.handles.get(handle)?;
+        let file = &handle.file;
+        let turn = file.turn.lock().await;
+        self.drop_privileges(handle.uid, file, drop_set_id).await?;
+        let mut state = file.state.lock().await;
+        if let Some(error) = state.abandoned.get(&handle.id) {
+            return Err(*error);
+        }
+        if edit.reach(state.size()) > MAX_FILE_BYTES {
+            return Err(Errno::FBIG);
+        }
+        if state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
+            drop(state);
+            self.save(file, &turn, Occasion::StageFull).await?;
+            state = file.state.lock().await;
+        }
+        self.stage(&handle, &mut state, &edit)
+    }
+
+    /// The caller has the file's turn.
+    pub(crate) fn stage(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
+        let admit = |len| self.0.site.content().admit(len, Purpose::Save).map_err(Cause::errno);
+        let now = now();
+        let unsaved = match &mut state.unsaved {
+            Some(unsaved) => {
+                Arc::get_mut(&mut unsaved.stage).expect("no save is in progress").apply(edit, admit)?;
+                unsaved
+            }
+            none => {
+                let mut stage = Stage::new(&self.0.staging, edit);
+                stage.apply(edit, admit)?;
+                let (stage, writers) = (Arc::new(stage), HashMap::new());
+                none.insert(Unsaved {
+                    stage,
+                    mtime: now,
+                    ctime: now,
+                    uid: 0,
+                    basis: None,
+                    by_real_name: false,
+                    writers,
+                })
+            }
+        };
+        (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.uid);
+        unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
+        unsaved.by_real_name |= handle.by_real_name;
+        // A process that only appends has not seen what is before its own lines.
+        let blind = matches!(edit, Edit::Append(_)) && !handle.access.read && !handle.access.truncate;
+        unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
+        if handle.access.append || matches!(edit, Edit::Append(_)) {
+            state.pages.changes += 1;
+        }
+        Ok(())
+    }
+
+    /// `fallocate`. It checks that there is room now, but reserves none: what bytes will take up is
+    /// known only once they are compressed.
+    pub async fn allocate(
+        &self,
+        caller: Caller,
+        id: HandleId,
+        range: Range<u64>,
+        zero: bool,
+        keep_size: bool,
+    ) -> Result<()> {
+        let size = self.metadata(self.0.handles.get(id)?.file.ino).await?.size;
+        if range.end > MAX_FILE_BYTES {
+            return Err(Errno::FBIG);
+        }
+        if !zero && range.end.saturating_sub(size.max(range.start)) > self.space()?.free_bytes {
+            return Err(Errno::NOSPC);
+        }
+        let end = if keep_size { range.end.min(size) } else { range.end };
+        let edit = match zero {
+            true if range.start < end => Edit::Zero(range.start..end),
+            false if end > size => Edit::Grow(end),
+            _ => return Ok(()),
+        };
+        self.edit(id, edit, caller.uid != 0).await
+    }
+
+    /// Finds data or a hole. A file with unsaved writes counts as data throughout, as POSIX allows.
+    pub async fn seek(&self, handle: HandleId, offset: u64, seek: Seek) -> Result<u64> {
+        let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
+        let rows = site.fresh().await;
+        let mut state = handle.file.state.lock().await;
+        state.observe(site, &rows);
+        let (base, size) = (state.base(), state.size());
+        if offset >= size {
+            return Err(Errno::NXIO);
+        }
+        let found = match seek {
+            _ if state.unsaved.is_some() => None,
+            // If the bytes are not on this node, a read will fetch them.
+            Seek::Data => site.content().next_data(base, offset).ok(),
+            Seek::Hole => site.content().next_hole(base, offset).ok(),
+        };
+        match seek {
+            Seek::Data => Some(found.unwrap_or(offset)).filter(|found| *found < size).ok_or(Errno::NXIO),
+            Seek::Hole => Ok(found.unwrap_or(size)),
+        }
+    }
+
+    /// `fsync`: saves the file, and lets other sites see it.
+    pub async fn sync(&self, handle: HandleId) -> Result<()> {
+        let file = &self.0.handles.get(handle)?.file;
+        let turn = file.turn.lock().await;
+        if let Some(error) = file.state.lock().await.abandoned.get(&handle) {
+            return Err(*error);
+        }
+        self.save(file, &turn, Occasion::Sync).await
+    }
+
+    /// One descriptor of the handle is closed, by the process that locks as `owner`. Saves the file
+    /// if it was written through this handle, but keeps it from other sites until the release.
+    pub async fn close(&self, handle: HandleId, owner: u64) -> Result<()> {
+        let handle = self.0.handles.get(handle)?;
+        let saved = self.save_writes_of(&handle).await;
+        let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
+        if locked {
+            saved.and(self.save_and_unlock(&handle, Family::Posix, owner, 0..=u64::MAX).await)
+        } else {
+            saved
+        }
+    }
+
+    /// The last descriptor and mapping of the handle are gone. Pages of a mapping may have been
+    /// written since the last close, so this saves too, though no program hears the result.
+    pub async fn release(&self, handle: HandleId) -> Result<()> {
+        let handle = self.0.handles.remove(handle)?;
+        let file = &handle.file;
+        let saved = self.save_writes_of(&handle).await;
+        if let Err(error) = saved {
+            tracing::warn!(
+                ino = file.ino.0,
+                "a file was closed, and its last writes could not be saved: {error}"
+            );
+        }
+        if handle.may_have_written() {
+            self.let_go(&handle, &file.turn.lock().await).await;
+        }
+        self.unlock_all(&handle).await;
+        handle.pages_were_dropped(&mut *file.state.lock().await);
+        saved
+    }
+
+    /// A reader's close neither saves nor waits for a save.
+    async fn save_writes_of(&self, handle: &Handle) -> Result<()> {
+        if !handle.may_have_written() {
+            return Ok(());
+        }
+        let turn = handle.file.turn.lock().await;
+        // The kernel writes a mapping back through any handle that could have made it.
+        let mapped = handle.access.read && handle.access.write;
+        let wrote = |unsaved: &Unsaved| mapped || unsaved.writers.contains_key(&handle.id);
+        let state = handle.file.state.lock().await;
+        if let Some(error) = state.abandoned.get(&handle.id) {
+            return Err(*error);
+        }
+        if state.unsaved.as_ref().is_some_and(wrote) {
+            drop(state);
+            self.save(&handle.file, &turn, Occasion::Close).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Handle {
+    fn may_have_written(&self) -> bool {
+        self.access.write || self.access.truncate
+    }
+
+    /// The handle was opened by no system call, so the kernel dropped no pages for it.
+    pub fn is_not_the_kernels(&self) {
+        self.dropping_pages.store(0, Ordering::Relaxed);
+    }
+
+    /// The handle's open, and any lock that it took, have returned to their caller.
+    pub fn pages_were_dropped(&self, state: &mut State) {
+        let dropped_after = &mut state.pages.dropped_after;
+        *dropped_after = self.dropping_pages.load(Ordering::Relaxed).max(*dropped_after);
+    }
+}

@@ -1,0 +1,34 @@
+//! POSIX on top of a site.
+//!
+//! [`FileSystem`] answers calls by inode number and can be used without mounting it. [`mount`] puts
+//! it behind FUSE. `docs/semantics.md` says what programs can rely on.
+//!
+//! The namespace lives in the site, and this crate keeps only what belongs to programs on this node:
+//! their handles, the writes that they have not saved yet, and which versions they have seen.
+
+mod attributes;
+mod editors;
+mod error;
+mod file;
+mod file_system;
+mod fuse;
+mod handles;
+mod listing;
+mod locate;
+mod locks;
+mod names;
+mod open_files;
+mod process;
+mod recent;
+mod save;
+mod stage;
+
+pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
+pub use error::{Errno, Result};
+pub use file_system::{Caller, FileSystem};
+pub use fuse::{Mount, MountError, MountOptions, mount};
+pub use handles::{Access, HandleId, Opened, Seek};
+pub use listing::{DirItem, Listing};
+pub use locate::{Located, locate};
+pub use locks::LockRequest;
+pub use stage::Edit;

@@ -1,0 +1,116 @@
+//! Advisory locks, which hold across the nodes of a site.
+//!
+//! A lock is also how programs on different nodes hand a file over: taking one refreshes the file,
+//! and giving one up saves it.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
+
+use hawser_site::{Family, Lock, Mode};
+
+use crate::file::OpenFile;
+use crate::handles::Handle;
+use crate::save::Occasion;
+use crate::{Errno, FileSystem, HandleId, Result};
+
+/// Who wants which bytes of a file.
+#[derive(Clone, Debug)]
+pub struct LockRequest {
+    /// The file.
+    pub handle: HandleId,
+    /// `fcntl` or `flock`.
+    pub family: Family,
+    /// The kernel's name for the process or handle that the lock belongs to.
+    pub owner: u64,
+    /// The process, for whoever asks what is in their way.
+    pub pid: u32,
+    /// The bytes.
+    pub range: RangeInclusive<u64>,
+}
+
+impl LockRequest {
+    fn on(self, file: &OpenFile, mode: Mode) -> Lock {
+        let Self { family, owner, pid, range, .. } = self;
+        Lock { file: file.ino, family, owner, pid, range, mode }
+    }
+}
+
+impl FileSystem {
+    /// Takes a lock. If another is in the way, waits for it or fails with `EAGAIN`.
+    ///
+    /// Returns whether the caller must drop what it has cached of the file.
+    pub async fn lock(&self, request: LockRequest, mode: Mode, wait: bool) -> Result<bool> {
+        let (site, handle) = (&self.0.site, self.0.handles.get(request.handle)?);
+        let (file, owner) = (handle.file.clone(), (request.family, request.owner));
+        let held_before = file.lock_owners.lock().insert(owner, handle.id).is_some();
+        if held_before && (mode == Mode::Shared || request.family == Family::Flock) {
+            // It may be giving up an exclusive lock. On a task, because this call can be dropped.
+            let (fs, file) = (self.clone(), file.clone());
+            tokio::spawn(async move { fs.save_for_others(&file).await })
+                .await
+                .expect("saving does not panic")?;
+        }
+        let lock = request.on(&file, mode);
+        if wait {
+            site.lock(lock).await;
+        } else {
+            site.try_lock(lock).await.map_err(|_| Errno::AGAIN)?;
+        }
+        // Again, since another thread of the process may have closed a descriptor meanwhile.
+        file.lock_owners.lock().insert(owner, handle.id);
+
+        // Nothing may wait from here on: dropped now, the call would fail and keep the lock.
+        let Ok(mut state) = file.state.try_lock() else { return Ok(true) };
+        state.observe(site, &site.view());
+        handle.dropping_pages.store(state.pages.changes, Ordering::Relaxed);
+        Ok(!state.pages.is_current())
+    }
+
+    /// The lock that is in the way of this one, if any.
+    pub async fn test_lock(&self, request: LockRequest, mode: Mode) -> Result<Option<Lock>> {
+        let handle = self.0.handles.get(request.handle)?;
+        Ok(self.0.site.test_lock(request.on(&handle.file, mode)).await)
+    }
+
+    /// Saves the file and gives up a lock. The lock goes even if the save fails.
+    pub async fn unlock(&self, request: LockRequest) -> Result<()> {
+        let handle = self.0.handles.get(request.handle)?;
+        if !handle.file.lock_owners.lock().contains_key(&(request.family, request.owner)) {
+            return Ok(());
+        }
+        handle.pages_were_dropped(&mut *handle.file.state.lock().await);
+        self.save_and_unlock(&handle, request.family, request.owner, request.range).await
+    }
+
+    pub(crate) async fn save_and_unlock(
+        &self,
+        handle: &Handle,
+        family: Family,
+        owner: u64,
+        range: RangeInclusive<u64>,
+    ) -> Result<()> {
+        let saved = self.save_for_others(&handle.file).await;
+        self.0.site.unlock(handle.file.ino, family, owner, range).await;
+        saved
+    }
+
+    /// Ends the locks that belong to a handle rather than to a process.
+    pub(crate) async fn unlock_all(&self, handle: &Handle) {
+        let owners: Vec<_> =
+            handle.file.lock_owners.lock().extract_if(|_, through| *through == handle.id).collect();
+        for ((family, owner), _) in owners {
+            // The writers' own closes will report a failure.
+            let _ = self.save_and_unlock(handle, family, owner, 0..=u64::MAX).await;
+        }
+    }
+
+    async fn save_for_others(&self, file: &OpenFile) -> Result<()> {
+        let turn = file.turn.lock().await;
+        let saved = self.save(file, &turn, Occasion::Close).await;
+        if let Err(error) = saved {
+            // Saved later, they would land on top of whatever the next holder of the lock has written.
+            file.state.lock().await.abandon_writes(error);
+        }
+        saved
+    }
+}

@@ -1,0 +1,137 @@
+//! Looking up, making, moving and removing names.
+
+use bytes::Bytes;
+use hawser_model::{Attrs, Body, Content, Name};
+use hawser_tree::{At, Call, Ino, Item, RenameMode};
+
+use crate::attributes::SET_GID;
+use crate::editors::NameKey;
+use crate::error::Cause;
+use crate::process::Process;
+use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
+
+fn at(dir: Ino, name: &[u8]) -> Result<At> {
+    Ok(At { dir, name: Name::new(name).map_err(Cause::errno)? })
+}
+
+impl FileSystem {
+    /// What `name` is in `dir`, counting every call that has returned on any node of the site.
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
+        let at = at(dir, name)?;
+        let rows = self.0.site.fresh().await;
+        let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
+        self.remember(rows.position(), &item);
+        Ok(self.with_unsaved(&rows, &item).await)
+    }
+
+    /// Makes a directory, link or other file, without opening it.
+    pub async fn make(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        body: Body,
+        mode: u16,
+    ) -> Result<Metadata> {
+        let process = (!body.is_directory()).then(|| Process::of_thread(caller.thread)).flatten();
+        let item = self.make_item(caller, process, at(dir, name)?, body, mode, false).await?;
+        Ok(Metadata::of(&item, true))
+    }
+
+    /// Makes a regular file under a free name, and opens it. The whole site has the name at once,
+    /// and other sites hear of it once it is synced or released.
+    pub async fn create(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
+        let (site, process) = (&self.0.site, Process::of_thread(caller.thread));
+        let before = site.view().position();
+        let item =
+            self.make_item(caller, process, at(dir, name)?, Body::File(Content::EMPTY), mode, true).await?;
+        let file = self.0.files.get_or_open(site, item, before);
+        let _turn = file.turn.lock().await;
+        let mut state = file.state.lock().await;
+        state.observe(site, &site.view());
+        // Creating a file writes it, whatever the handle may do later.
+        let handle =
+            self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, None);
+        state.holders.push(handle.id);
+        // Only a save makes the file outlive this node, so its close must save even if nothing is
+        // written. Not as a truncation: another node may write to it first.
+        let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
+        if state.unsaved.is_none() {
+            self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
+        }
+        Ok(Opened { handle: handle.id, metadata: state.metadata(file.ino), unchanged: false })
+    }
+
+    async fn make_item(
+        &self,
+        caller: Caller,
+        process: Option<Process>,
+        at: At,
+        body: Body,
+        mode: u16,
+        held: bool,
+    ) -> Result<Item> {
+        let site = &self.0.site;
+        let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
+        if let Ok(parent) = site.view().tree().stat(at.dir)
+            && parent.attrs.mode & SET_GID != 0
+        {
+            attrs.gid = parent.attrs.gid;
+            attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
+        }
+        let name = self.name_key(&at);
+        let basis = self.0.editors.lock().basis(process, name);
+        let call = Call::Create { at, body, attrs, held_by: held.then(|| site.node()), basis };
+        let before = site.view().position();
+        // If another site's change has already displaced it, the kernel starts the call again.
+        let item = site.call(caller.uid, call).await.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
+        self.remember(before, &item);
+        self.0.editors.lock().made(process, name, item.seen);
+        Ok(item)
+    }
+
+    /// Removes anything but a directory. Its handles go on working.
+    pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
+        self.0.site.call(caller.uid, Call::Unlink(at(dir, name)?)).await.map(drop).map_err(Cause::errno)
+    }
+
+    /// Removes an empty directory.
+    pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
+        self.0.site.call(caller.uid, Call::RemoveDir(at(dir, name)?)).await.map(drop).map_err(Cause::errno)
+    }
+
+    /// Moves or renames, atomically for the whole site.
+    pub async fn rename(
+        &self,
+        caller: Caller,
+        from: (Ino, &[u8]),
+        to: (Ino, &[u8]),
+        mode: RenameMode,
+    ) -> Result<()> {
+        let (from, to) = (at(from.0, from.1)?, at(to.0, to.1)?);
+        let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
+        let process = Process::of_thread(caller.thread);
+        let basis = self.0.editors.lock().basis(process, to_key);
+        let moved = self
+            .0
+            .site
+            .call(caller.uid, Call::Rename { from, to, mode, basis })
+            .await
+            .map_err(Cause::errno)?;
+        if let Some(moved) = moved {
+            self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);
+        }
+        Ok(())
+    }
+
+    fn name_key(&self, at: &At) -> NameKey {
+        NameKey::new(self.0.site.view().tree().genesis().names, at)
+    }
+}

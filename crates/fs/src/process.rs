@@ -1,0 +1,57 @@
+//! Tells processes apart. The kernel names only the calling thread, by a number that it reuses.
+
+use std::fs::File;
+use std::io::Read;
+
+/// One life of one process, whichever of its threads is calling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Process {
+    pid: u32,
+    started_ticks: u64,
+}
+
+impl Process {
+    /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
+    pub fn of_thread(thread: u32) -> Option<Self> {
+        let status = read_proc(thread, "status")?;
+        let pid = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
+        Some(Self { pid, started_ticks: started_ticks(pid)? })
+    }
+
+    pub fn is_running(self) -> bool {
+        started_ticks(self.pid) == Some(self.started_ticks)
+    }
+}
+
+fn started_ticks(pid: u32) -> Option<u64> {
+    // The 22nd field. The second is the program's name, which may itself hold spaces and brackets.
+    read_proc(pid, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()
+}
+
+/// The start of the file, which is where both fields are.
+fn read_proc(pid: u32, file: &str) -> Option<String> {
+    let mut start = [0; 512];
+    let len = File::open(format!("/proc/{pid}/{file}")).ok()?.read(&mut start).ok()?;
+    Some(String::from_utf8_lossy(&start[..len]).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_are_one_process_and_a_child_is_another_until_it_ends() {
+        let this_thread = || {
+            let link = std::fs::read_link("/proc/thread-self").unwrap();
+            Process::of_thread(link.file_name().unwrap().to_str().unwrap().parse().unwrap()).unwrap()
+        };
+        assert_eq!(this_thread(), std::thread::spawn(this_thread).join().unwrap());
+
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let process = Process::of_thread(child.id()).unwrap();
+        assert!(process != this_thread() && process.is_running());
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!(!process.is_running());
+    }
+}

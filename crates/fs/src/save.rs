@@ -1,0 +1,216 @@
+//! Turns a file's unsaved writes into a version that is durable on a majority of the site's nodes.
+
+use std::sync::Arc;
+
+use hawser_content::{Patch, Saved, Store};
+use hawser_model::{Attrs, Body, Content, Name};
+use hawser_site::LockLost;
+use hawser_tree::{At, Call, CallError, Ino, Item, Save};
+use tokio::sync::MutexGuard;
+
+use crate::editors::NameKey;
+use crate::error::{Cause, broken};
+use crate::file::{OpenFile, State, Unsaved};
+use crate::handles::Handle;
+use crate::stage::{Piece, Stage};
+use crate::{Errno, FileSystem, Result};
+
+/// The directory, in the root, for saves to files that the site has forgotten.
+const RECOVERED: &str = "Recovered";
+
+/// Why a file is being saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// `fsync`: the program says that this state is whole.
+    Sync,
+    /// A close or an unlock, after which the program may well write more.
+    Close,
+    /// The stage cannot take the next write.
+    StageFull,
+}
+
+/// Proof that the caller has [`OpenFile::turn`].
+type Turn<'a> = MutexGuard<'a, ()>;
+
+impl FileSystem {
+    /// If it fails, the writes stay staged.
+    pub(crate) async fn save(&self, file: &OpenFile, _: &Turn<'_>, occasion: Occasion) -> Result<()> {
+        let site = &self.0.site;
+        // Round again only when another node's save got in first, so the site always makes progress.
+        loop {
+            let mut state = file.state.lock().await;
+            if file.is_unlinked() && occasion != Occasion::StageFull {
+                return Ok(());
+            }
+            state.observe(site, &site.view());
+            let Some(unsaved) = &state.unsaved else {
+                if occasion == Occasion::Sync && !state.holders.is_empty() {
+                    state.holders.clear();
+                    let (uid, ino) = (state.item.attrs.uid, state.item.ino);
+                    drop(state);
+                    self.end_hold(uid, ino).await;
+                }
+                return Ok(());
+            };
+            let stage = unsaved.stage.clone();
+            let built_on = (!stage.replaces_all()).then(|| state.base());
+            let _base_pin = built_on.map(|base| site.content().pin(base));
+            drop(state);
+
+            let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
+            let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
+            if let Some(built) = built.as_ref().filter(|_| !file.is_unlinked()) {
+                site.secure(built).await.map_err(Cause::errno)?;
+            }
+
+            // Held until the answer is in: a reader must not find the new base with the old stage on top.
+            let mut state = file.state.lock().await;
+            if built_on.is_some_and(|base| base != state.base()) {
+                continue;
+            }
+            let saved = match file.is_unlinked() {
+                true => Err(CallError::Unlinked),
+                false => self.submit(&state, content, built_on, occasion).await.map_err(|LockLost| {
+                    state.abandon_writes(Errno::IO);
+                    broken("this node was taken for dead, and lost the lock under which a file was written")
+                })?,
+            };
+            let item = match saved {
+                Ok(item) => item,
+                Err(CallError::Changed) => continue,
+                Err(CallError::Unlinked) => {
+                    file.mark_unlinked();
+                    None
+                }
+                Err(error) => return Err(error.errno()),
+            };
+            // If the site does not show the result, only the handles have it.
+            let mtime = state.metadata(file.ino).mtime;
+            let item =
+                item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
+            self.finish_save(&mut state, item, occasion);
+            return Ok(());
+        }
+    }
+
+    /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room
+    /// there, so that a file can be emptied on a full disk.
+    async fn build(&self, base: Content, stage: Arc<Stage>) -> Result<Option<Saved>> {
+        let site = &self.0.site;
+        if stage.size(base.size) == 0 {
+            return Ok(None);
+        }
+        let attempt = || async {
+            let (store, stage) = (site.content().clone(), stage.clone());
+            tokio::task::spawn_blocking(move || apply(&store, base, &stage))
+                .await
+                .expect("saving does not panic")
+        };
+        let built = match attempt().await {
+            Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) => {
+                site.hold(base).await.map_err(Cause::errno)?;
+                attempt().await
+            }
+            built => built,
+        };
+        built.map(Some).map_err(Cause::errno)
+    }
+
+    async fn submit(
+        &self,
+        state: &State,
+        content: Content,
+        built_on: Option<Content>,
+        occasion: Occasion,
+    ) -> Result<Result<Option<Item>, CallError>, LockLost> {
+        let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
+        let save = Save {
+            ino: state.item.ino,
+            content,
+            mtime: unsaved.mtime,
+            // Nobody else at this site can have saved to an inode that is not shown.
+            built_on: built_on.filter(|_| state.shown),
+            basis: unsaved.basis.filter(|_| state.shown).or(Some(state.item.seen)),
+            held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
+            reclaim: state.item.is_copy && unsaved.by_real_name,
+        };
+        Ok(match self.0.site.call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone())).await? {
+            Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save).await,
+            result => result,
+        })
+    }
+
+    /// Makes a new file of a save to one that stayed open until the site had forgotten it.
+    async fn recover(&self, uid: u32, lost: &Item, save: Save) -> Result<Option<Item>, CallError> {
+        let name = |text: String| Name::new(text).expect("it is short, and has no slash");
+        let create = |at, body, attrs, held_by| {
+            self.0.site.call(uid, Call::Create { at, body, attrs, held_by, basis: None })
+        };
+        let at = At { dir: Ino::ROOT, name: name(RECOVERED.to_owned()) };
+        let dir = match create(at.clone(), Body::Directory, Attrs::new(0o1777, 0, 0), None).await {
+            Err(CallError::Exists) => self.0.site.view().tree().lookup(at.dir, &at.name).map(Some),
+            made => made,
+        };
+        let dir = dir.ok().flatten().filter(|dir| dir.body.is_directory()).map_or(Ino::ROOT, |dir| dir.ino);
+        let node = self.0.site.node();
+        let at = At { dir, name: name(format!("{} {node}", lost.seen.version)) };
+        tracing::warn!("a file that had long been replaced was saved; it is now {RECOVERED}/{}", at.name);
+        // The directories that kept others from reading it are gone.
+        let attrs = Attrs::new(lost.attrs.mode & 0o700, lost.attrs.uid, lost.attrs.gid);
+        create(at, Body::File(save.content), attrs, save.held_by).await
+    }
+
+    fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
+        let (site, seen) = (&self.0.site, item.seen);
+        let Unsaved { writers, .. } =
+            state.saved_as(site, item).expect("only the holder of the turn takes it");
+        if occasion == Occasion::Sync {
+            state.holders.clear();
+        } else {
+            state.holders.retain(|holder| !writers.contains_key(holder));
+            state.holders.extend(writers.keys());
+        }
+        let rows = site.view();
+        let view = rows.tree();
+        if let Some(at) = view.locate(state.item.ino) {
+            let name = NameKey::new(view.genesis().names, &at);
+            writers.into_values().for_each(|process| self.0.editors.lock().saw(process, name, seen));
+        }
+    }
+
+    /// Takes a released handle out of the file's affairs.
+    pub(crate) async fn let_go(&self, handle: &Handle, _: &Turn<'_>) {
+        let mut state = handle.file.state.lock().await;
+        if let Some(unsaved) = &mut state.unsaved
+            && unsaved.writers.remove(&handle.id).is_some()
+            && unsaved.writers.is_empty()
+            && !handle.file.is_unlinked()
+        {
+            // The save failed, and nobody is left to try again.
+            state.abandon_writes(Errno::IO);
+        }
+        state.abandoned.remove(&handle.id);
+        let was_last = state.holders == [handle.id];
+        state.holders.retain(|holder| *holder != handle.id);
+        let ino = state.item.ino;
+        drop(state);
+        if was_last {
+            self.end_hold(handle.uid, ino).await;
+        }
+    }
+
+    async fn end_hold(&self, uid: u32, ino: Ino) {
+        // It can fail only if the file is gone, and its hold with it.
+        drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
+    }
+}
+
+fn apply(store: &Store, base: Content, stage: &Stage) -> Result<Saved, hawser_content::Error> {
+    let patch = |piece| match piece {
+        Piece::Base(_) => None,
+        Piece::Staged(range) => Some(Patch::Written(range)),
+        Piece::Zeros(range) => Some(Patch::Zeroed(range)),
+    };
+    let patches: Vec<Patch> = stage.pieces(base.size, 0..u64::MAX).into_iter().filter_map(patch).collect();
+    store.edit(base, stage.size(base.size), &patches, |offset, buffer| stage.read(base.size, offset, buffer))
+}

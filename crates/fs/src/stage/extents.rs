@@ -1,0 +1,82 @@
+//! Ranges of a file that do not overlap: the last to be inserted wins.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+/// What one range holds.
+#[derive(Clone, Debug)]
+pub(super) enum Extent {
+    Memory(Bytes),
+    /// This many bytes of the spill file.
+    Spilled(u64),
+    Zeros(u64),
+}
+
+impl Extent {
+    pub fn len(&self) -> u64 {
+        match self {
+            Self::Memory(data) => data.len() as u64,
+            Self::Spilled(len) | Self::Zeros(len) => *len,
+        }
+    }
+
+    fn slice(&self, from: u64, to: u64) -> Self {
+        match self {
+            Self::Memory(data) => Self::Memory(data.slice(from as usize..to as usize)),
+            Self::Spilled(_) => Self::Spilled(to - from),
+            Self::Zeros(_) => Self::Zeros(to - from),
+        }
+    }
+}
+
+/// Extents by their first offset. None is empty.
+#[derive(Default)]
+pub(super) struct Extents(BTreeMap<u64, Extent>);
+
+impl Extents {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn insert(&mut self, offset: u64, extent: Extent) {
+        if extent.len() == 0 {
+            return;
+        }
+        self.remove(offset..offset + extent.len());
+        // A file of any size that is written in order stays one extent.
+        if let (Extent::Spilled(more), Some((start, Extent::Spilled(len)))) =
+            (&extent, self.0.range_mut(..offset).next_back())
+            && start + *len == offset
+        {
+            *len += more;
+        } else {
+            self.0.insert(offset, extent);
+        }
+    }
+
+    pub fn remove(&mut self, range: Range<u64>) {
+        while let Some((&start, last)) = self.0.range(..range.end).next_back()
+            && start + last.len() > range.start
+        {
+            let last = last.clone();
+            self.0.remove(&start);
+            if start < range.start {
+                self.0.insert(start, last.slice(0, range.start - start));
+            }
+            if start + last.len() > range.end {
+                self.0.insert(range.end, last.slice(range.end - start, last.len()));
+            }
+        }
+    }
+
+    /// The extents that overlap `range`, cut to fit it, in order.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Extent)> {
+        let first = self.0.range(..=range.start).next_back().map_or(range.start, |(start, _)| *start);
+        self.0.range(first..range.end.max(first)).filter_map(move |(&start, extent)| {
+            let (from, to) = (start.max(range.start), (start + extent.len()).min(range.end));
+            (from < to).then(|| (from..to, extent.slice(from - start, to - start)))
+        })
+    }
+}

@@ -1,0 +1,97 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+fn read(stage: &Stage, base: &[u8], range: Range<u64>) -> Vec<u8> {
+    let base_size = base.len() as u64;
+    let bytes = |piece| match piece {
+        Piece::Base(range) => base[range.start as usize..range.end as usize].to_vec(),
+        Piece::Staged(range) => {
+            let mut bytes = vec![0; range.clone().count()];
+            stage.read(base_size, range.start, &mut bytes).map(|()| bytes).unwrap()
+        }
+        Piece::Zeros(range) => vec![0; range.count()],
+    };
+    stage.pieces(base_size, range).into_iter().flat_map(bytes).collect()
+}
+
+fn apply_plainly(file: &mut Vec<u8>, edit: &Edit) {
+    let mut write = |offset: usize, data: &[u8]| {
+        file.resize(file.len().max(offset + data.len()), 0);
+        file[offset..][..data.len()].copy_from_slice(data);
+    };
+    match edit {
+        Edit::Write { offset, data } => write(*offset as usize, data),
+        Edit::Zero(range) => write(range.start as usize, &vec![0; range.clone().count()]),
+        Edit::Grow(size) => write(*size as usize, &[]),
+        Edit::Append(data) => file.extend(data),
+        Edit::Truncate(size) => file.resize(*size as usize, 0),
+    }
+}
+
+#[test]
+fn a_stage_has_the_effect_of_its_edits_on_any_base() {
+    let directory = tempfile::tempdir().unwrap();
+    let space = StagingSpace::with_limits(directory.path().into(), 1 << 20, 1000);
+    let mut spilled = 0;
+    for seed in 0..2000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let noise: Vec<u8> = (0..600).map(|_| rng.random_range(1..=255)).collect();
+        let bases = [&noise[..0], &noise[..70], &noise[300..]];
+        let mut files = bases.map(<[u8]>::to_vec);
+        let mut stage = None;
+        for _ in 0..30 {
+            let (offset, len) = (rng.random_range(0..250), rng.random_range(1..60));
+            let data = Bytes::copy_from_slice(&noise[rng.random_range(0..500)..][..len as usize]);
+            let edit = match rng.random_range(0..20) {
+                0 => Edit::Truncate(0),
+                1 => Edit::Truncate(offset),
+                2 => Edit::Grow(offset),
+                3..6 => Edit::Zero(offset..offset + len),
+                6..10 => Edit::Append(data),
+                _ => Edit::Write { offset, data },
+            };
+            let stage = stage.get_or_insert_with(|| Stage::new(&space, &edit));
+            if !stage.takes(&edit) {
+                continue;
+            }
+            stage.apply(&edit, |_| Ok(())).unwrap();
+            for (base, file) in bases.iter().zip(&mut files) {
+                apply_plainly(file, &edit);
+                assert_eq!(stage.size(base.len() as u64), file.len() as u64, "seed {seed}");
+                assert_eq!(read(stage, base, 0..u64::MAX), *file, "seed {seed}");
+                let from = rng.random_range(0..400);
+                let part: Vec<u8> = file.iter().copied().skip(from).take(40).collect();
+                assert_eq!(read(stage, base, from as u64..from as u64 + 40), part, "seed {seed}");
+            }
+        }
+        spilled += usize::from(stage.unwrap().spill.is_some());
+    }
+    assert!((100..1900).contains(&spilled), "both memory and disk must be tried, and {spilled} spilled");
+}
+
+#[test]
+fn stages_share_the_memory_of_the_node_and_give_it_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let space = StagingSpace::with_limits(directory.path().into(), 1500, 1500);
+    let edit = Edit::Append(vec![7; 1000].into());
+    let staged = || {
+        let mut stage = Stage::new(&space, &edit);
+        stage.apply(&edit, |_| Ok(())).map(|()| stage).unwrap()
+    };
+    let (first, second) = (staged(), staged());
+    assert!(first.spill.is_none() && second.spill.is_some());
+    drop(first);
+    assert!(staged().spill.is_none());
+}
+
+#[test]
+fn a_write_that_cannot_spill_fails_and_spoils_nothing() {
+    let space = StagingSpace::with_limits("/no/such/directory".into(), 500, 500);
+    let first = Edit::Write { offset: 0, data: "kept".into() };
+    let mut stage = Stage::new(&space, &first);
+    stage.apply(&first, |_| Ok(())).unwrap();
+    stage.apply(&Edit::Write { offset: 2, data: vec![1; 600].into() }, |_| Ok(())).unwrap_err();
+    assert_eq!(read(&stage, b"", 0..1000), b"kept");
+}

@@ -1,0 +1,131 @@
+use hawser_fs::{Edit, Errno, Seek};
+use hawser_site::testing::Group;
+use hawser_tree::{Ino, RenameMode};
+use rand::{RngCore, SeedableRng};
+
+use crate::support::*;
+
+/// Whether other sites are being kept from some file's latest save.
+fn holds_back(group: &Group) -> bool {
+    group.site(0).view().tree().drafts().iter().any(|draft| !draft.held_saves.is_empty())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn handles_on_a_node_see_each_others_unsaved_writes() {
+    let (_group, [node]) = site().await;
+    node.put("f", "0123456789").await;
+    let (reader, writer) = (node.open_name("f", READ).await, node.open_name("f", UPDATE).await);
+    node.write(writer, 2, "ab").await;
+    node.edit(writer, Edit::Truncate(5), false).await.unwrap();
+    node.write(writer, 7, "z").await;
+    assert_eq!(node.text(reader).await, "01ab4\0\0z");
+    assert_eq!(node.stat("f").await.size, 8);
+    node.finish(writer).await;
+    node.finish(reader).await;
+    assert_eq!(node.get("f").await, "01ab4\0\0z");
+    assert!(!node.is_busy());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_close_is_held_back_until_the_release_or_an_fsync() {
+    let (group, [node]) = site().await;
+    node.put("f", "old").await;
+    assert!(!holds_back(&group));
+
+    let handle = node.open_name("f", REWRITE).await;
+    node.close(handle, NOBODY).await.unwrap();
+    assert!(holds_back(&group), "a shell's redirection closes a duplicate before anything is written");
+    node.get("f").await;
+    assert!(holds_back(&group), "a reader's release is not the writer's");
+    node.sync(handle).await.unwrap();
+    assert!(!holds_back(&group));
+
+    let idle = node.open_name("f", UPDATE).await;
+    node.write(handle, 0, "new").await;
+    node.close(handle, NOBODY).await.unwrap();
+    assert!(holds_back(&group));
+    node.release(handle).await.unwrap();
+    assert!(!holds_back(&group), "a handle that wrote nothing holds nothing back");
+    node.finish(idle).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_arrive_after_the_last_close_are_saved_at_the_release() {
+    let (group, [node]) = site().await;
+    node.put("f", "mapped").await;
+    let handle = node.open_name("f", UPDATE).await;
+    node.close(handle, NOBODY).await.unwrap();
+    node.write(handle, 0, "M").await;
+    node.release(handle).await.unwrap();
+    assert_eq!(node.get("f").await, "Mapped");
+    assert!(!holds_back(&group));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_unlinked_or_replaced_lives_on_for_its_handles_alone() {
+    let (_group, [node]) = site().await;
+    for replace in [false, true] {
+        let ino = node.put("f", "old").await;
+        let (updater, appender) = (node.open_name("f", UPDATE).await, node.open_name("f", APPEND).await);
+        if replace {
+            node.put("new", "new").await;
+            node.rename(USER, (Ino::ROOT, b"new"), (Ino::ROOT, b"f"), RenameMode::Replace).await.unwrap();
+        } else {
+            node.unlink(USER, Ino::ROOT, b"f").await.unwrap();
+        }
+        node.write(updater, 0, "O").await;
+        node.sync(updater).await.unwrap();
+        node.append(appender, "er").await;
+        node.finish(appender).await;
+        assert_eq!(node.text(updater).await, "Older");
+        assert!(!node.metadata(ino).await.unwrap().linked);
+        node.finish(updater).await;
+        match replace {
+            true => assert_eq!(node.get("f").await, "new"),
+            false => assert_eq!(node.lookup(Ino::ROOT, b"f").await, Err(Errno::NOENT)),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_that_loses_a_race_with_a_rename_gets_the_file_that_it_looked_up() {
+    let (_group, [node]) = site().await;
+    node.put("f", "old").await;
+    node.put("new", "new").await;
+    let ino = node.stat("f").await.ino;
+    node.rename(USER, (Ino::ROOT, b"new"), (Ino::ROOT, b"f"), RenameMode::Replace).await.unwrap();
+    assert_eq!(node.text(node.open(USER, ino, READ).await.unwrap().handle).await, "old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_larger_than_its_share_of_memory_is_saved_whole() {
+    let (_group, [node]) = site().await;
+    let mut bytes = vec![0; 24 << 20];
+    rand_chacha::ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut bytes);
+    node.put("f", "").await;
+    let handle = node.open_name("f", UPDATE).await;
+    for (index, block) in bytes.chunks(1 << 20).enumerate().rev() {
+        node.write(handle, (index << 20) as u64, block).await;
+    }
+    assert!(node.read(handle, 0, bytes.len()).await.unwrap() == bytes);
+    node.finish(handle).await;
+    assert!(node.read(node.open_name("f", READ).await, 0, bytes.len()).await.unwrap() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_terabyte_of_holes_is_cheap_and_can_be_skipped() {
+    const FAR: u64 = 1 << 40;
+    let (_group, [node]) = site().await;
+    node.put("f", "start").await;
+    let handle = node.open_name("f", UPDATE).await;
+    node.write(handle, FAR, "end").await;
+    node.allocate(USER, handle, 1..3, true, true).await.unwrap();
+    node.sync(handle).await.unwrap();
+    assert_eq!(node.read(handle, 0, 6).await.unwrap(), "s\0\0rt\0");
+    assert_eq!(node.read(handle, FAR - 1, 100).await.unwrap(), "\0end");
+    let hole = node.seek(handle, 0, Seek::Hole).await.unwrap();
+    assert!((5..1 << 20).contains(&hole));
+    assert!((FAR - (1 << 20)..=FAR).contains(&node.seek(handle, hole, Seek::Data).await.unwrap()));
+    assert_eq!(node.seek(handle, FAR + 3, Seek::Data).await, Err(Errno::NXIO));
+    assert_eq!(node.edit(handle, Edit::Truncate(u64::MAX), false).await, Err(Errno::FBIG));
+}

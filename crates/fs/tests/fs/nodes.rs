@@ -1,0 +1,128 @@
+//! Programs on different nodes of one site.
+
+use hawser_fs::{Errno, HandleId, LockRequest};
+use hawser_site::{Family, Mode};
+use hawser_tree::Ino;
+use tokio::task::JoinSet;
+
+use crate::support::*;
+
+fn whole(handle: HandleId, family: Family, owner: u64) -> LockRequest {
+    LockRequest { handle, family, owner, pid: 1, range: 0..=u64::MAX }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_nodes_see_a_write_once_it_is_closed_and_are_told_to_drop_their_pages() {
+    let (_group, [a, b, _]) = site().await;
+    let ino = a.put("f", "one").await;
+    let pages_kept = || async {
+        let opened = b.open(USER, ino, READ).await.unwrap();
+        b.finish(opened.handle).await;
+        opened.unchanged
+    };
+    assert_eq!([pages_kept().await, pages_kept().await], [false, true]);
+
+    let writer = a.open_name("f", REWRITE).await;
+    a.write(writer, 0, "two").await;
+    assert_eq!(b.get("f").await, "one");
+    a.close(writer, NOBODY).await.unwrap();
+    let (first, second) = (b.open(USER, ino, READ).await.unwrap(), b.open(USER, ino, READ).await.unwrap());
+    assert!(!first.unchanged && !second.unchanged, "the first may not have dropped them yet");
+    assert_eq!(b.text(second.handle).await, "two");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ranges_staged_on_different_nodes_all_take_effect() {
+    let (_group, nodes) = site::<3>().await;
+    nodes[0].put("f", "......").await;
+    let mut closing = JoinSet::new();
+    let mut staged = Vec::new();
+    for (node, (offset, text)) in nodes.iter().zip([(0, "a"), (2, "b"), (7, "c")]) {
+        let handle = node.open_name("f", UPDATE).await;
+        node.write(handle, offset, text).await;
+        staged.push((node.clone(), handle));
+    }
+    for (node, handle) in staged {
+        closing.spawn(async move { node.finish(handle).await });
+    }
+    closing.join_all().await;
+    assert_eq!(nodes[1].get("f").await, "a.b...\0c");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_from_all_nodes_arrive_whole_once_and_in_each_writers_order() {
+    let (_group, nodes) = site::<3>().await;
+    nodes[0].put("log", "").await;
+    let mut writers = JoinSet::new();
+    for writer in 0..6 {
+        let node = nodes[writer % 3].clone();
+        writers.spawn(async move {
+            for line in 0..20 {
+                let handle = node.open_name("log", APPEND).await;
+                node.append(handle, &format!("{writer} {line}\n")).await;
+                node.finish(handle).await;
+            }
+        });
+    }
+    writers.join_all().await;
+    let log = nodes[2].get("log").await;
+    assert_eq!(log.lines().count(), 120);
+    for writer in 0..6 {
+        let lines =
+            log.lines().filter_map(|line| line.strip_prefix(&format!("{writer} "))?.parse::<u32>().ok());
+        assert!(lines.eq(0..20), "{log}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_counter_under_a_lock_loses_no_count_though_nobody_syncs_or_closes() {
+    let (_group, nodes) = site::<3>().await;
+    for (name, family) in [("posix", Family::Posix), ("flock", Family::Flock)] {
+        nodes[0].put(name, "0").await;
+        let mut counting = JoinSet::new();
+        for node in nodes.clone() {
+            counting.spawn(async move {
+                let handle = node.open_name(name, UPDATE).await;
+                for _ in 0..10 {
+                    node.lock(whole(handle, family, 1), Mode::Exclusive, true).await.unwrap();
+                    let count: u32 = node.text(handle).await.parse().unwrap();
+                    node.write(handle, 0, (count + 1).to_string()).await;
+                    node.unlock(whole(handle, family, 1)).await.unwrap();
+                }
+            });
+        }
+        counting.join_all().await;
+        assert_eq!(nodes[1].get(name).await, "30");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_close_ends_a_processs_locks_and_only_the_release_ends_a_handles() {
+    const PROCESS: u64 = 5;
+    const DESCRIPTION: u64 = 6;
+    let (_group, [a, b, _]) = site().await;
+    a.put("f", "x").await;
+    let (held, other, rival) =
+        (a.open_name("f", UPDATE).await, a.open_name("f", READ).await, b.open_name("f", UPDATE).await);
+    let contend = async |family| b.lock(whole(rival, family, 9), Mode::Shared, false).await.map(drop);
+    a.lock(whole(held, Family::Posix, PROCESS), Mode::Exclusive, false).await.unwrap();
+    a.lock(whole(held, Family::Flock, DESCRIPTION), Mode::Exclusive, false).await.unwrap();
+    assert_eq!(contend(Family::Posix).await, Err(Errno::AGAIN));
+    assert!(b.test_lock(whole(rival, Family::Posix, 9), Mode::Shared).await.unwrap().is_some());
+
+    a.close(other, PROCESS).await.unwrap();
+    assert_eq!([contend(Family::Posix).await, contend(Family::Flock).await], [Ok(()), Err(Errno::AGAIN)]);
+    a.release(held).await.unwrap();
+    assert_eq!(contend(Family::Flock).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exactly_one_node_creates_a_name() {
+    let (_group, nodes) = site::<3>().await;
+    let mut creating = JoinSet::new();
+    for node in nodes {
+        creating.spawn(async move { node.create(USER, Ino::ROOT, b"lock", 0o644, REWRITE).await.err() });
+    }
+    let failures: Vec<Errno> = creating.join_all().await.into_iter().flatten().collect();
+    assert_eq!(failures, [Errno::EXIST; 2]);
+}
