@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_trust::Identity;
+use hawser_trust::{Identity, Peer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -93,6 +93,14 @@ impl Net {
         let (reply_to, reply) = oneshot::channel();
         let queued = self.queue_for(to, service).send((request, reply_to)).await;
         queued.map(|()| Reply(reply)).map_err(|_| CallError::Unreachable("the connection closed".into()))
+    }
+
+    /// Which node of this site is at `address`.
+    pub async fn identify(&self, address: &str) -> io::Result<NodeId> {
+        let tcp = socket::connect(address, CONNECT_LIMIT).await?;
+        let stream = greeting::secure(self.shared.identity.client.clone(), self.site(), tcp);
+        let peer = Peer::of(within(GREETING_LIMIT, stream).await?.get_ref().1);
+        peer.map(|peer| peer.node).ok_or_else(|| violation("its certificate names no node"))
     }
 
     fn queue_for(&self, to: &NodeAddr, service: Service) -> mpsc::Sender<Request> {
