@@ -1,0 +1,80 @@
+//! Compresses a lane as one stream, so that each message is coded against those before it.
+//!
+//! Entries are small and much alike: compressed singly they would grow.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use zstd::stream::raw::{CParameter, DParameter, Decoder, InBuffer, Operation, OutBuffer};
+use zstd::stream::write::Encoder;
+
+/// Far faster than any link, and a few megabytes of memory for each.
+const LEVEL: i32 = 12;
+const WINDOW_LOG: u32 = 20;
+const TABLE_LOG: u32 = 18;
+
+pub(crate) struct Packer(Encoder<'static, Vec<u8>>);
+
+pub(crate) struct Unpacker(Decoder<'static>);
+
+impl Packer {
+    pub(crate) fn new() -> io::Result<Self> {
+        let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
+        encoder.set_parameter(CParameter::WindowLog(WINDOW_LOG))?;
+        encoder.set_parameter(CParameter::HashLog(TABLE_LOG))?;
+        encoder.set_parameter(CParameter::ChainLog(TABLE_LOG))?;
+        Ok(Self(encoder))
+    }
+
+    pub(crate) fn pack(&mut self, message: &[u8]) -> io::Result<Bytes> {
+        self.0.write_all(message)?;
+        self.0.flush()?;
+        Ok(std::mem::take(self.0.get_mut()).into())
+    }
+}
+
+impl Unpacker {
+    pub(crate) fn new() -> io::Result<Self> {
+        let mut decoder = Decoder::new()?;
+        decoder.set_parameter(DParameter::WindowLogMax(WINDOW_LOG))?;
+        Ok(Self(decoder))
+    }
+
+    /// Gives up as soon as the message passes `limit` bytes.
+    pub(crate) fn unpack(&mut self, packed: &[u8], limit: usize) -> io::Result<Vec<u8>> {
+        let (mut input, mut message) = (InBuffer::around(packed), Vec::new());
+        loop {
+            message.reserve(message.len().max(4096));
+            let filled = message.len();
+            self.0.run(&mut input, &mut OutBuffer::around_pos(&mut message, filled))?;
+            if message.len() > limit {
+                return Err(io::Error::other(format!("a message is longer than {limit} bytes")));
+            }
+            if input.pos() == packed.len() && message.len() < message.capacity() {
+                return Ok(message);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_come_back_whole_and_a_repeat_is_nearly_free() {
+        let (mut packer, mut unpacker) = (Packer::new().unwrap(), Unpacker::new().unwrap());
+        let noise: Vec<u8> = (0..300_000).map(|_| rand::random()).collect();
+        for length in [1, 4096, 8192, 300_000, 17] {
+            let packed = packer.pack(&noise[..length]).unwrap();
+            assert_eq!(unpacker.unpack(&packed, 300_000).unwrap(), noise[..length]);
+        }
+        assert!(packer.pack(&noise[299_000..]).unwrap().len() < 50);
+    }
+
+    #[test]
+    fn a_small_message_cannot_unpack_into_a_huge_one() {
+        let bomb = Packer::new().unwrap().pack(&vec![0; 10 << 20]).unwrap();
+        assert!(Unpacker::new().unwrap().unpack(&bomb, 1 << 20).is_err());
+    }
+}

@@ -1,0 +1,119 @@
+//! One node's term as its site's gateway: links to every member, each lane handed to its user.
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::SiteId;
+use hawser_net::{Link, Links, Net, Route};
+use hawser_site::Site;
+use tokio::task::JoinSet;
+
+use crate::fetch::Fetcher;
+use crate::log::Trader;
+use crate::mark::Marks;
+use crate::{Config, Contact, LinkError};
+
+pub(crate) struct Gateway {
+    site: Site,
+    links: Links,
+    trader: Arc<Trader>,
+    fetcher: Fetcher,
+    pub(crate) marks: Arc<Marks>,
+    primary_addresses: Vec<String>,
+}
+
+impl Gateway {
+    pub(crate) fn open(site: Site, net: &Net, config: &Config) -> Self {
+        Self {
+            links: net.open_links(),
+            trader: Trader::new(site.clone(), config.key.clone()).into(),
+            fetcher: Fetcher::new(site.clone()),
+            marks: Marks::new(site.clone(), net.site(), config.key.clone()).into(),
+            primary_addresses: config.primary_addresses.clone(),
+            site,
+        }
+    }
+
+    pub(crate) fn contact(&self) -> Contact {
+        Contact { connected: self.links.connected(), forked: self.trader.forks() }
+    }
+
+    /// Runs until it is dropped.
+    pub(crate) async fn run(&self) {
+        let (trader, fetcher) = (self.trader.clone(), self.fetcher.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(async move { trader.run().await });
+        tasks.spawn(async move { fetcher.run().await });
+        tokio::join!(self.serve_links(), self.watch_fleet());
+    }
+
+    async fn serve_links(&self) {
+        let mut tasks = HashMap::<SiteId, JoinSet<()>>::new();
+        loop {
+            let Link { peer, control, wants, log, bulk } = self.links.next().await;
+            let tasks = tasks.entry(peer).or_default();
+            tasks.shutdown().await;
+            let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
+            let name = self.name(peer);
+            tasks.spawn(report(name.clone(), async move { trader.link(peer, log).await }));
+            tasks.spawn(report(name.clone(), async move { marks.link(peer, control).await }));
+            tasks.spawn(async move {
+                if let Err(error) = fetcher.link(peer, wants, bulk).await {
+                    tracing::debug!(site = name, %error, "stopped trading content");
+                }
+            });
+        }
+    }
+
+    /// Keeps the routes in step with the membership, and logs what changes.
+    async fn watch_fleet(&self) {
+        let mut before = Contact::default();
+        loop {
+            self.links.set_routes(&self.routes());
+            let now = self.contact();
+            let added = |old: &[SiteId], new: &[SiteId]| -> Vec<String> {
+                new.iter().filter(|site| !old.contains(site)).map(|site| self.name(*site)).collect()
+            };
+            for site in added(&before.connected, &now.connected) {
+                tracing::info!(site, "link up");
+            }
+            for site in added(&now.connected, &before.connected) {
+                tracing::info!(site, "link down");
+            }
+            for site in added(&before.forked, &now.forked) {
+                tracing::error!(site, "ALARM: that site's commit log has forked from ours");
+            }
+            before = now;
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    fn routes(&self) -> Vec<Route> {
+        let rows = self.site.view();
+        let view = rows.tree();
+        let founder = &view.genesis().primary;
+        let others = view.members().into_iter().filter(|member| member.id != view.site());
+        let route = |mut member: hawser_model::Member| {
+            let is_primary = member.id == founder.id;
+            if is_primary {
+                member.addresses.extend(self.primary_addresses.iter().cloned());
+            }
+            Route { site: member.id, addresses: member.addresses, vital: is_primary }
+        };
+        others.map(route).collect()
+    }
+
+    fn name(&self, site: SiteId) -> String {
+        let member = self.site.view().tree().member(site);
+        member.map_or_else(|| site.to_string(), |member| member.name.to_string())
+    }
+}
+
+async fn report(site: impl Display, lane: impl Future<Output = Result<(), LinkError>>) {
+    match lane.await {
+        Ok(()) | Err(LinkError::Closed(_)) => {}
+        Err(error) => tracing::error!(%site, %error, "dropped the link to a site"),
+    }
+}

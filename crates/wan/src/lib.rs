@@ -1,0 +1,169 @@
+//! A site's dealings with other sites: trading logs, fetching content, and waiting for both.
+//!
+//! Every node runs a [`Wan`], but only the site's leader, as its *gateway*, holds links. A gateway
+//! keeps nothing that matters: a successor works out from the site's state where to carry on.
+
+mod compress;
+mod fetch;
+mod gateway;
+mod log;
+mod mark;
+mod wait;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use hawser_model::{SiteId, codec};
+use hawser_net::{Net, Service};
+use hawser_replica::Vector;
+use hawser_site::Site;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use gateway::Gateway;
+pub use wait::{Goal, UnknownSite, Waiting};
+
+/// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.
+const QUESTION_LIMIT: Duration = Duration::from_secs(30);
+
+/// What a node needs in order to speak for its site.
+pub struct Config {
+    /// Signs the site's log.
+    pub key: SigningKey,
+    /// Where the primary was when this site joined. The log has newer addresses, once it arrives.
+    pub primary_addresses: Vec<String>,
+}
+
+/// One node's part in its site's dealings with other sites. It needs a multi-threaded runtime.
+#[derive(Clone)]
+pub struct Wan(Arc<Inner>);
+
+struct Inner {
+    site: Site,
+    net: Net,
+    config: Config,
+    gateway: Mutex<Weak<Gateway>>,
+}
+
+/// How a site stands with the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contact {
+    /// The sites to which it has a working link.
+    pub connected: Vec<SiteId>,
+    /// The sites whose commit log contradicts its own.
+    pub forked: Vec<SiteId>,
+}
+
+/// What a node may ask of its site's gateway.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Question {
+    Contact,
+    Mark(SiteId),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Contact(Contact),
+    Mark(Vector),
+}
+
+impl Wan {
+    /// Does nothing until [`Self::run`].
+    pub fn new(site: Site, net: Net, config: Config) -> Self {
+        Self(Arc::new(Inner { site, net, config, gateway: Mutex::default() }))
+    }
+
+    /// Acts as the gateway whenever this node leads its site. Returns when the site has shut down.
+    pub async fn run(&self) {
+        let Inner { site, net, config, gateway } = &*self.0;
+        let wan = self.clone();
+        net.serve(Service::Gateway, move |_, question| {
+            let wan = wan.clone();
+            async move {
+                let answer = async { wan.answer(codec::decode(&question).ok()?).await };
+                Bytes::from(codec::encode(&answer.await))
+            }
+        });
+        let mut leading = site.leading();
+        while leading.wait_for(|leading| *leading).await.is_ok() {
+            tracing::info!("this node is now the site's gateway");
+            let ours = Arc::new(Gateway::open(site.clone(), net, config));
+            *gateway.lock() = Arc::downgrade(&ours);
+            tokio::select! {
+                () = ours.run() => {}
+                _ = leading.wait_for(|leading| !leading) => {}
+            }
+        }
+    }
+
+    /// How the site stands with the others, or `None` if it has no gateway just now.
+    pub async fn contact(&self) -> Option<Contact> {
+        match tokio::time::timeout(Duration::from_secs(2), self.ask(Question::Contact)).await {
+            Ok(Some(Answer::Contact(contact))) => Some(contact),
+            _ => None,
+        }
+    }
+
+    /// Names all that `site` had saved when this was called, however long it takes to reach it.
+    async fn mark_of(&self, site: SiteId) -> Vector {
+        if site == self.0.net.site() {
+            return mark::take(&self.0.site).await;
+        }
+        loop {
+            if let Some(Answer::Mark(mark)) = self.ask(Question::Mark(site)).await {
+                return mark;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn ask(&self, question: Question) -> Option<Answer> {
+        let leader = self.0.site.leader()?;
+        let answer = async {
+            if leader.id == self.0.net.node() {
+                return self.answer(question).await;
+            }
+            let reply = self.0.net.call(&leader, Service::Gateway, codec::encode(&question).into()).await;
+            codec::decode::<Option<Answer>>(&reply.ok()?).ok()?
+        };
+        let deposed = async {
+            while self.0.site.leader().as_ref() == Some(&leader) {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            answer = answer => answer,
+            () = deposed => None,
+        }
+    }
+
+    async fn answer(&self, question: Question) -> Option<Answer> {
+        let gateway = self.0.gateway.lock().upgrade()?;
+        match question {
+            Question::Contact => Some(Answer::Contact(gateway.contact())),
+            Question::Mark(site) => {
+                // Only the marks: holding the gateway would keep its links open after it is deposed.
+                let marks = gateway.marks.clone();
+                drop(gateway);
+                tokio::time::timeout(QUESTION_LIMIT, marks.ask(site)).await.ok().map(Answer::Mark)
+            }
+        }
+    }
+}
+
+/// Why a link was given up.
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    #[error(transparent)]
+    Closed(#[from] hawser_net::LinkClosed),
+    #[error("its data cannot be unpacked: {0}")]
+    Unpack(#[from] std::io::Error),
+    #[error("it sent nonsense: {0}")]
+    Decode(#[from] codec::DecodeError),
+    #[error("it broke the protocol: {0}")]
+    Exchange(#[from] hawser_replica::ExchangeError),
+    #[error("its entries were refused: {0}")]
+    Refused(hawser_replica::Refusal),
+}

@@ -1,0 +1,174 @@
+//! Asks other sites what they have saved.
+//!
+//! A site's *mark* is the version vector of its own entries, taken once its drafts are sealed. Two sites
+//! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
+//! answer is signed so that they cannot make it smaller.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use hawser_model::{SiteId, codec};
+use hawser_net::Lane;
+use hawser_replica::{Command, Vector};
+use hawser_site::Site;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use crate::LinkError;
+
+/// How many copies of a question relays may make in all. A chain of sites is followed for this many
+/// hops, while in a well-connected fleet the first relay either has a link to the site or drops it.
+const COPIES: usize = 8;
+/// Messages that wait for one link. More are dropped, and the asker asks again.
+const QUEUED_MESSAGES: usize = 128;
+/// Questions from one link that are being answered. More are dropped likewise.
+const OPEN_QUESTIONS: usize = 64;
+const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const LAST_RETRY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Message {
+    /// `path` lists the sites that it has come through, without the one that sends it.
+    Ask { nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize },
+    /// Goes back along `path`, from its end.
+    Tell { nonce: u64, path: Vec<SiteId>, mark: Vector, signature: Signature },
+}
+
+pub(crate) struct Marks {
+    site: Site,
+    me: SiteId,
+    key: SigningKey,
+    links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
+    asking: Mutex<HashMap<u64, (SiteId, oneshot::Sender<Vector>)>>,
+}
+
+/// Names all that this site had saved when this was called.
+pub(crate) async fn take(site: &Site) -> Vector {
+    let mut positions = site.positions();
+    // A file that was closed is saved, but it has no entry until its last handle has gone too.
+    let unsealed = |rows: &hawser_site::View| -> HashSet<_> {
+        let drafts = rows.tree().drafts().into_iter();
+        drafts.filter(|draft| !draft.held_saves.is_empty()).map(|draft| draft.id).collect()
+    };
+    let at_first = unsealed(&site.fresh().await);
+    while !unsealed(&site.view()).is_disjoint(&at_first) {
+        crate::wait::next_change(&mut positions).await;
+    }
+    seal(site).await;
+    let rows = site.view();
+    rows.log().held().of_site(rows.tree().site())
+}
+
+pub(crate) async fn seal(site: &Site) {
+    if !site.view().tree().drafts().is_empty() {
+        site.execute(Command::Seal).await.expect("a site that has drafts has started");
+    }
+}
+
+impl Marks {
+    pub(crate) fn new(site: Site, me: SiteId, key: SigningKey) -> Self {
+        Self { site, me, key, links: watch::Sender::default(), asking: Mutex::default() }
+    }
+
+    /// Asks until `site` answers.
+    pub(crate) async fn ask(&self, site: SiteId) -> Vector {
+        let (nonce, (reply_to, mut reply)) = (rand::random(), oneshot::channel());
+        self.asking.lock().retain(|_, (_, reply_to)| !reply_to.is_closed());
+        self.asking.lock().insert(nonce, (site, reply_to));
+        let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
+        loop {
+            self.pass_on(nonce, site, Vec::new(), COPIES);
+            tokio::select! {
+                mark = &mut reply => return mark.expect("a question stays listed until it is answered"),
+                _ = links.changed() => pause = FIRST_RETRY,
+                () = tokio::time::sleep(pause) => pause = (pause * 2).min(LAST_RETRY),
+            }
+        }
+    }
+
+    /// Asks, answers and relays over one link until it ends.
+    pub(crate) async fn link(self: Arc<Self>, peer: SiteId, mut lane: Lane) -> Result<(), LinkError> {
+        let (queue, mut queued) = mpsc::channel(QUEUED_MESSAGES);
+        self.links.send_modify(|links| drop(links.insert(peer, queue)));
+        let send = async {
+            while let Some(message) = queued.recv().await {
+                lane.tx.send(codec::encode(&message).into()).await?;
+            }
+            Ok::<(), LinkError>(())
+        };
+        let receive = async {
+            let mut answers = JoinSet::new();
+            loop {
+                match codec::decode(&lane.rx.recv().await?)? {
+                    Message::Ask { nonce, site, mut path, copies } => {
+                        path.push(peer);
+                        while answers.try_join_next().is_some() {}
+                        if site != self.me {
+                            self.pass_on(nonce, site, path, copies.min(COPIES));
+                        } else if answers.len() < OPEN_QUESTIONS {
+                            answers
+                                .spawn(tokio::time::timeout(ANSWER_LIMIT, self.clone().answer(nonce, path)));
+                        }
+                    }
+                    Message::Tell { nonce, path, mark, signature } => {
+                        self.pass_back(nonce, path, mark, signature)
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            ended = send => ended,
+            ended = receive => ended,
+        }
+    }
+
+    fn pass_on(&self, nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize) {
+        let links = self.links.borrow();
+        let open = links.iter().filter(|(peer, queue)| !queue.is_closed() && !path.contains(peer));
+        let (direct, relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
+        let next = if !direct.is_empty() {
+            direct
+        } else if path.is_empty() || relays.len() <= copies {
+            relays
+        } else {
+            return;
+        };
+        let copies = copies.saturating_sub(next.len()) / next.len().max(1);
+        for (_, queue) in next {
+            let _ = queue.try_send(Message::Ask { nonce, site, path: path.clone(), copies });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, nonce: u64, path: Vec<SiteId>) {
+        let mark = take(&self.site).await;
+        let signature = self.key.sign(&statement(nonce, &mark));
+        self.pass_back(nonce, path, mark, signature);
+    }
+
+    fn pass_back(&self, nonce: u64, mut path: Vec<SiteId>, mark: Vector, signature: Signature) {
+        if let Some(next) = path.pop() {
+            if let Some(queue) = self.links.borrow().get(&next) {
+                let _ = queue.try_send(Message::Tell { nonce, path, mark, signature });
+            }
+            return;
+        }
+        let Some(site) = self.asking.lock().get(&nonce).map(|(site, _)| *site) else { return };
+        let member = self.site.view().tree().member(site);
+        let key = member.and_then(|member| VerifyingKey::from_bytes(&member.key.0).ok());
+        if key.is_none_or(|key| key.verify_strict(&statement(nonce, &mark), &signature).is_err()) {
+            tracing::error!(%site, "ignored an answer that does not bear that site's signature");
+        } else if let Some((_, reply_to)) = self.asking.lock().remove(&nonce) {
+            let _ = reply_to.send(mark);
+        }
+    }
+}
+
+/// The label keeps this apart from everything else that a site's key signs.
+fn statement(nonce: u64, mark: &Vector) -> Vec<u8> {
+    codec::encode(&("hawser mark", nonce, mark))
+}

@@ -1,0 +1,174 @@
+//! `hawser wait`: until what some sites had saved is here.
+//!
+//! It goes in three steps: learn each site's mark, wait for the log to pass the marks, then wait for
+//! the bytes that those sites' entries name. Each step waits on a list that is fixed when it begins,
+//! so it ends however busy the fleet stays.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use hawser_model::{Member, Seen, SiteId, SiteName};
+use hawser_replica::Vector;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, block_in_place};
+
+use crate::{Wan, mark};
+
+/// How far the saves must have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goal {
+    /// They can be read here.
+    Readable,
+    /// They are also committed, and the primary site holds their bytes.
+    Committed,
+}
+
+/// What a wait is held up by.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Waiting {
+    /// This site's nodes.
+    #[default]
+    Majority,
+    /// These sites have not said what they have saved.
+    Answers(Vec<SiteName>),
+    /// Entries that are on their way.
+    Entries,
+    /// The primary's commit order.
+    Commits,
+    /// The bytes of this many files, on their way here.
+    Incoming(usize),
+    /// The bytes of this many files, on their way to the primary.
+    Outgoing(usize),
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Majority => write!(f, "a majority of this site's nodes"),
+            Self::Answers(sites) => {
+                let sites = sites.iter().map(SiteName::as_str).collect::<Vec<_>>().join(", ");
+                write!(f, "{sites} (unreachable, or a file saved there is still open for writing)")
+            }
+            Self::Entries => write!(f, "other sites' changes to arrive"),
+            Self::Commits => write!(f, "the primary site to commit"),
+            Self::Incoming(files) => write!(f, "the content of {files} file(s) to arrive"),
+            Self::Outgoing(files) => write!(f, "the content of {files} file(s) to reach the primary site"),
+        }
+    }
+}
+
+/// No member of the fleet has that name.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the fleet has no site called `{0}`: `hawser status` lists its sites")]
+pub struct UnknownSite(pub SiteName);
+
+impl Wan {
+    /// Returns once all that this site and `names` (or, if there are none, all members) had saved when
+    /// it was called has reached `goal`. It keeps `progress` up to date meanwhile.
+    pub async fn wait(
+        &self,
+        names: &[SiteName],
+        goal: Goal,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<(), UnknownSite> {
+        let rows = self.0.site.fresh().await;
+        let (me, primary) = (rows.tree().site(), rows.tree().genesis().primary.clone());
+        drop(rows);
+        let members = || self.0.site.view().tree().members();
+        let unknown = || names.iter().find(|name| members().iter().all(|member| member.name != **name));
+        if unknown().is_some() {
+            // It may have been admitted while this site was away.
+            self.await_entries(vec![primary], Goal::Readable, progress).await;
+            unknown().map_or(Ok(()), |name| Err(UnknownSite(name.clone())))?;
+        }
+
+        // The entries that arrive may admit sites which were members already when this was called.
+        let mut sites = BTreeSet::new();
+        loop {
+            let wanted =
+                |member: &Member| member.id == me || names.is_empty() || names.contains(&member.name);
+            let more: Vec<_> = members().into_iter().filter(|m| wanted(m) && sites.insert(m.id)).collect();
+            if more.is_empty() {
+                break;
+            }
+            self.await_entries(more, goal, progress).await;
+        }
+        self.await_bytes(&sites, goal, progress).await;
+
+        // A draft here can hide another site's change, such as a version of a file that it renames.
+        if self.0.site.view().tree().drafts().iter().any(|draft| draft.masking) {
+            mark::seal(&self.0.site).await;
+        }
+        Ok(())
+    }
+
+    async fn await_entries(&self, sites: Vec<Member>, goal: Goal, progress: &watch::Sender<Waiting>) {
+        let mut silent: BTreeMap<_, _> = sites.into_iter().map(|member| (member.id, member.name)).collect();
+        let ask = |&site: &SiteId| {
+            let wan = self.clone();
+            async move { (site, wan.mark_of(site).await) }
+        };
+        let (mut answers, mut marks) = (silent.keys().map(ask).collect::<JoinSet<_>>(), Vector::default());
+        progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
+        while let Some(answer) = answers.join_next().await {
+            let (site, mark) = answer.expect("asking is neither cancelled nor expected to panic");
+            marks.merge(&mark);
+            silent.remove(&site);
+            progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
+        }
+        self.until(progress, |rows| {
+            let log = rows.log();
+            if !log.held().covers(&marks) {
+                return Some(Waiting::Entries);
+            }
+            (goal == Goal::Committed && !log.committed().covers(&marks)).then_some(Waiting::Commits)
+        })
+        .await;
+    }
+
+    /// Only the bytes of `sites`: those of a site that was not named may be out of reach for weeks.
+    async fn await_bytes(&self, sites: &BTreeSet<SiteId>, goal: Goal, progress: &watch::Sender<Waiting>) {
+        let theirs = |seen: &Seen| sites.contains(&seen.version.origin.site);
+        let (mut incoming, mut outgoing) = block_in_place(|| {
+            let rows = self.0.site.view();
+            let view = rows.tree();
+            let incoming: Vec<_> = view.wants(None).map(|want| want.seen).filter(theirs).collect();
+            let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
+            (incoming, unstored.filter(theirs).collect::<Vec<_>>())
+        });
+        self.until(progress, |rows| {
+            // Stopping at the first that is missing keeps each look cheap, with a million files to come.
+            let view = rows.tree();
+            while incoming.pop_if(|seen| view.is_readable(*seen)).is_some() {}
+            while outgoing.pop_if(|seen| view.is_stored(*seen)).is_some() {}
+            match (incoming.len(), outgoing.len()) {
+                (0, 0) => None,
+                (0, files) => Some(Waiting::Outgoing(files.min(view.totals().unstored_files as usize))),
+                (files, _) => Some(Waiting::Incoming(files.min(view.totals().incoming_files as usize))),
+            }
+        })
+        .await;
+    }
+
+    async fn until(
+        &self,
+        progress: &watch::Sender<Waiting>,
+        mut obstacle: impl FnMut(&hawser_site::View) -> Option<Waiting>,
+    ) {
+        let mut positions = self.0.site.positions();
+        while let Some(waiting) = block_in_place(|| obstacle(&self.0.site.view())) {
+            progress.send_replace(waiting);
+            next_change(&mut positions).await;
+        }
+    }
+}
+
+/// Waits until the site has applied something, and a little longer so that a busy one is not polled hot.
+pub(crate) async fn next_change<T>(positions: &mut watch::Receiver<T>) {
+    if positions.changed().await.is_err() {
+        std::future::pending::<()>().await;
+    }
+    tokio::time::sleep(Duration::from_millis(5)).await;
+}
