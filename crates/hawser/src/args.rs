@@ -1,0 +1,210 @@
+//! The command line. Its doc comments are the help text.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Parser, Subcommand, ValueEnum};
+use hawser_model::SiteName;
+
+/// A replicated file tree for offices and vessels on slow, unreliable links.
+#[derive(Parser)]
+#[command(name = "hawser", version, after_help = "Start with `hawser init`, then `hawser serve`.")]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Make a new fleet, with this site as its primary
+    Init(Init),
+    /// Print a one-time token that adds a site, or a node to a site
+    Invite(Invite),
+    /// Prepare a data directory as the node that a token invites
+    Join(Join),
+    /// Run a node in the foreground, until SIGTERM
+    Serve(Serve),
+    /// Show how the site stands, or one file or directory
+    Status(Query),
+    /// List the open conflicts
+    Conflicts(Query),
+    /// Wait until what has been saved is committed and readable here
+    Wait(Wait),
+    /// Take a node out of its site for good
+    RemoveNode(RemoveNode),
+    /// Carry on with the nodes that are left, after a site has lost its majority for good
+    ///
+    /// Run it on a surviving node while that is serving. It says what may be missing before it acts.
+    Recover(Recover),
+    /// Set a stopped node's damaged state aside, so that it refills itself from others
+    ///
+    /// Nothing is deleted. If this is its site's only node, saves that had not reached another site
+    /// will be missing from the tree.
+    Reset(Reset),
+    /// Run a whole fleet on this machine, over shaped links
+    Lab(hawser_lab::Command),
+}
+
+/// Arguments that make no sense, in a way that the parser cannot see.
+#[derive(Debug)]
+pub(crate) struct BadUsage(pub(crate) String);
+
+impl fmt::Display for BadUsage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for BadUsage {}
+
+#[derive(clap::Args)]
+pub(crate) struct Own {
+    /// The node's data directory
+    #[arg(long, value_name = "DIR", env = "HAWSER_DATA")]
+    pub(crate) data: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Running {
+    /// The node's data directory. Not needed inside its mount
+    #[arg(long, value_name = "DIR", env = "HAWSER_DATA")]
+    pub(crate) data: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Port {
+    /// The one port for all traffic with other nodes
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) listen: String,
+    /// Where other nodes reach that port, if not at the --listen address
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) advertise: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Init {
+    #[command(flatten)]
+    pub(crate) node: Own,
+    /// What to call this site
+    #[arg(long, value_name = "NAME")]
+    pub(crate) site: SiteName,
+    #[command(flatten)]
+    pub(crate) port: Port,
+    /// Treat names that differ only by case or Unicode form as the same. It cannot be changed later
+    #[arg(long)]
+    pub(crate) case_insensitive: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Invite {
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// A new name adds a site; an existing one adds a node to it
+    #[arg(long, value_name = "NAME")]
+    pub(crate) site: SiteName,
+    /// How long the token is good for, such as 90s, 2h or 7d
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = duration)]
+    pub(crate) expires: Duration,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Join {
+    #[command(flatten)]
+    pub(crate) node: Own,
+    #[command(flatten)]
+    pub(crate) port: Port,
+    /// What `hawser invite` printed. In the environment, other users cannot see it
+    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true)]
+    pub(crate) token: String,
+    /// Every node of the site is lost: start the site again from this one
+    #[arg(long)]
+    pub(crate) rebuild: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Serve {
+    #[command(flatten)]
+    pub(crate) node: Own,
+    /// Where the tree appears
+    #[arg(long, value_name = "DIR")]
+    pub(crate) mount: PathBuf,
+    /// Serve /health and /metrics here
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) http: Option<String>,
+    /// What to log on stderr: a level, or a filter such as `info,hawser_net=debug`
+    #[arg(long, value_name = "FILTER", env = "HAWSER_LOG", default_value = "info")]
+    pub(crate) log: String,
+    /// How to write log lines
+    #[arg(long, value_name = "FORMAT", env = "HAWSER_LOG_FORMAT", default_value = "text")]
+    pub(crate) log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(crate) enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Query {
+    /// A path inside a mount or, with --data, a path from the root of the tree
+    pub(crate) path: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Wait {
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// Wait for this site's saves, besides our own. May be repeated [default: every site]
+    #[arg(long = "site", value_name = "NAME")]
+    pub(crate) sites: Vec<SiteName>,
+    /// Readable is enough: do not wait for the primary to commit
+    #[arg(long)]
+    pub(crate) readable: bool,
+    /// Exit with 1 after this long [default: wait for ever]
+    #[arg(long, value_name = "SECONDS", value_parser = duration)]
+    pub(crate) timeout: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RemoveNode {
+    /// Its address or id, as `hawser status` shows them
+    #[arg(value_name = "NODE")]
+    pub(crate) which: String,
+    #[command(flatten)]
+    pub(crate) node: Running,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Recover {
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// Act on the plan. Without this, it is only shown
+    #[arg(long)]
+    pub(crate) yes: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Reset {
+    #[command(flatten)]
+    pub(crate) node: Own,
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    let (host, port) = text.rsplit_once(':').unwrap_or_default();
+    let valid = (1..=255).contains(&host.len()) && port.parse::<std::num::NonZeroU16>().is_ok();
+    valid.then(|| text.to_owned()).ok_or("expected HOST:PORT, such as bergen-1:7400")
+}
+
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds
+        .or_else(|| humantime::parse_duration(text).ok())
+        .ok_or("expected seconds, or a time such as 10m or 2h")
+}

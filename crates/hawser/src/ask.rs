@@ -1,0 +1,144 @@
+//! The commands that talk to a running node.
+
+use std::io::{IsTerminal, Write, stderr, stdout};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use hawser_model::Name;
+use hawser_node::{Client, Goal, Request, Response};
+
+use crate::args::{self, BadUsage, Running};
+use crate::print;
+
+/// Only `wait` should take longer than this. A node that does is paused or stuck.
+const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+
+pub(crate) fn invite(args: args::Invite) -> Result<()> {
+    match ask(&find(args.node)?, Request::Invite { site: args.site, lifetime: args.expires })? {
+        Response::Token(token) => Ok(writeln!(stdout(), "{token}")?),
+        other => Err(unexpected(other)),
+    }
+}
+
+pub(crate) fn status(args: args::Query) -> Result<()> {
+    let response = match &args.path {
+        Some(path) => find_path(args.node, path).and_then(|(data, path)| ask(&data, Request::Path(path)))?,
+        None => ask(&find(args.node)?, Request::Site)?,
+    };
+    match response {
+        Response::Path(report) => print::either(args.json, &report, print::path),
+        Response::Site(report) => {
+            print::either(args.json, &report, print::site)?;
+            if !report.usable {
+                bail!(
+                    "this node cannot reach a majority of its site, so calls on its mount are waiting\nhint: \
+                     start the other nodes; if they are lost for good, see `hawser recover --help`"
+                );
+            }
+            Ok(())
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+pub(crate) fn conflicts(args: args::Query) -> Result<()> {
+    let (data, under) = match &args.path {
+        Some(path) => find_path(args.node, path)?,
+        None => (find(args.node)?, Vec::new()),
+    };
+    match ask(&data, Request::Conflicts(under))? {
+        Response::Conflicts(conflicts) => print::either(args.json, conflicts.as_slice(), print::conflicts),
+        other => Err(unexpected(other)),
+    }
+}
+
+pub(crate) fn wait(args: args::Wait) -> Result<()> {
+    let goal = if args.readable { Goal::Readable } else { Goal::Committed };
+    let mut client = Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?;
+    let show = |line: &str| {
+        if stderr().is_terminal() {
+            eprint!("\r\x1b[K{line}");
+        }
+    };
+    let (started, mut obstacle) = (Instant::now(), "the node to answer".to_owned());
+    let outcome = loop {
+        let left = args.timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
+        match client.next(left) {
+            Ok(Some(Response::Waiting(news))) => obstacle = news,
+            Ok(Some(Response::Done)) => break Ok(()),
+            Ok(Some(other)) => break Err(unexpected(other)),
+            Ok(None) => break Err(anyhow!("timed out waiting for {obstacle}\nhint: see `hawser status`")),
+            Err(error) => break Err(error.into()),
+        }
+        show(&format!("Waiting for {obstacle}"));
+    };
+    show("");
+    outcome
+}
+
+pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
+    ask(&find(args.node)?, Request::RemoveNode(args.which.clone()))?;
+    eprintln!("Removed {}. Its data directory still holds the site's keys: erase it.", args.which);
+    Ok(())
+}
+
+pub(crate) fn recover(args: args::Recover) -> Result<()> {
+    let data = find(args.node)?;
+    let plan = match ask(&data, Request::PlanRecovery)? {
+        Response::Plan(plan) => plan,
+        other => return Err(unexpected(other)),
+    };
+    writeln!(stdout(), "{plan}")?;
+    if !args.yes {
+        bail!("nothing has been done\nhint: to go ahead, run this again with --yes");
+    }
+    ask(&data, Request::Recover(plan))?;
+    eprintln!("Recovered. Add nodes with `hawser invite`.");
+    Ok(())
+}
+
+fn ask(data: &Path, request: Request) -> Result<Response> {
+    let (mut client, started) = (Client::ask(data, &request)?, Instant::now());
+    loop {
+        match client.next(Some(ANSWER_LIMIT.saturating_sub(started.elapsed())))? {
+            Some(Response::Waiting(_)) => {}
+            Some(response) => return Ok(response),
+            None => bail!("the node has not answered in {ANSWER_LIMIT:?}\nhint: see whether it is paused"),
+        }
+    }
+}
+
+fn unexpected(response: Response) -> anyhow::Error {
+    anyhow!("the node gave an answer that does not fit: {response:?}")
+}
+
+/// The data directory that was named, or else that of the mount which we are in.
+fn find(node: Running) -> Result<PathBuf> {
+    if let Some(data) = node.data {
+        return Ok(data);
+    }
+    let lost = "which node?\nhint: give --data DIR, set HAWSER_DATA, or run this inside a Hawser mount";
+    Ok(hawser_fs::locate(Path::new("."))?.ok_or_else(|| BadUsage(lost.to_owned()))?.data_dir)
+}
+
+/// A data directory and a path in its tree. A path inside a mount says both.
+fn find_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
+    let (data, inside) = match (hawser_fs::locate(path).ok().flatten(), node.data) {
+        (Some(located), _) => (located.data_dir, located.inside),
+        (None, Some(data)) => (data, path.to_owned()),
+        (None, None) => {
+            bail!("{} is not inside a Hawser mount\nhint: see whether its node is serving", path.display())
+        }
+    };
+    let mut names = Vec::new();
+    for component in inside.components() {
+        match component {
+            Component::Normal(name) => names.push(Name::new(name.as_bytes())?),
+            Component::ParentDir if names.pop().is_none() => bail!("{} is outside the tree", path.display()),
+            _ => {}
+        }
+    }
+    Ok((data, names))
+}

@@ -1,0 +1,39 @@
+//! The `hawser` program. It exits with 0 for success, 1 for failure and 2 for bad usage.
+
+mod args;
+mod ask;
+mod print;
+mod run;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use args::Command;
+
+fn main() -> ExitCode {
+    let outcome = match args::Args::parse().command {
+        Command::Init(args) => run::init(args),
+        Command::Join(args) => run::join(args),
+        Command::Serve(args) => run::serve(args),
+        Command::Reset(args) => run::reset(args),
+        Command::Invite(args) => ask::invite(args),
+        Command::Status(args) => ask::status(args),
+        Command::Conflicts(args) => ask::conflicts(args),
+        Command::Wait(args) => ask::wait(args),
+        Command::RemoveNode(args) => ask::remove_node(args),
+        Command::Recover(args) => ask::recover(args),
+        Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
+    };
+    outcome.map_or_else(fail, |()| ExitCode::SUCCESS)
+}
+
+fn fail(error: anyhow::Error) -> ExitCode {
+    // `hawser conflicts | head` has not failed.
+    if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error}");
+    ExitCode::from(if error.is::<args::BadUsage>() { 2 } else { 1 })
+}

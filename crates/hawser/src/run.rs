@@ -1,0 +1,116 @@
+//! The commands that own a data directory.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Result;
+use hawser_model::NameRules;
+use hawser_node::{Addresses, Prepared, ServeOptions};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::args::{self, BadUsage, LogFormat, Port};
+
+pub(crate) fn init(args: args::Init) -> Result<()> {
+    keep_files_private(&args.node.data)?;
+    let names = if args.case_insensitive { NameRules::Folded } else { NameRules::Exact };
+    let Prepared { site, .. } = hawser_node::init(&args.node.data, args.site, addresses(args.port), names)?;
+    eprintln!("Made a new fleet, with {site} as its primary site.");
+    suggest_serving(&args.node.data);
+    Ok(())
+}
+
+pub(crate) fn join(args: args::Join) -> Result<()> {
+    keep_files_private(&args.node.data)?;
+    let joining = hawser_node::join(&args.node.data, addresses(args.port), &args.token, args.rebuild);
+    let Prepared { site, neighbours } = Runtime::new()?.block_on(joining)?;
+    match neighbours.join(", ").as_str() {
+        "" => eprintln!("Joined the fleet as the only node of {site}."),
+        neighbours => eprintln!("Joined {site}, and will catch up from {neighbours}."),
+    }
+    suggest_serving(&args.node.data);
+    Ok(())
+}
+
+pub(crate) fn reset(args: args::Reset) -> Result<()> {
+    keep_files_private(&args.node.data)?;
+    let (Prepared { site, neighbours }, aside) = hawser_node::reset(&args.node.data)?;
+    eprintln!("The old state is now in {}. Delete it once you are satisfied.", aside.display());
+    match neighbours.join(", ").as_str() {
+        "" => eprintln!(
+            "The node will refill from other sites. Saves that had not left {site} will be missing."
+        ),
+        neighbours => eprintln!("The node will refill from {neighbours}."),
+    }
+    suggest_serving(&args.node.data);
+    Ok(())
+}
+
+pub(crate) fn serve(args: args::Serve) -> Result<()> {
+    start_logging(&args.log, args.log_format)?;
+    umask(0o077.into());
+    let most = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+
+    let runtime = Runtime::new()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        let options = ServeOptions { data: args.node.data, mount: args.mount, http: args.http };
+        Ok(hawser_node::serve(options, stop).await?)
+    });
+    // Everything durable has been synced, so there is no reason to wait for a stray blocking call.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// The directories above the data directory get the usual mode, so that users can reach its socket.
+fn keep_files_private(data: &Path) -> Result<()> {
+    if let Some(parent) = data.parent() {
+        std::fs::create_dir_all(parent)
+            .map_err(|error| hawser_node::Error::Io { path: parent.into(), error })?;
+    }
+    umask(0o077.into());
+    Ok(())
+}
+
+fn addresses(Port { listen, advertise }: Port) -> Addresses {
+    let advertise = advertise.unwrap_or_else(|| listen.clone());
+    if advertise.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+        eprintln!(
+            "warning: other machines cannot dial {advertise}; give --advertise HOST:PORT if they need to"
+        );
+    }
+    Addresses { listen, advertise }
+}
+
+fn suggest_serving(data: &Path) {
+    eprintln!("Next: hawser serve --data {} --mount DIR", data.display());
+}
+
+fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
+    // A bare level means Hawser's own messages. The Raft library reports each missed heartbeat as an error.
+    let filter = match filter.parse::<LevelFilter>() {
+        Ok(level) => format!("warn,openraft=off,fuser=error,hawser={level}"),
+        Err(_) => filter.to_owned(),
+    };
+    let filter = EnvFilter::try_new(filter).map_err(|error| BadUsage(format!("bad log filter: {error}")))?;
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A log on a full disk must not stop the node.
+    let logs = logs.log_internal_errors(false);
+    match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().init(),
+    }
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! Carries out one request.
+
+use std::time::Duration;
+
+use hawser_wan::Waiting;
+use tokio::sync::watch;
+
+use super::{Request, Response};
+use crate::access::Caller;
+use crate::serve::{Node, Starting};
+
+const STARTING: &str = "the node is starting, or looking for the other nodes of its site";
+
+pub(super) async fn answer(
+    starting: &Starting,
+    caller: &Caller,
+    request: Request,
+    progress: &watch::Sender<Waiting>,
+) -> Result<Response, String> {
+    let opened = || starting.get().ok_or_else(|| STARTING.to_owned());
+    let serving =
+        || opened().and_then(|node| node.is_serving().then_some(node).ok_or_else(|| node.why_starting()));
+    match request {
+        Request::Site => Ok(Response::Site(serving()?.site_report(caller).await)),
+        Request::Path(path) => serving()?.path_report(caller, &path).await.map(Response::Path),
+        Request::Conflicts(under) => serving()?.conflicts(caller, &under).await.map(Response::Conflicts),
+        Request::Wait { sites, goal } => {
+            while serving().is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            let node = serving()?;
+            node.wan.wait(&sites, goal, progress).await.map_err(text)?;
+            Ok(Response::Done)
+        }
+        _ if !caller.is_administrator() => {
+            Err("only root, or the user who runs the node, may do that".to_owned())
+        }
+        Request::Invite { site, lifetime } => {
+            Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
+        }
+        Request::RemoveNode(which) => opened()?.remove_node(&which).await.map(|()| Response::Done),
+        Request::PlanRecovery => opened()?.site.log().plan_recovery().await.map(Response::Plan).map_err(text),
+        Request::Recover(plan) => {
+            opened()?.site.log().recover(&plan).await.map(|()| Response::Done).map_err(text)
+        }
+    }
+}
+
+impl Node {
+    async fn remove_node(&self, which: &str) -> Result<(), String> {
+        let node = self.members().find(|node| node.address == which || node.id.to_string() == which);
+        let node =
+            node.ok_or_else(|| format!("this site has no node `{which}`\nhint: `hawser status` lists them"))?;
+        self.fresh().await?;
+        self.site.log().remove(node.id).await.map_err(text)
+    }
+}
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

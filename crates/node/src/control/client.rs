@@ -1,0 +1,47 @@
+//! The command line's end of the control socket.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use hawser_model::codec;
+
+use super::{Request, Response, frame, with_short_path};
+use crate::error::{Error, at};
+
+/// One request to a running node.
+pub struct Client(UnixStream);
+
+impl Client {
+    /// Sends `request` to the node in the data directory `dir`.
+    pub fn ask(dir: &Path, request: &Request) -> Result<Self, Error> {
+        let mut stream = with_short_path(dir, UnixStream::connect).map_err(|error| match error.kind() {
+            ErrorKind::NotFound if !crate::home::is_prepared(dir) => Error::NotPrepared(dir.to_owned()),
+            ErrorKind::NotFound | ErrorKind::ConnectionRefused => Error::NotRunning(dir.to_owned()),
+            _ => at(dir)(error),
+        })?;
+        stream.write_all(&frame(request)).map_err(Error::NoAnswer)?;
+        Ok(Self(stream))
+    }
+
+    /// The next response, or `None` if it has not come within `limit`.
+    pub fn next(&mut self, limit: Option<Duration>) -> Result<Option<Response>, Error> {
+        match self.read(limit) {
+            Ok(response) => response.map(Some).map_err(Error::Refused),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                Err(Error::NoAnswer(io::Error::other("it has stopped")))
+            }
+            Err(error) => Err(Error::NoAnswer(error)),
+        }
+    }
+
+    fn read(&mut self, limit: Option<Duration>) -> io::Result<Result<Response, String>> {
+        self.0.set_read_timeout(limit.map(|limit| limit.max(Duration::from_millis(1))))?;
+        let (mut length, mut record) = ([0; 4], Vec::new());
+        self.0.read_exact(&mut length)?;
+        (&self.0).take(u32::from_be_bytes(length).into()).read_to_end(&mut record)?;
+        codec::decode(&record).map_err(io::Error::other)
+    }
+}

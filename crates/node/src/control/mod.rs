@@ -1,0 +1,89 @@
+//! The control socket in the data directory.
+//!
+//! A connection carries one request and its responses, each after a 32-bit length. Any local user may
+//! connect; the kernel says who it is, and that decides what it is told.
+
+mod answer;
+mod client;
+mod socket;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hawser_model::{Name, SiteName, codec};
+use hawser_sitelog::RecoveryPlan;
+use hawser_wan::Goal;
+use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
+
+pub use client::Client;
+pub(crate) use socket::Socket;
+
+use crate::{ConflictReport, PathReport, SiteReport};
+
+const SOCKET: &str = "control.sock";
+
+/// What the command line asks of a running node. Paths are from the tree's root.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Response::Site`].
+    Site,
+    /// Answered with [`Response::Path`].
+    Path(Vec<Name>),
+    /// The conflicts at or under a path. Answered with [`Response::Conflicts`].
+    Conflicts(Vec<Name>),
+    /// Answered with any number of [`Response::Waiting`], then [`Response::Done`].
+    Wait {
+        /// Whose saves, besides this site's. None means everybody's.
+        sites: Vec<SiteName>,
+        /// How far they must have come.
+        goal: Goal,
+    },
+    /// For administrators. Answered with [`Response::Token`].
+    Invite {
+        /// The site that the new node is to belong to.
+        site: SiteName,
+        /// How long the token is good for.
+        lifetime: Duration,
+    },
+    /// For administrators: takes the node with this address or id out of the site.
+    RemoveNode(String),
+    /// For administrators. Answered with [`Response::Plan`].
+    PlanRecovery,
+    /// For administrators: carries on without the nodes that this plan gives up.
+    Recover(RecoveryPlan),
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// The request has been carried out.
+    Done,
+    /// What a wait is held up by, in words. More follows.
+    Waiting(String),
+    /// The site's status.
+    Site(SiteReport),
+    /// One file's status.
+    Path(PathReport),
+    /// The open conflicts.
+    Conflicts(Vec<ConflictReport>),
+    /// An invitation.
+    Token(String),
+    /// What a recovery would do, and what it may lose.
+    Plan(RecoveryPlan),
+}
+
+fn frame(message: &impl Serialize) -> Vec<u8> {
+    let record = codec::encode(message);
+    [&(record.len() as u32).to_be_bytes()[..], &record].concat()
+}
+
+/// Calls `act` with a path to the socket in `dir` that fits a socket address, which holds only 107 bytes.
+fn with_short_path<T>(dir: &Path, act: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
+    let dir =
+        File::from(rustix::fs::open(dir, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
+    act(format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd()).into())
+}

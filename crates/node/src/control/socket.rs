@@ -1,0 +1,117 @@
+//! The node's end of the control socket: who is calling, and how many at once.
+
+use std::collections::HashMap;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::codec;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+
+use super::{Response, SOCKET, answer, frame, with_short_path};
+use crate::access::Caller;
+use crate::error::{Error, at};
+use crate::serve::Starting;
+
+const MAX_REQUEST_BYTES: u32 = 1 << 20;
+/// So that one user cannot use up the node's file descriptors.
+const CONNECTIONS_PER_USER: usize = 256;
+/// How often a wait says what holds it up.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Socket {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl Socket {
+    /// The caller holds the lock on `dir`, so a socket that is already there is a dead node's.
+    pub(crate) fn bind(dir: &Path) -> Result<Self, Error> {
+        let path = dir.join(SOCKET);
+        let _ = fs::remove_file(&path);
+        let listener = with_short_path(dir, UnixListener::bind).map_err(at(&path))?;
+        fs::set_permissions(&path, Permissions::from_mode(0o666)).map_err(at(&path))?;
+        Ok(Self { listener, path })
+    }
+
+    /// Runs until it is dropped.
+    pub(crate) async fn serve(self, node: Starting) {
+        let (mut connections, mut allowances) = (JoinSet::new(), HashMap::new());
+        loop {
+            match self.listener.accept().await.and_then(|(stream, _)| Ok((caller(&stream)?, stream))) {
+                Ok((caller, stream)) => {
+                    while connections.try_join_next().is_some() {}
+                    let allowance = allowances.entry(caller.uid);
+                    let allowance =
+                        allowance.or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_PER_USER)));
+                    if let Ok(share) = allowance.clone().try_acquire_owned() {
+                        let conversation = converse(stream, caller, node.clone());
+                        connections.spawn(async move { drop((conversation.await, share)) });
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a command");
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io::Result<()> {
+    let (mut reader, mut writer) = stream.split();
+    let mut request = vec![0; reader.read_u32().await?.min(MAX_REQUEST_BYTES) as usize];
+    reader.read_exact(&mut request).await?;
+    let (progress, mut waiting) = watch::channel(Default::default());
+    let mut answer = std::pin::pin!(async {
+        let request =
+            codec::decode(&request).map_err(|error| format!("the node is another version: {error}"))?;
+        answer::answer(&node, &caller, request, &progress).await
+    });
+    waiting.mark_changed();
+    let mut beat = tokio::time::interval_at(tokio::time::Instant::now() + PROGRESS_EVERY, PROGRESS_EVERY);
+    loop {
+        tokio::select! {
+            response = &mut answer => return writer.write_all(&frame(&response)).await,
+            _hung_up = reader.read_u8() => return Ok(()),
+            _ = beat.tick() => if waiting.has_changed().unwrap_or(false) {
+                let news = Response::Waiting(waiting.borrow_and_update().to_string());
+                writer.write_all(&frame(&Ok::<_, String>(news))).await?;
+            },
+        }
+    }
+}
+
+fn caller(stream: &UnixStream) -> io::Result<Caller> {
+    let credentials = stream.peer_cred()?;
+    let mut groups = supplementary_groups(stream)?;
+    groups.push(credentials.gid());
+    Ok(Caller { uid: credentials.uid(), groups })
+}
+
+/// As they were when the peer connected. `/proc/PID/status` might describe a later owner of that id.
+#[expect(unsafe_code, reason = "no safe wrapper offers SO_PEERGROUPS")]
+fn supplementary_groups(stream: &UnixStream) -> io::Result<Vec<u32>> {
+    const MAX_GROUPS: usize = 65_536;
+    let mut groups = vec![0u32; MAX_GROUPS];
+    let mut bytes = size_of_val(groups.as_slice()) as libc::socklen_t;
+    let (socket, buffer) = (stream.as_raw_fd(), groups.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `bytes` bytes, which is the size of `groups`.
+    if unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, buffer, &mut bytes) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(groups[..bytes as usize / size_of::<u32>()].to_vec())
+}

@@ -1,0 +1,91 @@
+//! Why a command failed. Each message says what to do next.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a node could not be prepared, run or reached.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file system said no.
+    #[error("cannot use {path}: {error}")]
+    Io {
+        /// What was being used.
+        path: PathBuf,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// `init` and `join` never overwrite anything.
+    #[error(
+        "{0} is not empty\nhint: to run the node that is there, use `hawser serve`; for a new node, name an empty directory"
+    )]
+    NotEmpty(PathBuf),
+    /// It was never prepared, or has been wiped.
+    #[error(
+        "{0} is not a Hawser data directory\nhint: make one with `hawser init` or `hawser join`. If it has been \
+         wiped, get a token for its site with `hawser invite`, and join again at the same address"
+    )]
+    NotPrepared(PathBuf),
+    /// One directory is one node.
+    #[error(
+        "another hawser process is already using {0}\nhint: stop it first, or give this node a data directory of its own"
+    )]
+    InUse(PathBuf),
+    /// The node's own record of who it is cannot be trusted.
+    #[error(
+        "{path} is damaged: {reason}\nhint: restore that file from a backup. Or move the data directory aside, \
+         get a token for its site with `hawser invite`, and join again at the same address"
+    )]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The site's stores cannot be opened.
+    #[error(
+        "the data in {dir} cannot be used: {reason}\nhint: if it is damaged, `hawser reset --data {dir}` sets it \
+         aside, and the node then refills itself from other nodes"
+    )]
+    Unusable {
+        /// The data directory.
+        dir: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A reset would start a second commit order.
+    #[error(
+        "this is the only node of the primary site, so it cannot be refilled from others\nhint: restore the \
+         data directory from a backup; the site then takes later commits back from the other sites"
+    )]
+    OnlyPrimaryNode,
+    /// The port is taken, or the address is not this machine's.
+    #[error(
+        "cannot listen on {0}: {1}\nhint: check that the address is this machine's, and that nothing else uses the port"
+    )]
+    Listen(String, io::Error),
+    /// The tree cannot be mounted.
+    #[error(transparent)]
+    Mount(#[from] hawser_fs::MountError),
+    /// The token does not parse.
+    #[error(transparent)]
+    Token(#[from] hawser_trust::TokenError),
+    /// No node named in the token gave an answer.
+    #[error(
+        "cannot reach the site that issued the token:\n{0}\nhint: check that it is serving, and that its port is open from here"
+    )]
+    InviterUnreachable(String),
+    /// Nothing answers on the control socket.
+    #[error("no node is running in {0}\nhint: start it with `hawser serve --data {0} --mount DIR`")]
+    NotRunning(PathBuf),
+    /// The node went away in mid-answer.
+    #[error("the node did not answer: {0}\nhint: see whether it is still running, and look at its log")]
+    NoAnswer(io::Error),
+    /// A running node said no, or stopped, and gave this reason.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// For `map_err`: names the path that an I/O error is about.
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Error {
+    move |error| Error::Io { path: path.to_owned(), error }
+}

@@ -1,0 +1,173 @@
+//! The data directory: who this node is, and the lock that makes it one process.
+//!
+//! Anybody may pass through the directory, to reach the control socket. Everything else in it is its
+//! owner's alone.
+
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hawser_model::{Genesis, NodeId, codec};
+use hawser_net::NodeAddr;
+use hawser_trust::Credentials;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{Error, at};
+use crate::setup::Addresses;
+
+const IDENTITY: &str = "identity";
+const NEIGHBOURS: &str = "neighbours";
+const SET_ASIDE: &str = "set-aside-";
+
+/// What a node is told when it is made. It changes only at a reset.
+#[derive(Clone, Serialize, serde::Deserialize)]
+pub(crate) struct Identity {
+    pub(crate) node: NodeId,
+    pub(crate) addresses: Addresses,
+    pub(crate) credentials: Credentials,
+    pub(crate) genesis: Genesis,
+    /// Where the primary site's nodes were.
+    pub(crate) primary_addresses: Vec<String>,
+    /// Where this site's other nodes were. Empty if this node started the site.
+    pub(crate) neighbour_addresses: Vec<String>,
+}
+
+/// A data directory that this process has to itself.
+pub(crate) struct Home {
+    dir: PathBuf,
+    /// The directory itself, locked. The kernel lets go when the process dies.
+    handle: File,
+}
+
+impl Home {
+    /// Takes a directory that has nothing in it, making it if need be.
+    pub(crate) fn create(dir: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(dir).map_err(at(dir))?;
+        let is_empty = || entries(dir).map(|names| names.is_empty());
+        let home = if is_empty()? { Self::open(dir)? } else { return Err(Error::NotEmpty(dir.to_owned())) };
+        is_empty()?.then_some(home).ok_or_else(|| Error::NotEmpty(dir.to_owned()))
+    }
+
+    pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
+        let handle = match File::open(dir) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(Error::NotPrepared(dir.to_owned()));
+            }
+            opened => opened.map_err(at(dir))?,
+        };
+        // A predecessor that was just killed holds the lock until the kernel has torn it down.
+        for _ in 0..40 {
+            match handle.try_lock() {
+                Ok(()) => return Ok(Self { dir: dir.canonicalize().map_err(at(dir))?, handle }),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(50)),
+                Err(TryLockError::Error(error)) => return Err(at(dir)(error)),
+            }
+        }
+        Err(Error::InUse(dir.to_owned()))
+    }
+
+    /// Absolute.
+    pub(crate) fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub(crate) fn identity(&self) -> Result<Identity, Error> {
+        self.read(IDENTITY)?.ok_or_else(|| Error::NotPrepared(self.dir.clone()))
+    }
+
+    pub(crate) fn set_identity(&self, identity: &Identity) -> Result<(), Error> {
+        self.handle.set_permissions(Permissions::from_mode(0o711)).map_err(at(&self.dir))?;
+        self.write(IDENTITY, identity)
+    }
+
+    /// The site's other nodes when this one last ran. Only a hint, so damage to it is no error.
+    pub(crate) fn neighbours(&self) -> Option<Vec<NodeAddr>> {
+        self.read(NEIGHBOURS).inspect_err(|error| tracing::warn!(%error)).ok().flatten()
+    }
+
+    pub(crate) fn set_neighbours(&self, neighbours: &[NodeAddr]) -> Result<(), Error> {
+        self.write(NEIGHBOURS, neighbours)
+    }
+
+    /// Moves all but the node's identity into a new directory, and returns that.
+    pub(crate) fn set_state_aside(&self, label: &str) -> Result<PathBuf, Error> {
+        let aside = self.dir.join(format!("{SET_ASIDE}{label}"));
+        fs::create_dir(&aside).map_err(at(&aside))?;
+        fs::copy(self.dir.join(IDENTITY), aside.join(IDENTITY)).map_err(at(&aside))?;
+        for name in entries(&self.dir)? {
+            if name != IDENTITY && name != NEIGHBOURS && !name.starts_with(SET_ASIDE) {
+                fs::rename(self.dir.join(&name), aside.join(&name)).map_err(at(&self.dir.join(name)))?;
+            }
+        }
+        self.handle.sync_all().map_err(at(&self.dir))?;
+        Ok(aside)
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        let path = self.dir.join(name);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(at(&path))?,
+        };
+        let record = match bytes.split_last_chunk() {
+            Some((record, sum)) if blake3::hash(record) == *sum => {
+                codec::decode(record).map_err(|e| e.to_string())
+            }
+            _ => Err("its checksum is wrong".to_owned()),
+        };
+        record.map(Some).map_err(|reason| Error::Damaged { path, reason })
+    }
+
+    /// Durably and atomically.
+    fn write<T: Serialize + ?Sized>(&self, name: &str, record: &T) -> Result<(), Error> {
+        let (path, next) = (self.dir.join(name), self.dir.join(format!("{name}.next")));
+        let mut bytes = codec::encode(record);
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        let replace = || {
+            let mut file =
+                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&next)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(&next, &path)?;
+            self.handle.sync_all()
+        };
+        replace().map_err(at(&path))
+    }
+}
+
+pub(crate) fn is_prepared(dir: &Path) -> bool {
+    dir.join(IDENTITY).exists()
+}
+
+/// What is in `dir`, apart from what a fresh file system comes with.
+fn entries(dir: &Path) -> Result<Vec<String>, Error> {
+    let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    let names = fs::read_dir(dir).and_then(|list| list.map(|entry| entry.map(name)).collect());
+    let names: Vec<String> = names.map_err(at(dir))?;
+    Ok(names.into_iter().filter(|name| name != "lost+found").collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_and_lost_tail_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Home::create(dir.path()).unwrap();
+        home.write("record", "skarv").unwrap();
+        let good = fs::read(dir.path().join("record")).unwrap();
+        assert_eq!(home.read::<String>("record").unwrap().unwrap(), "skarv");
+        for index in 0..good.len() {
+            let mut flipped = good.clone();
+            flipped[index] ^= 1;
+            for bad in [&flipped, &good[..index]] {
+                fs::write(dir.path().join("record"), bad).unwrap();
+                assert!(matches!(home.read::<String>("record"), Err(Error::Damaged { .. })));
+            }
+        }
+    }
+}

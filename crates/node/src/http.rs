@@ -1,0 +1,57 @@
+//! `--http`: a health check and Prometheus metrics. Callers are unknown, so no path is ever named.
+
+use std::fmt::Write;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::get;
+use tokio::net::TcpListener;
+
+use crate::SiteReport;
+use crate::access::Caller;
+use crate::serve::Starting;
+
+pub(crate) async fn serve(listener: TcpListener, node: Starting) {
+    let routes = Router::new().route("/health", get(health)).route("/metrics", get(metrics)).with_state(node);
+    if let Err(error) = axum::serve(listener, routes).await {
+        tracing::error!(%error, "the HTTP port has closed");
+    }
+}
+
+async fn health(State(node): State<Starting>) -> (StatusCode, &'static str) {
+    match node.get().filter(|node| node.is_serving()) {
+        Some(node) if node.fresh().await.is_ok() => (StatusCode::OK, "ok\n"),
+        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "no majority\n"),
+        None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n"),
+    }
+}
+
+async fn metrics(State(node): State<Starting>) -> Result<String, StatusCode> {
+    let node = node.get().filter(|node| node.is_serving()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    Ok(gauges(&node.site_report(&Caller::ANYBODY).await))
+}
+
+fn gauges(report: &SiteReport) -> String {
+    let mut text = String::new();
+    let mut gauge = |name: &str, samples: Vec<(String, u64)>| {
+        let _ = writeln!(text, "# TYPE hawser_{name} gauge");
+        for (labels, value) in samples {
+            let _ = writeln!(text, "hawser_{name}{labels} {value}");
+        }
+    };
+    for (name, value) in [
+        ("usable", report.usable.into()),
+        ("committed_csn", report.committed_csn),
+        ("tentative_entries", report.tentative_entries),
+        ("incoming_bytes", report.incoming_bytes),
+        ("outgoing_bytes", report.outgoing_bytes),
+        ("nodes_down", report.nodes.iter().filter(|node| node.role == "down").count() as u64),
+    ] {
+        gauge(name, vec![(String::new(), value)]);
+    }
+    let peers = || report.peers.iter().map(|peer| (format!("{{site=\"{}\"}}", peer.site), peer));
+    gauge("peer_connected", peers().map(|(labels, peer)| (labels, peer.connected.into())).collect());
+    gauge("peer_forked", peers().map(|(labels, peer)| (labels, peer.forked.into())).collect());
+    text
+}

@@ -1,0 +1,23 @@
+//! Puts one Hawser node together, and answers the command line.
+//!
+//! [`init`], [`join`] and [`reset`] prepare a data directory, [`serve`] runs the node in it, and a
+//! [`Client`] talks to the running node through a socket there.
+
+mod access;
+mod admission;
+mod control;
+mod error;
+mod home;
+mod http;
+mod neighbours;
+mod report;
+mod serve;
+mod setup;
+mod status;
+
+pub use control::{Client, Request, Response};
+pub use error::Error;
+pub use hawser_wan::Goal;
+pub use report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
+pub use serve::{ServeOptions, serve};
+pub use setup::{Addresses, Prepared, init, join, reset};

@@ -1,0 +1,154 @@
+//! A node's life: starts its parts in order, runs them, and stops them in reverse.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hawser_fs::{Mount, MountOptions};
+use hawser_net::Net;
+use hawser_site::Site;
+use hawser_wan::Wan;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::home::{Home, Identity};
+use crate::{Error, control, http, neighbours};
+
+/// How long a step of stopping may wait for a majority. Nothing that was saved depends on any of them.
+const STOP_STEP_LIMIT: Duration = Duration::from_secs(5);
+
+/// Where a node runs.
+#[derive(Clone, Debug)]
+pub struct ServeOptions {
+    /// Its data directory.
+    pub data: PathBuf,
+    /// Where the tree appears.
+    pub mount: PathBuf,
+    /// `HOST:PORT` for health checks and metrics.
+    pub http: Option<String>,
+}
+
+/// A node whose stores are open. It may still be catching up.
+pub(crate) struct Node {
+    pub(crate) identity: Identity,
+    pub(crate) site: Site,
+    pub(crate) wan: Wan,
+    /// Set once the mount is usable.
+    serving: AtomicBool,
+}
+
+/// A node as its control socket sees it, which answers from the first moment.
+pub(crate) type Starting = Arc<OnceLock<Arc<Node>>>;
+
+/// Runs the node until `stop` resolves, or something stops it.
+pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    let home = Arc::new(Home::open(&options.data)?);
+    let identity = home.identity()?;
+    let listen = &identity.addresses.listen;
+    let net = Net::bind(listen, identity.credentials.identity(identity.node)).await;
+    let net = net.map_err(|error| Error::Listen(listen.clone(), error))?;
+
+    let (starting, mut tasks) = (Starting::default(), JoinSet::new());
+    if let Some(address) = &options.http {
+        let listener =
+            TcpListener::bind(address).await.map_err(|error| Error::Listen(address.clone(), error))?;
+        tasks.spawn(http::serve(listener, starting.clone()));
+    }
+    tasks.spawn(control::Socket::bind(home.dir())?.serve(starting.clone()));
+    tracing::info!(site = %identity.credentials.site_name(), node = %identity.node, listen, "starting");
+
+    let mut stop = std::pin::pin!(stop);
+    let seeds = tokio::select! {
+        seeds = neighbours::find(&home, &identity, &net) => seeds,
+        () = &mut stop => return Ok(()),
+    };
+    let node = Arc::new(Node::open(&home, identity, &net, seeds).await?);
+    starting.get_or_init(|| node.clone());
+    let doorman = node.clone();
+    net.serve_joins(move |request| {
+        let node = doorman.clone();
+        async move { node.admit(&request).await.into() }
+    });
+
+    let mut mount = None;
+    let outcome = tokio::select! {
+        error = node.run(&home, options.mount, &mut mount, &mut tasks) => Err(error),
+        stopped = node.site.log().stopped() => Err(Error::Refused(stopped.to_string())),
+        () = stop => Ok(()),
+    };
+    tracing::info!("stopping");
+    tasks.shutdown().await;
+    node.close(mount).await;
+    net.shutdown();
+    outcome
+}
+
+impl Node {
+    async fn open(
+        home: &Home,
+        identity: Identity,
+        net: &Net,
+        seeds: Vec<hawser_net::NodeAddr>,
+    ) -> Result<Self, Error> {
+        let Identity { credentials, addresses, genesis, primary_addresses, .. } = identity.clone();
+        let config = hawser_site::Config {
+            dir: home.dir().to_owned(),
+            address: addresses.advertise.clone(),
+            genesis,
+            site: credentials.member(vec![addresses.advertise]),
+            seeds,
+        };
+        let unusable = |error: hawser_site::StartError| Error::Unusable {
+            dir: home.dir().into(),
+            reason: error.to_string(),
+        };
+        let site = Site::start(config, net.clone()).await.map_err(unusable)?;
+        let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses };
+        Ok(Self { identity, wan: Wan::new(site.clone(), net.clone(), config), site, serving: false.into() })
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.serving.load(Ordering::Acquire)
+    }
+
+    /// Mounts, starts the background work, and returns only if the node cannot go on.
+    async fn run(
+        self: &Arc<Self>,
+        home: &Arc<Home>,
+        mountpoint: PathBuf,
+        mount: &mut Option<Mount>,
+        tasks: &mut JoinSet<()>,
+    ) -> Error {
+        // Mounting first makes programs wait for the site, where they would find an empty directory.
+        let options = MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned() };
+        let mount = match hawser_fs::mount(self.site.clone(), options).await {
+            Ok(mounted) => mount.insert(mounted),
+            Err(error) => return error.into(),
+        };
+        self.site.ready().await;
+        let (node, home) = (self.clone(), home.clone());
+        tasks.spawn(async move { node.remember_neighbours(&home).await });
+        let wan = self.wan.clone();
+        tasks.spawn(async move { wan.run().await });
+        self.serving.store(true, Ordering::Release);
+        tracing::info!(mount = %mountpoint.display(), "serving");
+        mount.ended().await;
+        Error::Refused(format!(
+            "{} was unmounted\nhint: stop a node with SIGTERM instead",
+            mountpoint.display()
+        ))
+    }
+
+    async fn close(&self, mount: Option<Mount>) {
+        if let Some(mount) = mount {
+            match timeout(STOP_STEP_LIMIT, mount.unmount()).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::warn!(%error, "cannot unmount"),
+                Err(_) => tracing::warn!("gave up on writes to files that are still open"),
+            }
+        }
+        self.site.shutdown().await;
+    }
+}

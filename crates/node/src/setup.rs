@@ -1,0 +1,111 @@
+//! Prepares a data directory: for a new fleet, from a token, or afresh after damage.
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use hawser_model::{Genesis, NameRules, NodeId, SiteName, Time, codec};
+use hawser_net::NodeAddr;
+use hawser_trust::{Credentials, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::admission::{Application, Grant};
+use crate::home::{Home, Identity};
+
+/// A node's one port, as `HOST:PORT`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Addresses {
+    /// What it binds.
+    pub listen: String,
+    /// What other nodes dial.
+    pub advertise: String,
+}
+
+/// What a data directory has become.
+#[derive(Clone, Debug)]
+pub struct Prepared {
+    /// The site that its node belongs to.
+    pub site: SiteName,
+    /// The nodes from which it will catch up. With none, it is its site's first.
+    pub neighbours: Vec<String>,
+}
+
+/// Makes a new fleet, with the node in `dir` as the first of its primary site.
+pub fn init(dir: &Path, site: SiteName, addresses: Addresses, names: NameRules) -> Result<Prepared, Error> {
+    let home = Home::create(dir)?;
+    let credentials = Credentials::found_fleet(site);
+    let genesis = Genesis {
+        fleet: credentials.fleet(),
+        names,
+        primary: credentials.member(vec![addresses.advertise.clone()]),
+        root_owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
+    };
+    let grant =
+        Grant { credentials, genesis, primary_addresses: Vec::new(), neighbour_addresses: Vec::new() };
+    settle(&home, addresses, grant)
+}
+
+/// Redeems `token`, and makes `dir` the node that it invites. With `rebuild`, the site has lost all of
+/// its nodes, and this one starts it again.
+pub async fn join(dir: &Path, addresses: Addresses, token: &str, rebuild: bool) -> Result<Prepared, Error> {
+    let token: Token = token.parse()?;
+    let existed = dir.exists();
+    // Before the token is spent.
+    let home = Home::create(dir)?;
+    let application = Application { token, address: addresses.advertise.clone(), rebuild };
+    let grant = apply(&application).await.inspect_err(|_| {
+        if !existed {
+            let _ = std::fs::remove_dir(dir);
+        }
+    })?;
+    settle(&home, addresses, grant)
+}
+
+/// Sets aside all that the node in `dir` has stored, and makes it a new, empty node of the same site.
+/// Also returns where the old state has gone.
+pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
+    let home = Home::open(dir)?;
+    let Identity { addresses, credentials, genesis, primary_addresses, neighbour_addresses, .. } =
+        home.identity()?;
+    let latest = home.neighbours().map(|nodes| nodes.into_iter().map(|node| node.address).collect());
+    let neighbour_addresses = latest.unwrap_or(neighbour_addresses);
+    if neighbour_addresses.is_empty() && credentials.site() == genesis.primary.id {
+        return Err(Error::OnlyPrimaryNode);
+    }
+    let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
+    let grant = Grant { credentials, genesis, primary_addresses, neighbour_addresses };
+    Ok((settle(&home, addresses, grant)?, aside))
+}
+
+async fn apply(application: &Application) -> Result<Grant, Error> {
+    let mut failures = Vec::new();
+    for address in application.token.addresses() {
+        let reply = hawser_net::ask_to_join(&application.token, address, &codec::encode(application)).await;
+        match reply.and_then(|reply| codec::decode::<Result<_, _>>(&reply).map_err(std::io::Error::other)) {
+            Ok(verdict) => return verdict.map_err(Error::Refused),
+            Err(error) => failures.push(format!("  {address}: {error}")),
+        }
+    }
+    Err(Error::InviterUnreachable(failures.join("\n")))
+}
+
+/// The identity is written last, so that a directory which has one is complete.
+fn settle(home: &Home, addresses: Addresses, grant: Grant) -> Result<Prepared, Error> {
+    let Grant { credentials, genesis, primary_addresses, neighbour_addresses } = grant;
+    let node = NodeId(rand::random());
+    if neighbour_addresses.is_empty() {
+        hawser_site::found(home.dir(), &NodeAddr { id: node, address: addresses.advertise.clone() })
+            .map_err(|error| crate::error::at(home.dir())(std::io::Error::other(error)))?;
+    }
+    let prepared =
+        Prepared { site: credentials.site_name().clone(), neighbours: neighbour_addresses.clone() };
+    home.set_identity(&Identity {
+        node,
+        addresses,
+        credentials,
+        genesis,
+        primary_addresses,
+        neighbour_addresses,
+    })?;
+    Ok(prepared)
+}

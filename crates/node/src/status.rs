@@ -1,0 +1,131 @@
+//! Makes the reports, from the site's state and the caller's rights.
+
+use std::time::Duration;
+
+use hawser_model::{Name, SiteId};
+use hawser_site::Role;
+use hawser_tree::{Conflict, View};
+use tokio::task::block_in_place;
+
+use crate::access::{Caller, PathError};
+use crate::report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
+use crate::serve::Node;
+
+/// Longer than an election. A call on the mount waits for a majority, but a report must not hang.
+const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
+
+const NO_MAJORITY: &str =
+    "this node cannot reach a majority of its site\nhint: `hawser status` shows which nodes are down";
+
+impl Node {
+    pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
+        let (fresh, contact) = tokio::join!(self.fresh(), self.wan.contact());
+        let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
+        let (contact, view, log) = (contact.unwrap_or_default(), rows.tree(), rows.log());
+        let node = |node: hawser_site::NodeStatus| NodeReport {
+            role: node.role.to_string(),
+            id: node.member.id.to_string(),
+            this_node: node.member.id == self.identity.node,
+            address: node.member.address,
+        };
+        let peer = |member: hawser_model::Member| PeerReport {
+            site: member.name.to_string(),
+            connected: contact.connected.contains(&member.id),
+            forked: contact.forked.contains(&member.id),
+        };
+        let mut nodes: Vec<_> = self.site.nodes().into_iter().map(node).collect();
+        let mut peers: Vec<_> =
+            view.members().into_iter().filter(|m| m.id != view.site()).map(peer).collect();
+        nodes.sort_by(|a, b| a.address.cmp(&b.address));
+        peers.sort_by(|a, b| a.site.cmp(&b.site));
+        let totals = view.totals();
+        SiteReport {
+            site: self.identity.credentials.site_name().to_string(),
+            primary: view.genesis().primary.name.to_string(),
+            committed_csn: log.csn().0,
+            tentative_entries: log.tentative_entries(),
+            incoming_bytes: totals.incoming_bytes,
+            incoming_files: totals.incoming_files,
+            outgoing_bytes: totals.outgoing_bytes,
+            open_conflicts: block_in_place(|| visible_conflicts(&view, caller).count()) as u64,
+            tree_digest: totals.digest.to_string(),
+            nodes,
+            peers,
+            usable,
+        }
+    }
+
+    pub(crate) async fn path_report(&self, caller: &Caller, path: &[Name]) -> Result<PathReport, String> {
+        let rows = self.fresh().await?;
+        let report = || {
+            let view = rows.tree();
+            let ino = caller.resolve(&view, path)?;
+            Ok::<_, PathError>(PathReport {
+                path: spell(path),
+                state: if rows.log().is_committed(ino)? { State::Committed } else { State::Tentative },
+                incoming: view.is_incoming(ino),
+                conflict: view.has_conflict(ino),
+            })
+        };
+        block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
+    }
+
+    pub(crate) async fn conflicts(
+        &self,
+        caller: &Caller,
+        under: &[Name],
+    ) -> Result<Vec<ConflictReport>, String> {
+        let rows = self.fresh().await?;
+        let view = rows.tree();
+        let name = |site: SiteId| view.member(site).map_or_else(|| site.to_string(), |m| m.name.to_string());
+        let report = |conflict: Conflict| ConflictReport {
+            kind: conflict.kind.as_str().to_owned(),
+            path: spell(&conflict.path),
+            copy_path: conflict.copy_path.as_deref().map(spell),
+            wanted_path: conflict.wanted.filter(|path| caller.may_list(&view, path)).as_deref().map(spell),
+            site: name(conflict.site),
+            uid: conflict.uid,
+            time: conflict.time.to_string(),
+        };
+        let mut reports: Vec<_> = block_in_place(|| {
+            visible_conflicts(&view, caller)
+                .filter(|conflict| conflict.path.starts_with(under))
+                .map(report)
+                .collect()
+        });
+        reports.sort_by(|a, b| (&a.path, &a.copy_path).cmp(&(&b.path, &b.copy_path)));
+        Ok(reports)
+    }
+
+    pub(crate) async fn fresh(&self) -> Result<hawser_site::View, String> {
+        tokio::time::timeout(MAJORITY_LIMIT, self.site.fresh()).await.map_err(|_| NO_MAJORITY.to_owned())
+    }
+
+    /// Why the mount is not usable yet.
+    pub(crate) fn why_starting(&self) -> String {
+        let nodes = self.site.nodes();
+        if nodes.iter().any(|node| node.role == Role::Leader) || nodes.len() < 2 {
+            return "the node is still starting, or catching up with its site".to_owned();
+        }
+        let addresses = nodes.into_iter().map(|node| node.member.address).collect::<Vec<_>>().join(", ");
+        format!(
+            "the node is waiting for the rest of its site ({addresses})\nhint: start them; if some are lost for \
+             good, see `hawser recover --help`"
+        )
+    }
+}
+
+fn visible_conflicts(view: &View, caller: &Caller) -> impl Iterator<Item = Conflict> {
+    let visible = move |conflict: &Conflict| {
+        std::iter::once(&conflict.path).chain(&conflict.copy_path).all(|path| caller.may_list(view, path))
+    };
+    view.conflicts().into_iter().filter(visible)
+}
+
+fn spell(path: &[Name]) -> String {
+    if path.is_empty() {
+        ".".to_owned()
+    } else {
+        path.iter().map(Name::to_string).collect::<Vec<_>>().join("/")
+    }
+}
