@@ -53,7 +53,16 @@ pub struct Job {
 impl Job {
     pub fn new(wanted: Option<Wanted>, assembly: Assembly) -> Self {
         let class = wanted.map_or(Class::Small, |wanted| wanted.class());
-        Self { wanted, class, assembly, source: None, tried: Vec::new(), turn: 0, begun: false, outdated: false }
+        Self {
+            wanted,
+            class,
+            assembly,
+            source: None,
+            tried: Vec::new(),
+            turn: 0,
+            begun: false,
+            outdated: false,
+        }
     }
 
     /// The likeliest of `peers` to have the bytes: the author, then the primary, then anyone.

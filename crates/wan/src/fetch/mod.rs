@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{ObjectId, SiteId, codec};
 use hawser_net::{Lane, LinkClosed};
-use hawser_tree::Event;
 use hawser_site::{Change, Site, View};
+use hawser_tree::Event;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, mpsc, watch};
 
 use job::Wanted;
@@ -176,7 +176,8 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) {
-        let is_current = |link: LinkId| self.links.get(&link.peer).is_some_and(|(current, _)| *current == link);
+        let is_current =
+            |link: LinkId| self.links.get(&link.peer).is_some_and(|(current, _)| *current == link);
         match input {
             Input::Connected(link, requests) => {
                 self.links.insert(link.peer, (link, requests));

@@ -180,8 +180,8 @@ impl World {
 fn many_small_files_take_few_round_trips() {
     let mut world = World::new();
     for file in 0..20_000 {
- world.save(file, &noise(file, 50));
-}
+        world.save(file, &noise(file, 50));
+    }
     world.finish_within(5);
     assert_eq!(world.remote(AUTHOR).asks, 20_000);
 }
@@ -343,7 +343,8 @@ fn damage_is_repaired_from_another_site() {
     let bytes = noise(1, MIB);
     let content = world.save(1, &bytes).content;
     world.finish_within(5);
-    let pack = std::fs::read_dir(world.dir.path().join("here/packs")).unwrap().next().unwrap().unwrap().path();
+    let pack =
+        std::fs::read_dir(world.dir.path().join("here/packs")).unwrap().next().unwrap().unwrap().path();
     let mut stored = std::fs::read(&pack).unwrap();
     stored[MIB / 2] ^= 1;
     std::fs::write(pack, stored).unwrap();
