@@ -1,0 +1,48 @@
+# The site log on openraft
+
+## The library
+
+openraft 0.10.2, pinned. Of the Rust libraries it alone has pre-vote, leader transfer and joint consensus together with a
+driver. It leaves four things to us, and each was a decision.
+
+## The log on disk
+
+It is also the write-ahead log of the metadata store, which never syncs by itself. We need one sync for each round, a
+torn tail told from damage, and a node that outlives a full disk. Keeping it in the metadata store was ruled out because
+a failed flush poisons that store. The `raft-log` crate was not tried: the last two needs are unusual, and the whole of
+`wal/` is about 600 lines. It passes openraft's storage suite.
+
+- Segments of 2 MiB are filled with real zeros first, so a round is one write and one `fdatasync` with no metadata.
+- A round is one checksummed frame, and is synced before the next is written. A crash can therefore spoil only the last
+  frame, and only by leaving sectors zero. A bad frame without a zero sector, or with a good frame after it, is damage.
+  A flipped bit in a last frame that happens to hold a sector of zeros passes for a torn write; that is an old disk, as
+  far as the restart rule is concerned.
+- A damaged log is set aside whole, not salvaged. A prefix can hold entries that a later, unreadable record had truncated.
+- Entries stay in memory until purged: 8 to 16 MiB as a rule, and more for a bounded time while a neighbour needs them.
+- On any write error the round is kept and written again every 100 ms. A leader in that state hands over.
+
+## Exactly once
+
+Each node has one batch in flight, and sends it again until it has *applied* it. The state machine keeps one session for
+each member: a serial number and the last replies. That bounds the sessions without any expiry, keeps a node's commands
+in order, and fences its earlier runs. The replies are replicated because a node may learn of its own batch only from a
+snapshot.
+
+The cost is that a command may wait for the batch ahead of it. Several batches in flight were not tried: the disk syncs
+one round at a time anyway.
+
+## Reads
+
+A barrier asks the leader, who has a majority confirm it anew; all readers that are waiting share one question. No lease
+is used, so neither a pause nor a clock can make a read stale. A node that is alone answers from memory.
+
+## Snapshots
+
+A snapshot is a view of the live rows, never a file on the sender. The receiver spools it before it clears anything, so
+it needs room for a second copy, and a sender that dies costs it nothing.
+
+## Timeouts
+
+Heartbeats every 100 ms; a follower campaigns after 0.8 to 1 s of silence, with a pre-vote. That leaves time for a second
+round inside two seconds. Callers switch as soon as they learn of a new leader, not when their request times out. A
+leader that hears no majority for 0.9 s stops sending, or a cut in one direction would keep it in office for ever.
