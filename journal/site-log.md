@@ -46,3 +46,18 @@ it needs room for a second copy, and a sender that dies costs it nothing.
 Heartbeats every 100 ms; a follower campaigns after 0.8 to 1 s of silence, with a pre-vote. That leaves time for a second
 round inside two seconds. Callers switch as soon as they learn of a new leader, not when their request times out. A
 leader that hears no majority for 0.9 s stops sending, or a cut in one direction would keep it in office for ever.
+
+## First figures
+
+One run, in one process: release build, logs on the real disk, no network, a trivial state machine, commands of 200
+bytes. The machine was shared and busy (load 16 on 32 cores), so take them as orders of magnitude.
+
+| Three nodes | One caller, median | 64 callers, a second |
+|---|---|---|
+| Submit on the leader | 0.53 ms | 47,000 |
+| Submit on a follower | 0.52 ms | 33,000 |
+| Barrier on the leader | 0.09 ms | 302,000 |
+| Barrier on a follower | 0.21 ms | 198,000 |
+
+Alone, a submit took 0.32 ms and a barrier 150 ns. After each of eight kills of the leader, a follower's next submit
+returned in 0.76 to 0.99 s.

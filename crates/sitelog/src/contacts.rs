@@ -1,12 +1,17 @@
 //! Two small files beside the log, for the cases in which the log cannot speak for itself.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use hawser_model::codec;
 
 use crate::group::Member;
+use crate::node::{Node, member};
 use crate::wal::sync_dir;
+
+const PERIOD: Duration = Duration::from_millis(200);
 
 const MEMBERS: &str = "members";
 const OUTDATED: &str = "outdated";
@@ -18,7 +23,22 @@ pub(crate) fn read(dir: &Path) -> Vec<Member> {
     sound.and_then(|(_, body)| codec::decode(body).ok()).unwrap_or_default()
 }
 
-pub(crate) fn write(dir: &Path, members: &[Member]) -> io::Result<()> {
+/// Keeps the hint up to date. Never returns.
+pub(crate) async fn remember(node: Arc<Node>) {
+    let mut remembered = read(&node.config.dir);
+    loop {
+        let known: Vec<Member> = node.machine.progress.borrow().members.roster.nodes().map(member).collect();
+        if !known.is_empty() && known != remembered {
+            let (dir, members) = (node.config.dir.clone(), known.clone());
+            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || write(&dir, &members)).await {
+                remembered = known;
+            }
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+}
+
+fn write(dir: &Path, members: &[Member]) -> io::Result<()> {
     let (body, draft) = (codec::encode(members), dir.join("members.next"));
     fs::write(&draft, [blake3::hash(&body).as_bytes(), &body[..]].concat())?;
     fs::File::open(&draft)?.sync_all()?;

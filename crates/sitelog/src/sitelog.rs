@@ -169,6 +169,7 @@ impl SiteLog {
         let mut tasks = JoinSet::new();
         tasks.spawn(supervisor::run(node.clone(), orders));
         tasks.spawn(upkeep::watch_peers(node.clone()));
+        tasks.spawn(contacts::remember(node.clone()));
         tasks.spawn(membership::enlist(node.clone(), serves.subscribe()));
         tasks.spawn(submit::run(node.clone(), submission_queue));
         tasks.spawn(barrier::run(node.clone(), reader_queue));

@@ -12,7 +12,6 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::task::JoinSet;
 
 use crate::admission::{Report, Standing};
-use crate::contacts;
 use crate::error::Stopped;
 use crate::group::{Group, Member, NodeStatus, Role, is_majority};
 use crate::link::QUICK;
@@ -36,7 +35,6 @@ const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
 /// Never returns.
 pub(crate) async fn watch_peers(node: Arc<Node>) {
     let (mut probes, mut probing) = (JoinSet::new(), BTreeSet::new());
-    let mut remembered = contacts::read(&node.config.dir);
     loop {
         while let Some(Ok(id)) = probes.try_join_next() {
             probing.remove(&id);
@@ -46,16 +44,9 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
                 probes.spawn(probe(node.clone(), contact));
             }
         }
-        let members = node.machine.progress.borrow().members.clone();
-        if members.removed.contains(&node.id()) && !node.is_leading() {
+        let removed = node.machine.progress.borrow().members.removed.contains(&node.id());
+        if removed && !node.is_leading() {
             node.stop(Stopped::Removed);
-        }
-        let known: Vec<Member> = members.roster.nodes().map(member).collect();
-        if !known.is_empty() && known != remembered {
-            let (dir, members) = (node.config.dir.clone(), known.clone());
-            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || contacts::write(&dir, &members)).await {
-                remembered = known;
-            }
         }
         if let Ok(mut spool) = node.spool.try_lock() {
             spool.drop_if_abandoned();
