@@ -1,0 +1,205 @@
+//! The catch-up benchmark. `journal/main-job.md` says what it measures and why.
+
+mod people;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use hawser_lab::{Lab, Link, Options, Site, Topology, Wire};
+
+use crate::Run;
+use crate::measure::{peak_memory_mb, stage};
+use crate::workload::{SHORE, Workload};
+use people::Experience;
+
+const PATIENCE: Duration = Duration::from_secs(6 * 3600);
+
+/// Enough threads for a busy office, however few cores the machine has.
+const CLIENTS: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many files and operations.
+    #[arg(long, value_enum, default_value = "standard")]
+    size: Size,
+    /// Nodes at each site.
+    #[arg(long, default_value_t = 1)]
+    nodes: usize,
+    /// Vessels that return together. They share the size's vessel operations.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    vessels: u8,
+    /// Each vessel's link, in Mbit/s.
+    #[arg(long, default_value_t = 2.0)]
+    mbit: f64,
+    /// Its round trip.
+    #[arg(long, default_value_t = 600)]
+    round_trip_ms: u64,
+    /// Its loss, each way.
+    #[arg(long, default_value_t = 1.0)]
+    loss_percent: f64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Size {
+    /// 20,000 files; 10,000 operations on shore and 2,000 at sea. Its floor is too short for a fair ratio.
+    Quick,
+    /// 100,000 files; 50,000 operations on shore and 10,000 at sea.
+    Standard,
+}
+
+struct Counts {
+    files: usize,
+    shore_operations: usize,
+    vessel_operations: usize,
+    quiet: Duration,
+}
+
+impl Size {
+    fn counts(self) -> Counts {
+        let (files, shore_operations, vessel_operations, quiet_seconds) = match self {
+            Self::Quick => (20_000, 10_000, 2_000, 10),
+            Self::Standard => (100_000, 50_000, 10_000, 40),
+        };
+        Counts { files, shore_operations, vessel_operations, quiet: Duration::from_secs(quiet_seconds) }
+    }
+}
+
+/// The fleet. Its sites are in the order of the workload's sides.
+struct Fleet {
+    lab: Lab,
+    sites: Vec<String>,
+}
+
+pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
+    rayon::ThreadPoolBuilder::new().num_threads(CLIENTS).build_global()?;
+    let (counts, vessels) = (arguments.size.counts(), usize::from(arguments.vessels));
+    let mut workload = Workload::new(run.seed, counts.files, vessels);
+    let fleet = Fleet::start(run, arguments)?;
+    let Fleet { lab, sites } = &fleet;
+
+    stage("writing the tree", || workload.populate(&lab.mount(&sites[SHORE])))?;
+    stage("copying it to the vessels", || Ok(lab.settle(PATIENCE)?))?;
+    lab.reshape(&sites[SHORE], Link::new(arguments.mbit.max(20.0), 150, 0.0))?;
+    for vessel in fleet.vessels() {
+        lab.cut(vessel)?;
+        lab.reshape(vessel, Link::new(arguments.mbit, arguments.round_trip_ms, arguments.loss_percent))?;
+    }
+    let operations =
+        |side| if side == SHORE { counts.shore_operations } else { counts.vessel_operations / vessels };
+    let sides: Vec<_> =
+        sites.iter().enumerate().map(|(side, site)| (lab.mount(site), operations(side))).collect();
+    stage("working apart", || workload.work(&sides))?;
+    let old = workload.untouched(20_000);
+
+    let (floors, caught_up) = thread::scope(|scope| {
+        let workload = &workload;
+        let floors: Vec<_> =
+            (0..sites.len()).map(|side| scope.spawn(move || workload.floor_bytes(side))).collect();
+        let caught_up = fleet.with_people("busy", &old, || fleet.catch_up());
+        (
+            floors.into_iter().map(|floor| floor.join().expect("no panic")).collect::<Result<Vec<u64>>>(),
+            caught_up,
+        )
+    });
+    let (floors, ((elapsed, wire), busy)) = (floors?, caught_up?);
+
+    // The links are cut again, so nothing that arrives from here on can hide a wait that ended too soon.
+    let copies = stage("checking every byte", || {
+        fleet.mounts().map(|mount| workload.check(&mount)).try_fold(0, |_, n| n)
+    })?;
+    lab.heal_all()?;
+    lab.settle(PATIENCE)?;
+    let ((), quiet) = fleet.with_people("quiet", &old, || {
+        thread::sleep(counts.quiet);
+        Ok(())
+    })?;
+    lab.settle(PATIENCE)?;
+    fleet
+        .mounts()
+        .try_for_each(|mount| busy.iter().chain(&quiet).try_for_each(|people| people.check(&mount)))?;
+    ensure!(lab.crashed().is_empty(), "these nodes crashed: {:?}", lab.crashed());
+
+    for side in [SHORE, 1] {
+        let site = &sites[side];
+        println!("{site} save  catching up: {}   quiet: {}", busy[side].saves, quiet[side].saves);
+        println!("{site} open  catching up: {}   quiet: {}", busy[side].opens, quiet[side].opens);
+        println!("{site} peak memory: {} MB", peak_memory_mb(lab, site)?);
+    }
+    println!("conflict copies: {copies}, all expected");
+    report(arguments.mbit, &counts, &floors, &wire, elapsed);
+    Ok(())
+}
+
+/// Prints the figures of the vessel with the highest floor.
+fn report(mbit: f64, counts: &Counts, floors: &[u64], wire: &[Wire], elapsed: Duration) {
+    let all: u64 = floors.iter().sum();
+    let vessel =
+        (1..floors.len()).max_by_key(|&vessel| floors[vessel].max(all - floors[vessel])).expect("a vessel");
+    let (up, down, wire) = (floors[vessel], all - floors[vessel], wire[vessel]);
+    let floor_seconds = up.max(down) as f64 * 8.0 / (mbit * 1e6);
+    let per_operation = all / (counts.shore_operations + counts.vessel_operations) as u64;
+    println!("net change: {down} bytes to the vessel, {up} from it, {per_operation} for each operation");
+    println!("wire: {} bytes to the vessel, {} from it", wire.received_bytes, wire.sent_bytes);
+    let seconds = elapsed.as_secs_f64();
+    println!("catch-up {seconds:.1} s, floor {floor_seconds:.1} s, ratio {:.3}", seconds / floor_seconds);
+}
+
+impl Fleet {
+    /// Links start unshaped, to stand in for seeding from a disk.
+    fn start(run: &Run, arguments: &Arguments) -> Result<Self> {
+        let vessels = (1..=arguments.vessels).map(|n| format!("vessel{n}"));
+        let sites: Vec<String> = ["shore".to_owned()].into_iter().chain(vessels).collect();
+        let topology = Topology::new(
+            sites.iter().map(|site| Site::new(site).nodes(arguments.nodes).link(Link::UNSHAPED)),
+        );
+        let lab = Lab::up(&topology, Options { seed: run.seed, ..Options::new(&run.hawser) })?;
+        ensure!(lab.is_shaped(), "this needs the privileges for network namespaces: run it as root");
+        Ok(Self { lab, sites })
+    }
+
+    fn vessels(&self) -> &[String] {
+        &self.sites[1..]
+    }
+
+    fn mounts(&self) -> impl Iterator<Item = PathBuf> {
+        self.sites.iter().flat_map(|site| self.lab.nodes(site)).map(|node| self.lab.mount(&node))
+    }
+
+    /// Brings the links up until every site has everything, and returns the time and each site's traffic.
+    fn catch_up(&self) -> Result<(Duration, Vec<Wire>)> {
+        let wire = || self.sites.iter().map(|site| self.lab.wire(site));
+        let (before, start): (Vec<Wire>, _) = (wire().collect(), Instant::now());
+        self.lab.heal_all()?;
+        self.at_each_site(|site| Ok(self.lab.wait(site, &[], PATIENCE)?))?;
+        let measured = (start.elapsed(), wire().zip(before).map(|(after, before)| after - before).collect());
+        self.vessels().iter().try_for_each(|vessel| self.lab.cut(vessel))?;
+        Ok(measured)
+    }
+
+    /// Runs `task` while people work at every site.
+    fn with_people<T>(
+        &self,
+        label: &str,
+        old: &[(PathBuf, Vec<u8>)],
+        task: impl FnOnce() -> Result<T>,
+    ) -> Result<(T, Vec<Experience>)> {
+        let stop = AtomicBool::new(false);
+        let work = |site: &str| people::work(&self.lab.mount(site), &format!("{label}-{site}"), old, &stop);
+        thread::scope(|scope| {
+            let people = scope.spawn(|| self.at_each_site(work));
+            let result = task();
+            stop.store(true, Ordering::Relaxed);
+            Ok((result?, people.join().expect("no panic")?))
+        })
+    }
+
+    fn at_each_site<T: Send>(&self, task: impl Fn(&str) -> Result<T> + Sync) -> Result<Vec<T>> {
+        thread::scope(|scope| {
+            let tasks: Vec<_> = self.sites.iter().map(|site| scope.spawn(|| task(site))).collect();
+            tasks.into_iter().map(|task| task.join().expect("no panic")).collect()
+        })
+    }
+}

@@ -1,0 +1,48 @@
+//! Hawser's benchmarks. Each starts a real fleet in the lab, drives it only through its mounts and
+//! its command line, counts bytes outside it, and checks every answer.
+
+mod catch_up;
+mod floor;
+mod measure;
+mod workload;
+
+use std::path::PathBuf;
+
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+#[command(about = "Hawser's benchmarks. They need root, for network namespaces.")]
+struct Arguments {
+    /// The program to measure. By default, the one built beside this.
+    #[arg(long, global = true, env = "HAWSER_BIN")]
+    hawser: Option<PathBuf>,
+    /// Repeats an earlier run's data. By default each run has new data.
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(Subcommand)]
+enum Benchmark {
+    /// The main job: a vessel returns, and all sites reach the same tree while people keep working.
+    CatchUp(catch_up::Arguments),
+}
+
+/// What every benchmark is given.
+struct Run {
+    hawser: PathBuf,
+    seed: u64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let Arguments { hawser, seed, benchmark } = Arguments::parse();
+    let hawser =
+        hawser.map_or_else(|| std::env::current_exe().map(|exe| exe.with_file_name("hawser")), Ok)?;
+    anyhow::ensure!(hawser.exists(), "{} is missing: run `cargo build --release`", hawser.display());
+    let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random) };
+    println!("seed {}", run.seed);
+    match benchmark {
+        Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
+    }
+}

@@ -1,0 +1,55 @@
+//! Timing, and what is read from outside a node.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hawser_lab::Lab;
+
+/// How long each of many calls took.
+#[derive(Clone, Default)]
+pub struct Latencies(Vec<Duration>);
+
+impl Latencies {
+    /// Times one more call.
+    pub fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = call();
+        self.0.push(start.elapsed());
+        result
+    }
+
+    /// The time in milliseconds that `share` of the calls stayed within.
+    pub fn quantile_ms(&self, share: f64) -> f64 {
+        let mut sorted = self.0.clone();
+        sorted.sort();
+        let rank = (sorted.len() as f64 * share).ceil() as usize;
+        sorted.get(rank.saturating_sub(1)).map_or(f64::NAN, |time| time.as_secs_f64() * 1e3)
+    }
+}
+
+impl fmt::Display for Latencies {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| self.quantile_ms(share));
+        write!(f, "p50 {p50:.2} p99 {p99:.2} max {max:.1} ms (n={})", self.0.len())
+    }
+}
+
+/// Runs one stage of a benchmark, and says how long it took.
+pub fn stage<T>(name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let start = Instant::now();
+    let result = work().with_context(|| format!("while {name}"))?;
+    println!("{name}: {:.1} s", start.elapsed().as_secs_f64());
+    Ok(result)
+}
+
+/// The most memory that any of a site's nodes has had resident, in MB.
+pub fn peak_memory_mb(lab: &Lab, site: &str) -> Result<u64> {
+    let peak = |node: &String| -> Result<u64> {
+        let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?;
+        Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
+    };
+    lab.nodes(site).iter().map(peak).try_fold(0, |most, peak| Ok(peak?.max(most)))
+}
