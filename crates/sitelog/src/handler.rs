@@ -8,10 +8,10 @@ use openraft::raft::{AppendError, VoteRequest};
 use openraft::{ReadPolicy, Snapshot};
 
 use crate::admission::Standing;
-use crate::contacts;
 use crate::error::Stopped;
 use crate::machine::Index;
 use crate::node::Node;
+use crate::outdated;
 use crate::snapshot::Spool;
 use crate::types::Types;
 use crate::wire::{Probe, Request, Response, SnapshotPart};
@@ -45,7 +45,7 @@ impl Node {
             _ => false,
         };
         if from_voter && self.has_run_apart() {
-            if let Err(error) = contacts::mark_outdated(&self.config.dir) {
+            if let Err(error) = outdated::mark(&self.config.dir) {
                 tracing::error!("cannot mark the site log as outdated: {error}");
             }
             self.stop(Stopped::Outdated);

@@ -11,7 +11,6 @@
 mod admission;
 mod applier;
 mod barrier;
-mod contacts;
 mod error;
 mod group;
 mod handler;
@@ -19,6 +18,7 @@ mod link;
 mod machine;
 mod membership;
 mod node;
+mod outdated;
 mod peers;
 mod recovery;
 mod sitelog;

@@ -28,7 +28,7 @@ use crate::submit::{self, Applied, Submission};
 use crate::types::{LeaderId, Vote, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
-use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, contacts, supervisor, upkeep};
+use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, upkeep};
 
 /// How long a leader that is shutting down waits for its successor.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ pub struct Config {
     pub dir: PathBuf,
     /// This node.
     pub me: Member,
-    /// Other nodes of the site, for a node that does not know any yet.
+    /// Other nodes of the site, for a node that is new or has lost its state.
     pub seeds: Vec<Member>,
     /// How much applied log to keep, on disk and in memory. Up to 64 times as much is kept while
     /// another node needs it.
@@ -89,9 +89,9 @@ impl Drop for Handle {
 }
 
 /// Reads what is on disk. A loss is repaired from the other nodes; without any, nothing is changed.
-async fn load(config: &mut Config, machine: &Machine) -> Result<Store, OpenError> {
+async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
-    if contacts::is_outdated(&dir) {
+    if outdated::is_marked(&dir) {
         return Err(OpenError::Outdated);
     }
     let found =
@@ -100,10 +100,8 @@ async fn load(config: &mut Config, machine: &Machine) -> Result<Store, OpenError
     let progress = machine.progress.borrow().clone();
 
     let dir = &config.dir;
-    let remembered = contacts::read(dir);
     let mut known: Vec<Member> = progress.members.roster.nodes().map(member).collect();
     if known.is_empty() {
-        config.seeds.extend(remembered);
         known.clone_from(&config.seeds);
     }
     let loss = match &found {
@@ -136,12 +134,12 @@ async fn load(config: &mut Config, machine: &Machine) -> Result<Store, OpenError
 impl SiteLog {
     /// Opens the log and the machine, and returns without waiting for any other node.
     pub async fn open(
-        mut config: Config,
+        config: Config,
         machine: impl StateMachine,
         transport: impl Transport,
     ) -> Result<Self, OpenError> {
         let machine = Machine::new(config.me.id.0, Box::new(machine));
-        let store = load(&mut config, &machine).await?;
+        let store = load(&config, &machine).await?;
         let (recoveries, orders) = mpsc::channel(1);
         let node = Arc::new(Node {
             config,
@@ -169,7 +167,6 @@ impl SiteLog {
         let mut tasks = JoinSet::new();
         tasks.spawn(supervisor::run(node.clone(), orders));
         tasks.spawn(upkeep::watch_peers(node.clone()));
-        tasks.spawn(contacts::remember(node.clone()));
         tasks.spawn(membership::enlist(node.clone(), serves.subscribe()));
         tasks.spawn(submit::run(node.clone(), submission_queue));
         tasks.spawn(barrier::run(node.clone(), reader_queue));

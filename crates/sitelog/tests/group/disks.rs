@@ -159,7 +159,7 @@ fn a_lost_machine_is_refilled_from_a_snapshot() {
     let mut site = Site::retaining(3, 100_000);
     site.fill(1, 100, 100_000);
     let files = |site: &Site| fs::read_dir(site.dir(1)).unwrap().count();
-    until("old files are deleted", || files(&site) <= 3);
+    until("old files are deleted", || files(&site) <= 2);
     site.kill(1);
     *site.disks[&1].lock() = Disk::default();
     site.start(1);
