@@ -31,8 +31,9 @@ pub(crate) enum Command {
     Conflicts(Query),
     /// Wait until what has been saved is committed and readable here
     Wait(Wait),
-    /// Take a node out of its site for good
-    RemoveNode(RemoveNode),
+    /// List a site's nodes, or remove one
+    #[command(subcommand)]
+    Node(Node),
     /// Carry on with the nodes that are left, after a site has lost its majority for good
     ///
     /// Run it on a surviving node while that is serving. It says what may be missing before it acts.
@@ -172,9 +173,26 @@ pub(crate) struct Wait {
     pub(crate) timeout: Option<Duration>,
 }
 
+#[derive(Subcommand)]
+pub(crate) enum Node {
+    /// Show this site's nodes and their roles, even while it has no majority
+    List(ListNodes),
+    /// Take a node out of its site for good, whether it is running or not
+    Remove(RemoveNode),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ListNodes {
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
 #[derive(clap::Args)]
 pub(crate) struct RemoveNode {
-    /// Its address or id, as `hawser status` shows them
+    /// Its address or id, as `hawser node list` shows them
     #[arg(value_name = "NODE")]
     pub(crate) which: String,
     #[command(flatten)]

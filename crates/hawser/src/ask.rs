@@ -78,6 +78,13 @@ pub(crate) fn wait(args: args::Wait) -> Result<()> {
     outcome
 }
 
+pub(crate) fn list_nodes(args: args::ListNodes) -> Result<()> {
+    match ask(&find(args.node)?, Request::Nodes)? {
+        Response::Nodes(nodes) => print::either(args.json, nodes.as_slice(), print::nodes),
+        other => Err(unexpected(other)),
+    }
+}
+
 pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
     ask(&find(args.node)?, Request::RemoveNode(args.which.clone()))?;
     eprintln!("Removed {}. Its data directory still holds the site's keys: erase it.", args.which);

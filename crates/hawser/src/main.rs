@@ -22,7 +22,8 @@ fn main() -> ExitCode {
         Command::Status(args) => ask::status(args),
         Command::Conflicts(args) => ask::conflicts(args),
         Command::Wait(args) => ask::wait(args),
-        Command::RemoveNode(args) => ask::remove_node(args),
+        Command::Node(args::Node::List(args)) => ask::list_nodes(args),
+        Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
         Command::Recover(args) => ask::recover(args),
         Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
     };

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use hawser_node::{ConflictReport, PathReport, SiteReport, State};
+use hawser_node::{ConflictReport, NodeReport, PathReport, SiteReport, State};
 use serde::Serialize;
 
 /// Prints `report` as JSON, or in words.
@@ -56,6 +56,17 @@ pub(crate) fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         let link = if peer.connected { "connected" } else { "not connected" };
         let alarm = if peer.forked { "; ALARM: its commit log has forked from ours" } else { "" };
         writeln!(out, "  {:width$}  {link}{alarm}", peer.site)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn nodes(out: &mut dyn Write, nodes: &[NodeReport]) -> io::Result<()> {
+    if nodes.is_empty() {
+        return writeln!(out, "This node has not heard from the rest of its site yet.");
+    }
+    let width = nodes.iter().map(|node| node.address.len()).max().unwrap_or(0);
+    for NodeReport { address, role, id, this_node } in nodes {
+        writeln!(out, "{address:width$}  {id}  {role}{}", if *this_node { " (this node)" } else { "" })?;
     }
     Ok(())
 }

@@ -22,21 +22,13 @@ impl Node {
         let (fresh, contact) = tokio::join!(self.fresh(), self.wan.contact());
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (contact, view, log) = (contact.unwrap_or_default(), rows.tree(), rows.log());
-        let node = |node: hawser_site::NodeStatus| NodeReport {
-            role: node.role.to_string(),
-            id: node.member.id.to_string(),
-            this_node: node.member.id == self.identity.node,
-            address: node.member.address,
-        };
         let peer = |member: hawser_model::Member| PeerReport {
             site: member.name.to_string(),
             connected: contact.connected.contains(&member.id),
             forked: contact.forked.contains(&member.id),
         };
-        let mut nodes: Vec<_> = self.site.nodes().into_iter().map(node).collect();
         let mut peers: Vec<_> =
             view.members().into_iter().filter(|m| m.id != view.site()).map(peer).collect();
-        nodes.sort_by(|a, b| a.address.cmp(&b.address));
         peers.sort_by(|a, b| a.site.cmp(&b.site));
         let totals = view.totals();
         SiteReport {
@@ -49,10 +41,22 @@ impl Node {
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| visible_conflicts(&view, caller).count()) as u64,
             tree_digest: totals.digest.to_string(),
-            nodes,
+            nodes: self.node_reports(),
             peers,
             usable,
         }
+    }
+
+    pub(crate) fn node_reports(&self) -> Vec<NodeReport> {
+        let node = |node: hawser_site::NodeStatus| NodeReport {
+            role: node.role.to_string(),
+            id: node.member.id.to_string(),
+            this_node: node.member.id == self.identity.node,
+            address: node.member.address,
+        };
+        let mut nodes: Vec<_> = self.site.nodes().into_iter().map(node).collect();
+        nodes.sort_by(|a, b| a.address.cmp(&b.address));
+        nodes
     }
 
     pub(crate) async fn path_report(&self, caller: &Caller, path: &[Name]) -> Result<PathReport, String> {

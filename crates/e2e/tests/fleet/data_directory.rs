@@ -123,7 +123,7 @@ fn a_site_sheds_a_node_and_recovers_from_losing_its_majority() {
     assert_refused(first.hawser(&["recover", "--yes"]), "nothing to recover");
 
     third.signal("KILL");
-    first.ok(&["remove-node", &third.address]);
+    first.ok(&["node", "remove", &third.address]);
     eventually("two nodes", || first.json(&["status"])["nodes"].as_array().unwrap().len() == 2);
 
     second.signal("KILL");

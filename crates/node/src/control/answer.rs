@@ -22,6 +22,7 @@ pub(super) async fn answer(
         || opened().and_then(|node| node.is_serving().then_some(node).ok_or_else(|| node.why_starting()));
     match request {
         Request::Site => Ok(Response::Site(serving()?.site_report(caller).await)),
+        Request::Nodes => Ok(Response::Nodes(opened()?.node_reports())),
         Request::Path(path) => serving()?.path_report(caller, &path).await.map(Response::Path),
         Request::Conflicts(under) => serving()?.conflicts(caller, &under).await.map(Response::Conflicts),
         Request::Wait { sites, goal } => {
@@ -48,9 +49,18 @@ pub(super) async fn answer(
 
 impl Node {
     async fn remove_node(&self, which: &str) -> Result<(), String> {
-        let node = self.members().find(|node| node.address == which || node.id.to_string() == which);
-        let node =
-            node.ok_or_else(|| format!("this site has no node `{which}`\nhint: `hawser status` lists them"))?;
+        let mut named = self.members().filter(|node| node.address == which || node.id.to_string() == which);
+        let node = match (named.next(), named.next()) {
+            (Some(node), None) => node,
+            (None, _) => {
+                return Err(format!("this site has no node `{which}`\nhint: see `hawser node list`"));
+            }
+            _ => {
+                return Err(format!(
+                    "two nodes have the address {which}\nhint: give an id from `hawser node list`"
+                ));
+            }
+        };
         self.fresh().await?;
         self.site.log().remove(node.id).await.map_err(text)
     }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use client::Client;
 pub(crate) use socket::Socket;
 
-use crate::{ConflictReport, PathReport, SiteReport};
+use crate::{ConflictReport, NodeReport, PathReport, SiteReport};
 
 const SOCKET: &str = "control.sock";
 
@@ -31,6 +31,8 @@ const SOCKET: &str = "control.sock";
 pub enum Request {
     /// Answered with [`Response::Site`].
     Site,
+    /// Answered with [`Response::Nodes`], also by a node that does not serve yet.
+    Nodes,
     /// Answered with [`Response::Path`].
     Path(Vec<Name>),
     /// The conflicts at or under a path. Answered with [`Response::Conflicts`].
@@ -66,6 +68,8 @@ pub enum Response {
     Waiting(String),
     /// The site's status.
     Site(SiteReport),
+    /// The site's nodes.
+    Nodes(Vec<NodeReport>),
     /// One file's status.
     Path(PathReport),
     /// The open conflicts.
