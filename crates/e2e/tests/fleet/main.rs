@@ -3,5 +3,8 @@
 mod by_hand;
 mod data_directory;
 mod interface;
+mod nodes;
+mod office;
 mod relaying;
+mod restores;
 mod trust;
