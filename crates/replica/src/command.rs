@@ -1,8 +1,6 @@
 //! Every way in which a replica changes.
 
-use hawser_model::{
-    Action, FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time,
-};
+use hawser_model::{FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time};
 use hawser_tree::storage::{Changes, Rows};
 use hawser_tree::{Call, CallError, Event, Item, Tree};
 use serde::{Deserialize, Serialize};
@@ -167,7 +165,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Seal => tree.seal_all(writer),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Ingest(batch) => ingest(tree, writer, batch)?,
-        Command::Land(versions) => land(tree, writer, versions),
+        Command::Land(versions) => writer.land(tree, versions),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);
@@ -175,15 +173,6 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
     }
     Ok(Reply::Done)
-}
-
-fn land(tree: &mut Tree, writer: &mut Writer, versions: &[Seen]) {
-    let unstored =
-        versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
-    let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
-    if writer.is_primary {
-        writer.write_all(tree, &stored);
-    }
 }
 
 fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> Result<(), FleetError> {

@@ -1,11 +1,11 @@
 //! Taking in a batch from a peer. Nothing in it is trusted, and an error undoes all of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use hawser_model::{Action, Body, Entry, EntryId, FleetChange, Genesis, Member, ObjectId, Op, Seen};
 use hawser_tree::rules::Inapplicable;
 use hawser_tree::storage::{Key, Table};
-use hawser_tree::{Tree, View};
+use hawser_tree::{Need, Tree, View};
 
 use crate::batch::{Batch, BatchError, Commits, MAX_ENTRIES, Run};
 use crate::chain::Statement;
@@ -17,15 +17,27 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batch: &Batch) -> Res
         return Err(BatchError::Size);
     }
     let genesis = tree.view().genesis().clone();
-    let mut intake = Intake { tree, writer, genesis, made: BTreeMap::new() };
+    let mut intake = Intake { tree, writer, genesis, made: BTreeMap::new(), reused: BTreeSet::new() };
     batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
     batch.tentative.iter().try_for_each(|run| intake.run(run))?;
 
-    let Intake { tree, writer, made, .. } = intake;
+    let Intake { tree, writer, made, reused, .. } = intake;
     writer.replay.settle(tree);
-    for (seen, _) in made.into_iter().filter(|(_, body)| body.bytes_apart().is_none()) {
-        tree.land(seen);
+    // A rename over another file, or a backup, gives old bytes a new version. Waiting for those to be
+    // fetched would hide them for a while, though they may be this site's own save.
+    let mut here = HashSet::new();
+    if made.values().any(|body| body.bytes_apart().is_some()) {
+        let retained = reused.into_iter().flat_map(|object| tree.view().retained_of(object));
+        here.extend(
+            retained
+                .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable))
+                .map(|(content, _)| content),
+        );
     }
+    let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
+    let landed: Vec<Seen> =
+        made.into_iter().filter(|(_, body)| is_here(body)).map(|(seen, _)| seen).collect();
+    writer.land(tree, &landed);
     Ok(())
 }
 
@@ -35,6 +47,8 @@ struct Intake<'t, 'a> {
     genesis: Genesis,
     /// The versions that this batch has made. The tree shows them only once replay has settled.
     made: BTreeMap<Seen, Body>,
+    /// Objects whose bytes an entry may have handed on to another.
+    reused: BTreeSet<ObjectId>,
 }
 
 impl Intake<'_, '_> {
@@ -132,6 +146,8 @@ impl Intake<'_, '_> {
         for op in &entry.ops {
             let made = follows(&view, &self.made, op).map_err(|error| BatchError::Inapplicable(id, error))?;
             self.made.extend(made);
+            let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
+            self.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
         }
         Ok(())
     }
@@ -150,8 +166,11 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
 /// exists does not depend on the order of entries, so every site decides this alike.
 fn follows(view: &View, made: &BTreeMap<Seen, Body>, op: &Op) -> Result<Option<(Seen, Body)>, Inapplicable> {
     let is_directory = |seen: Seen| {
-        let held = || Some(view.find(&view.object(seen.object)?, seen)?.version.body.is_directory());
-        made.get(&seen).map(Body::is_directory).or_else(held)
+        // Replay may be half-way through moving a version to another branch, so its place says nothing.
+        let head =
+            || view.object(seen.object)?.branches.into_iter().find(|branch| branch.head.id == seen.version);
+        let held = || head().map(|branch| branch.head).or_else(|| Some(view.old_version(seen)?.version));
+        made.get(&seen).map(Body::is_directory).or_else(|| Some(held()?.body.is_directory()))
     };
     let expect = |seen: Seen, directory: bool| match is_directory(seen) {
         None => Err(Inapplicable::Unknown),

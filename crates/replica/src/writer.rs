@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op};
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op, Seen};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Tree};
 
@@ -83,6 +83,16 @@ impl Writer {
     /// Logs operations that no user asked for, and that do not depend on each other.
     pub fn write_all(&mut self, tree: &mut Tree, ops: &[Op]) {
         ops.chunks(TARGET_ENTRIES as usize).for_each(|ops| self.write(tree, 0, ops.to_vec(), None));
+    }
+
+    /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
+    pub fn land(&mut self, tree: &mut Tree, versions: &[Seen]) {
+        let unstored =
+            versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
+        let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
+        if self.is_primary {
+            self.write_all(tree, &stored);
+        }
     }
 
     /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.

@@ -1,11 +1,12 @@
 //! Giving up the bytes of deleted files, and what happens if one is revived after all.
 //!
 //! A move made without knowledge of a delete brings the file back, at its newest version. If a full
-//! disk has dropped that version meanwhile, the mover's site saves the one that it had on top of it.
+//! disk has dropped that version meanwhile, the mover's site saves the one that it had on top of it,
+//! or lets the delete stand if it no longer has that either.
 
 use hawser_model::{Action, ObjectId, Op, Seen};
 
-use crate::object::Position;
+use crate::object::{OldVersion, Position};
 use crate::{Object, Tree};
 
 impl Tree<'_> {
@@ -45,13 +46,15 @@ impl Tree<'_> {
             if !lost || branch.arrival.by.site != site || object.branches[index].head.id != branch.head.id {
                 continue;
             }
-            if let Some((had, _)) =
-                record.landed_versions().find(|(had, _)| object.descends(head, had.position()))
+            let action = match record.landed_versions().find(|(had, _)| object.descends(head, had.position()))
             {
-                let (version, had) = (self.header.next_version(), had.version);
-                let action = Action::Write { version, body: had.body, mtime: had.mtime };
-                ops.push(Op { seen: Seen { object: id, version: branch.head.id }, action });
-            }
+                Some((OldVersion { version: had, .. }, _)) => {
+                    Action::Write { version: self.header.next_version(), body: had.body, mtime: had.mtime }
+                }
+                // What it moved has lived on in a fork, so there is nothing to put back.
+                None => Action::Delete { from: branch.place.clone() },
+            };
+            ops.push(Op { seen: Seen { object: id, version: branch.head.id }, action });
         }
         ops
     }

@@ -6,10 +6,10 @@
 use hawser_model::{ObjectId, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::Ino;
 use crate::face::Face;
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::Sketch;
+use crate::{DraftId, Ino};
 
 /// One row of `Table::Objects`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,11 @@ impl Record {
             Some(sketch) => sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect(),
             None => self.sealed_faces(id),
         }
+    }
+
+    /// The draft that it is in.
+    pub fn draft(&self) -> Option<DraftId> {
+        self.sketch.as_ref()?.draft
     }
 
     /// What the log alone would have this site show.
@@ -107,7 +112,12 @@ impl Record {
         let Some(sketch) = &self.sketch else { return false };
         let frozen: Vec<&Face> = sketch.slots.iter().filter_map(|slot| slot.shown_before()).collect();
         let sealed = self.sealed_faces(id);
-        frozen.len() != sealed.len()
+        // A save on top of a version that has a successor will turn out to be a fork.
+        let saved = sketch.slots.iter().filter_map(|slot| slot.shown_before().zip(slot.now.as_ref()));
+        let mut bases =
+            saved.filter(|(before, now)| before.seen != now.seen).map(|(before, _)| before.seen.version);
+        bases.any(|base| self.living().all(|branch| branch.head.id != base))
+            || frozen.len() != sealed.len()
             || !sealed
                 .iter()
                 .all(|face| frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face)))

@@ -121,8 +121,11 @@ pub(crate) fn refresh_arrivals(id: ObjectId, record: &mut Record) {
         else {
             continue;
         };
-        if let Some(now) = now.as_mut().filter(|now| now.arrival == before.arrival) {
-            (now.arrival, now.line) = (sealed.arrival, sealed.line);
+        if let Some(now) = now {
+            now.line = sealed.line;
+            if now.arrival == before.arrival {
+                now.arrival = sealed.arrival;
+            }
         }
         (before.arrival, before.line) = (sealed.arrival, sealed.line);
     }

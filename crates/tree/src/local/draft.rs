@@ -38,6 +38,10 @@ pub(crate) struct Timer {
 }
 
 impl View<'_> {
+    pub(super) fn draft(&self, id: DraftId) -> Option<Draft> {
+        load(self.rows, Table::Drafts, Key::new().number(id.0))
+    }
+
     pub(crate) fn all_drafts(&self) -> Vec<(DraftId, Draft)> {
         let rows = self.rows.scan(Table::Drafts, &[], &[]);
         rows.map(|(key, value)| (DraftId(Key::split_number(&key).0), decode_row(Table::Drafts, &value)))
@@ -52,7 +56,8 @@ impl Edit<'_, '_> {
             return;
         }
         let joined: BTreeSet<DraftId> =
-            self.records.iter().filter_map(|(_, r)| r.sketch.as_ref()?.draft).collect();
+            self.records.iter().filter_map(|(_, record)| record.draft()).collect();
+        self.urgent |= !joined.is_disjoint(&self.follows);
         let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
         for object in drafts.iter().flat_map(|draft| &draft.objects) {
             self.open(*object);
@@ -66,8 +71,12 @@ impl Edit<'_, '_> {
             self.tree.store(object, record);
         }
         self.tree.put_draft(id, &draft);
+        self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
         if timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms) {
-            self.tree.seal(id, journal);
+            match joined.is_empty() && self.follows.is_empty() {
+                true => self.tree.seal_as_it_is(id, journal),
+                false => self.tree.seal(id, journal),
+            }
         }
     }
 
@@ -118,7 +127,8 @@ impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved is sealed; what it had only
     /// created goes, so that no other site is shown an empty file that nobody saved.
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        for (_, draft) in self.view().all_drafts() {
+        for (id, _) in self.view().all_drafts() {
+            let Some(draft) = self.view().draft(id) else { continue };
             let mut edit = Edit::new(self, draft.uid);
             for slot in draft.objects.iter().flat_map(|object| edit.open(*object)).collect::<Vec<_>>() {
                 let slot = edit.slot(slot);
@@ -167,10 +177,8 @@ impl Tree<'_> {
     }
 
     pub(super) fn take_draft(&mut self, id: DraftId) -> Draft {
-        let key = Key::new().number(id.0);
-        let draft: Draft =
-            load(&self.txn, Table::Drafts, &key).expect("a sketch or timer names a draft that exists");
-        self.txn.delete(Table::Drafts, key);
+        let draft = self.view().draft(id).expect("a sketch names a draft that exists");
+        self.txn.delete(Table::Drafts, Key::new().number(id.0));
         if let Some(timer) = draft.timer {
             self.txn.delete(Table::Due, timer.key(id));
             self.header.totals.timed_drafts -= 1;

@@ -1,5 +1,7 @@
 //! The steps from which calls are made, on the faces of the objects that they touch.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time};
 
 use crate::face::Face;
@@ -7,7 +9,7 @@ use crate::object::{Arrival, Stamp};
 use crate::record::Record;
 use crate::sketch::{Before, Hold, Sketch, Slot, Vacancy};
 use crate::view::{Directory, Thing};
-use crate::{Ino, Tree};
+use crate::{DraftId, Ino, Tree};
 
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
@@ -21,6 +23,9 @@ pub(super) struct Edit<'t, 'a> {
     pub vacated: bool,
     /// The draft may not wait.
     pub urgent: bool,
+    /// Drafts that must reach the log first. They are sealed only once the call has had its effect,
+    /// since sealing can let through changes from other sites, which the caller has not seen.
+    pub follows: BTreeSet<DraftId>,
 }
 
 /// A slot of one of an edit's records.
@@ -44,7 +49,7 @@ pub(super) struct Inode {
 impl<'t, 'a> Edit<'t, 'a> {
     pub fn new(tree: &'t mut Tree<'a>, uid: u32) -> Self {
         let by = Stamp { site: tree.header.origin.site, uid, seconds: tree.now.parts().0 };
-        Self { tree, by, records: Vec::new(), vacated: false, urgent: false }
+        Self { tree, by, records: Vec::new(), vacated: false, urgent: false, follows: BTreeSet::new() }
     }
 
     /// Takes an object into the edit, and returns its slots.
@@ -219,9 +224,9 @@ impl<'t, 'a> Edit<'t, 'a> {
     }
 
     /// Makes `inode` a new object.
-    pub fn create(&mut self, place: Place, inode: Inode) {
+    pub fn create(&mut self, place: Place, inode: Inode) -> SlotRef {
         let object = ObjectId(self.tree.header.next_version());
-        self.add(Seen { object, version: object.0 }, Before::New, place, inode);
+        self.add(Seen { object, version: object.0 }, Before::New, place, inode)
     }
 
     /// Makes `inode` a version that follows `basis`, which is not shown.
@@ -236,7 +241,7 @@ impl<'t, 'a> Edit<'t, 'a> {
         before: Before,
         place: Place,
         Inode { ino, body, mtime, attrs, hold }: Inode,
-    ) {
+    ) -> SlotRef {
         self.urgent |= body.is_directory();
         let (line, arrival, author) = (seen.version, self.arrival(), self.by);
         let (pinned_from, removed_by, notes) = (None, None, Vec::new());
@@ -257,5 +262,6 @@ impl<'t, 'a> Edit<'t, 'a> {
         self.open(seen.object);
         let record = self.records.iter().position(|(id, _)| *id == seen.object).expect("just opened");
         self.sketch(record).slots.push(Slot { hold, ..Slot::new(before, face) });
+        SlotRef { record, slot: self.sketch(record).slots.len() - 1 }
     }
 }

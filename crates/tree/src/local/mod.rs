@@ -10,6 +10,8 @@ mod replace;
 mod save;
 mod seal;
 
+use std::collections::BTreeSet;
+
 use hawser_model::Op;
 
 pub(crate) use draft::Draft;
@@ -22,24 +24,13 @@ pub trait Journal {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
 }
 
-/// Why a call stopped before changing anything.
-enum Stop {
-    Failed(CallError),
-    /// The call depends on a draft that it cannot join, and is to be tried again once that is sealed.
-    SealFirst(DraftId),
-}
-
-impl From<CallError> for Stop {
-    fn from(error: CallError) -> Self {
-        Self::Failed(error)
-    }
-}
-
 /// One call under way.
 struct Local<'t, 'a> {
     tree: &'t mut Tree<'a>,
     journal: &'t mut dyn Journal,
     uid: u32,
+    /// See [`edit::Edit::follows`].
+    follows: BTreeSet<DraftId>,
 }
 
 impl Tree<'_> {
@@ -50,19 +41,14 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
-        loop {
-            match (Local { tree: self, journal, uid }).dispatch(call) {
-                // Sealing may have let another site's delete through, which leaves nothing to return.
-                Ok(ino) => return Ok(ino.and_then(|ino| self.view().stat(ino).ok())),
-                Err(Stop::Failed(error)) => return Err(error),
-                Err(Stop::SealFirst(draft)) => self.seal(draft, journal),
-            }
-        }
+        let ino = Local { tree: self, journal, uid, follows: BTreeSet::new() }.dispatch(call)?;
+        // Sealing may have let another site's delete through, which leaves nothing to return.
+        Ok(ino.and_then(|ino| self.view().stat(ino).ok()))
     }
 }
 
 impl Local<'_, '_> {
-    fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, Stop> {
+    fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, CallError> {
         match call {
             Call::Create { at, body, attrs, held_by, basis } => {
                 self.create(at, body, attrs, *held_by, *basis).map(Some)
@@ -84,6 +70,7 @@ impl Local<'_, '_> {
     /// Runs `change` as one edit, and hands the result to its draft.
     fn edit<R>(&mut self, change: impl FnOnce(&mut edit::Edit) -> R) -> R {
         let mut edit = edit::Edit::new(self.tree, self.uid);
+        edit.follows = std::mem::take(&mut self.follows);
         let result = change(&mut edit);
         edit.finish(self.journal);
         result

@@ -2,9 +2,9 @@
 
 use hawser_model::{Attrs, Body, Name, NodeId, ObjectId, Place, Seen};
 
-use super::edit::Inode;
+use super::Local;
+use super::edit::{Edit, Inode};
 use super::save::check_attrs;
-use super::{Local, Stop};
 use crate::index::name_key;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, decode_row, load};
@@ -19,12 +19,12 @@ impl Local<'_, '_> {
         attrs: &Attrs,
         held_by: Option<NodeId>,
         basis: Option<Seen>,
-    ) -> Result<Ino, Stop> {
+    ) -> Result<Ino, CallError> {
         let (dir, existing) = self.resolve(at)?;
         require(existing.is_none(), CallError::Exists)?;
         require(body.is_valid() && (held_by.is_none() || matches!(body, Body::File(_))), CallError::Invalid)?;
         check_attrs(attrs)?;
-        let vacated_by = self.vacated_by(&dir, &at.name, body.is_directory())?;
+        let vacated_by = self.vacated_by(&dir, &at.name, !body.is_directory());
         self.keep(&dir);
 
         let ino = self.tree.header.next_ino();
@@ -33,7 +33,8 @@ impl Local<'_, '_> {
         self.edit(|edit| {
             let left = edit.vacancies(&vacated_by, &dir, &at.name);
             if left.is_empty() {
-                return edit.create(Place { parent: dir.members[0], name: at.name.clone() }, inode);
+                edit.create(Place { parent: dir.members[0], name: at.name.clone() }, inode);
+                return;
             }
             let slots = edit.recall(&left);
             edit.respell(&slots, &at.name);
@@ -42,21 +43,21 @@ impl Local<'_, '_> {
         Ok(ino)
     }
 
-    pub fn unlink(&mut self, at: &At) -> Result<(), Stop> {
+    pub fn unlink(&mut self, at: &At) -> Result<(), CallError> {
         let (dir, file) = self.existing(at)?;
         require(!file.is_directory(), CallError::IsDirectory)?;
         self.remove(&dir, &file)
     }
 
-    pub fn remove_dir(&mut self, at: &At) -> Result<(), Stop> {
+    pub fn remove_dir(&mut self, at: &At) -> Result<(), CallError> {
         let (dir, target) = self.existing(at)?;
         require(target.is_directory(), CallError::NotDirectory)?;
         self.require_empty(&target)?;
         self.remove(&dir, &target)
     }
 
-    fn remove(&mut self, dir: &Directory, thing: &Thing) -> Result<(), Stop> {
-        self.require_no_vacancy(dir, &thing.name)?;
+    fn remove(&mut self, dir: &Directory, thing: &Thing) -> Result<(), CallError> {
+        self.end_vacancy(dir, &thing.name);
         self.keep(dir);
         self.mark_unlinked(thing);
         self.edit(|edit| {
@@ -67,12 +68,18 @@ impl Local<'_, '_> {
         Ok(())
     }
 
-    pub fn rename(&mut self, from: &At, to: &At, mode: RenameMode, basis: Option<Seen>) -> Result<Ino, Stop> {
+    pub fn rename(
+        &mut self,
+        from: &At,
+        to: &At,
+        mode: RenameMode,
+        basis: Option<Seen>,
+    ) -> Result<Ino, CallError> {
         let (from_dir, source) = self.existing(from)?;
         let (to_dir, target) = self.resolve(to)?;
         match (mode, target) {
-            (RenameMode::NoReplace, Some(_)) => return Err(CallError::Exists.into()),
-            (RenameMode::Exchange, None) => return Err(CallError::NotFound.into()),
+            (RenameMode::NoReplace, Some(_)) => return Err(CallError::Exists),
+            (RenameMode::Exchange, None) => return Err(CallError::NotFound),
             (_, Some(target)) if target.ino() == source.ino() => {
                 self.respell(&from_dir, &source, &to.name, mode)
             }
@@ -102,15 +109,15 @@ impl Local<'_, '_> {
         (to_dir, name): (&Directory, &Name),
         target: Option<&Thing>,
         basis: Option<Seen>,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), CallError> {
         self.require_outside(to_dir, source)?;
         if let Some(target) = target {
             require(target.is_directory() || !source.is_directory(), CallError::NotDirectory)?;
             require(source.is_directory() || !target.is_directory(), CallError::IsDirectory)?;
             self.require_empty(target)?;
         }
-        self.require_no_vacancy(from_dir, &source.name)?;
-        let vacated_by = self.vacated_by(to_dir, name, source.is_directory() || target.is_some())?;
+        self.end_vacancy(from_dir, &source.name);
+        let vacated_by = self.vacated_by(to_dir, name, !source.is_directory() && target.is_none());
         self.keep(from_dir);
         self.keep(to_dir);
         target.into_iter().for_each(|target| self.mark_unlinked(target));
@@ -148,7 +155,7 @@ impl Local<'_, '_> {
         &mut self,
         (a_dir, a): (&Directory, &Thing),
         (b_dir, b): (&Directory, &Thing),
-    ) -> Result<(), Stop> {
+    ) -> Result<(), CallError> {
         self.require_outside(b_dir, a)?;
         self.require_outside(a_dir, b)?;
         self.keep(a_dir);
@@ -174,12 +181,12 @@ impl Local<'_, '_> {
         let view = self.tree.view();
         let faces = dir.members.iter().flat_map(|member| view.record(*member).faces(*member));
         let removed: Vec<_> = faces.filter(|face| face.removed_by.is_some()).collect();
-        self.edit(|edit| {
-            for face in removed {
-                let slot = edit.slot_of(&face);
-                edit.face(slot).removed_by = None;
-            }
-        });
+        let mut edit = Edit::new(self.tree, self.uid);
+        for face in removed {
+            let slot = edit.slot_of(&face);
+            edit.face(slot).removed_by = None;
+        }
+        edit.finish(self.journal);
     }
 
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {
@@ -204,43 +211,38 @@ impl Local<'_, '_> {
     }
 
     /// The deletes and moves that emptied a directory must reach the log before its removal does.
-    fn require_empty(&self, thing: &Thing) -> Result<(), Stop> {
+    fn require_empty(&mut self, thing: &Thing) -> Result<(), CallError> {
         let view = self.tree.view();
         let members = || thing.faces.iter().filter(|face| face.is_directory()).map(|face| face.seen.object);
         require(!members().any(|member| view.holds_anything(member)), CallError::NotEmpty)?;
         for prefix in members().map(Key::of) {
-            if let Some((_, objects)) =
-                view.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref()).next()
-            {
-                return Err(self.seal_first(decode_row::<Vec<ObjectId>>(Table::Vacancies, &objects)[0]));
+            for (_, row) in view.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref()) {
+                let objects: Vec<ObjectId> = decode_row(Table::Vacancies, &row);
+                self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
             }
         }
         Ok(())
     }
 
-    fn require_no_vacancy(&self, dir: &Directory, name: &Name) -> Result<(), Stop> {
-        self.vacated_by(dir, name, true).map(drop)
+    /// The name is about to be left again, so whatever left it before can no longer come back.
+    fn end_vacancy(&mut self, dir: &Directory, name: &Name) {
+        self.vacated_by(dir, name, false);
     }
 
-    /// The files that this user has just moved or removed from a name, if the call may refill it.
-    fn vacated_by(&self, dir: &Directory, name: &Name, cannot_refill: bool) -> Result<Vec<ObjectId>, Stop> {
+    /// The files that this user has just moved or removed from a name, if the call `refills` it.
+    fn vacated_by(&mut self, dir: &Directory, name: &Name, refills: bool) -> Vec<ObjectId> {
         let view = self.tree.view();
         let row = |member: &ObjectId| {
             load::<Vec<_>>(view.rows, Table::Vacancies, name_key(*member, &view.key(name)))
         };
         let objects: Vec<ObjectId> = dir.members.iter().filter_map(row).flatten().collect();
-        for object in &objects {
-            let slots = view.record(*object).sketch.into_iter().flat_map(|sketch| sketch.slots);
-            if cannot_refill || slots.flat_map(|slot| slot.vacancies).any(|vacancy| vacancy.uid != self.uid) {
-                return Err(self.seal_first(*object));
-            }
+        let slots =
+            objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|sketch| sketch.slots);
+        if refills && slots.flat_map(|slot| slot.vacancies).all(|vacancy| vacancy.uid == self.uid) {
+            return objects;
         }
-        Ok(objects)
-    }
-
-    fn seal_first(&self, object: ObjectId) -> Stop {
-        let draft = self.tree.view().record(object).sketch.and_then(|sketch| sketch.draft);
-        Stop::SealFirst(draft.expect("only a draft has vacancies"))
+        self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
+        Vec::new()
     }
 }
 

@@ -4,6 +4,7 @@
 use hawser_model::{Name, ObjectId, Place, Seen};
 
 use super::edit::{Edit, Inode, SlotRef};
+use crate::face::Face;
 use crate::view::Directory;
 
 /// A slot that has left some name, and which of its vacancies that is.
@@ -23,10 +24,18 @@ impl Edit<'_, '_> {
     /// Brings a file back to the name that it left, to be replaced there. Whatever it has become
     /// meanwhile, usually a backup, goes on as a new object.
     pub fn recall(&mut self, left: &[Left]) -> Vec<SlotRef> {
-        let mut moved: Vec<(Place, Inode)> = Vec::new();
+        // A new object arrives last, which would change the conflict names where it is.
+        for &(slot, _) in left {
+            let Some(face) = self.slot(slot).now.clone() else { continue };
+            let view = self.tree.view();
+            if let (Some(dir), Ok(backup)) = (view.directory_of(face.place.parent), view.thing(face.ino)) {
+                self.pin_around(&dir, &backup);
+            }
+        }
+        let mut moved: Vec<(Face, Inode)> = Vec::new();
         for &(slot, vacancy) in left {
-            if let Some(place) = self.slot(slot).now.as_ref().map(|face| face.place.clone()) {
-                moved.push((place, self.take(&[slot])));
+            if let Some(face) = self.slot(slot).now.clone() {
+                moved.push((face, self.take(&[slot])));
             }
             let face = self.slot(slot).vacancies.split_off(vacancy).swap_remove(0).face;
             let place = face.place.clone();
@@ -35,10 +44,11 @@ impl Edit<'_, '_> {
             self.face(slot).ino = self.tree.header.next_ino();
         }
         // Files that had merged moved together, and make one backup.
-        moved.sort_by_key(|(place, inode)| (place.name.clone(), inode.ino));
-        moved.dedup_by(|(a, _), (b, _)| a.name == b.name);
-        for (place, inode) in moved {
-            self.create(place, inode);
+        moved.sort_by_key(|(face, _)| (face.place.name.clone(), face.ino));
+        moved.dedup_by(|(a, _), (b, _)| a.place.name == b.place.name && a.merges_with(b));
+        for (face, inode) in moved {
+            let backup = self.create(face.place, inode);
+            self.face(backup).pinned_from = face.pinned_from;
         }
         left.iter().map(|(slot, _)| *slot).collect()
     }
@@ -81,7 +91,7 @@ impl Edit<'_, '_> {
                 self.put(&slots, &inode);
             }
             None if same_file && self.can_continue_from(basis) => self.continue_from(basis, place, inode),
-            None => self.create(place, inode),
+            None => _ = self.create(place, inode),
         }
     }
 

@@ -2,9 +2,9 @@
 
 use hawser_model::{AttrChange, Attrs, Body, NodeId, Seen, Time};
 
+use super::Local;
 use super::edit::{Edit, Inode};
 use super::namespace::require;
-use super::{Local, Stop};
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
@@ -18,15 +18,15 @@ const MAX_XATTR_BYTES: usize = 128 * 1024;
 const UNLINKED_SLOTS: u64 = 1 << 16;
 
 impl Local<'_, '_> {
-    pub fn save(&mut self, save: &Save) -> Result<(), Stop> {
+    pub fn save(&mut self, save: &Save) -> Result<(), CallError> {
         require(Body::File(save.content).is_valid(), CallError::Invalid)?;
         let Ok(file) = self.tree.view().thing(save.ino) else { return self.save_unshown(save) };
         match file.leader().body {
             Body::File(content) => {
                 require(save.built_on.is_none_or(|base| base == content), CallError::Changed)?
             }
-            Body::Directory => return Err(CallError::IsDirectory.into()),
-            Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid.into()),
+            Body::Directory => return Err(CallError::IsDirectory),
+            Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid),
         }
         let dir = self.directory_of(&file);
         let usurper = if save.reclaim { self.usurper(&dir, &file) } else { None };
@@ -53,7 +53,7 @@ impl Local<'_, '_> {
     }
 
     /// A save through a handle on a file that is no longer shown.
-    fn save_unshown(&mut self, save: &Save) -> Result<(), Stop> {
+    fn save_unshown(&mut self, save: &Save) -> Result<(), CallError> {
         let view = self.tree.view();
         require(
             load(view.rows, Table::Unlinked, unlinked_key(save.ino)) != Some(save.ino),
@@ -89,7 +89,7 @@ impl Local<'_, '_> {
                     }
                 }
                 None if edit.can_continue_from(basis) => edit.continue_from(basis, place, inode),
-                None => edit.create(place, inode),
+                None => _ = edit.create(place, inode),
             }
         });
         Ok(())
@@ -109,7 +109,12 @@ impl Local<'_, '_> {
         });
     }
 
-    pub fn set_attrs(&mut self, ino: Ino, changes: &[AttrChange], atime: Option<Time>) -> Result<(), Stop> {
+    pub fn set_attrs(
+        &mut self,
+        ino: Ino,
+        changes: &[AttrChange],
+        atime: Option<Time>,
+    ) -> Result<(), CallError> {
         let thing = self.tree.view().thing(ino)?;
         require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
         let mut attrs = thing.leader().attrs.clone();

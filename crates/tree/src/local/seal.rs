@@ -3,16 +3,40 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{Action, AttrChange, ObjectId, Op, Seen};
+use hawser_model::{Action, AttrChange, ObjectId, Op, Place, Seen};
 
+use super::edit::Edit;
 use super::{Draft, Journal};
 use crate::face::Face;
 use crate::sketch::{Before, Sketch, Slot};
 use crate::tree::refresh_arrivals;
+use crate::view::Thing;
 use crate::{DraftId, Tree};
 
 impl Tree<'_> {
+    /// Seals a draft that has been open for a while, unless it has joined another.
+    ///
+    /// Other sites' entries may have made conflict copies of its files meanwhile. Those are pinned,
+    /// because a copy's name comes from its entry, and so would change under the user's eyes.
     pub(super) fn seal(&mut self, id: DraftId, journal: &mut dyn Journal) {
+        let view = self.view();
+        let Some(draft) = view.draft(id) else { return };
+        let slots = draft.objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|s| s.slots);
+        let things = slots.filter(Slot::is_ripe).filter_map(|slot| view.thing(slot.public()?.ino).ok());
+        let copies: Vec<Thing> = things.filter(|thing| !thing.holds_place).collect();
+        if copies.is_empty() {
+            return self.seal_as_it_is(id, journal);
+        }
+        let mut edit = Edit::new(self, draft.uid);
+        edit.urgent = true;
+        for copy in copies {
+            let slots = edit.slots_of(&copy);
+            edit.pin(&slots, &copy.name);
+        }
+        edit.finish(journal);
+    }
+
+    pub(super) fn seal_as_it_is(&mut self, id: DraftId, journal: &mut dyn Journal) {
         let draft = self.take_draft(id);
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         for object in draft.objects {
@@ -65,7 +89,13 @@ impl Tree<'_> {
         let move_from = |from| Action::Move { from, to: place.clone(), pin: face.pinned_from.is_some() };
         let changes = match &slot.before {
             Before::New => {
-                emit(seen, Action::Create { place: place.clone(), body, mtime, attrs });
+                // A copy is made where it wanted to be and then pinned, so that it has its conflict record.
+                let wanted = face.pinned_from.clone().map(|name| Place { name, ..place.clone() });
+                emit(
+                    seen,
+                    Action::Create { place: wanted.clone().unwrap_or(place.clone()), body, mtime, attrs },
+                );
+                wanted.into_iter().for_each(|wanted| emit(seen, move_from(wanted)));
                 Vec::new()
             }
             Before::Shown(before) => {

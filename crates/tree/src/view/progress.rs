@@ -88,6 +88,13 @@ impl View<'_> {
         })
     }
 
+    /// Whether the bytes of a version, or of one made from it, are here.
+    pub fn has_landed(&self, seen: Seen) -> bool {
+        let record = self.record(seen.object);
+        let found = record.object.as_ref().and_then(|object| self.find(object, seen));
+        found.is_some_and(|found| record.has_reached(found.position()))
+    }
+
     /// Whether a version, or one made from it, has landed or been deleted.
     pub fn is_readable(&self, seen: Seen) -> bool {
         let record = self.record(seen.object);
