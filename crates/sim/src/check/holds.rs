@@ -1,0 +1,75 @@
+//! No other site sees a file between a program's open and its last close, unless it called `fsync`.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use hawser_model::{Action, Body, Entry, NodeId, Time};
+use hawser_tree::{Call, Ino, Item};
+
+use super::{Checked, Promise::NoHalfWritten, ensure};
+use crate::shown::describe;
+
+/// One state of a file. No two calls happen at the same time, so even empty files differ.
+type State = (Body, Time);
+
+/// The files that one site has open.
+#[derive(Clone, Default)]
+pub struct Holds {
+    open: BTreeMap<Ino, (BTreeSet<NodeId>, State)>,
+    /// States that are held now, or that were written over while they were.
+    secret: HashSet<State>,
+}
+
+impl Holds {
+    /// Notes a call that succeeded, and the `item` in its reply.
+    pub fn record(&mut self, call: &Call, item: Option<&Item>) {
+        let held_by = match call {
+            Call::Create { held_by, .. } => *held_by,
+            Call::Save(save) => save.held_by,
+            Call::Release { ino, node } => return self.let_go(|held, by| (held, by) == (*ino, *node)),
+            _ => return,
+        };
+        let item = item.expect("creates and saves reply with an item");
+        let mut nodes = self.open.remove(&item.ino).map(|(nodes, _)| nodes).unwrap_or_default();
+        if let Some(node) = held_by {
+            let state = (item.body.clone(), item.mtime);
+            nodes.insert(node);
+            self.secret.insert(state.clone());
+            self.open.insert(item.ino, (nodes, state));
+        }
+    }
+
+    /// The calls that would end every hold.
+    pub fn releases(&self) -> impl Iterator<Item = Call> {
+        self.open
+            .iter()
+            .flat_map(|(&ino, (nodes, _))| nodes.iter().map(move |&node| Call::Release { ino, node }))
+    }
+
+    /// Ends the holds that `ended` picks.
+    pub fn let_go(&mut self, ended: impl Fn(Ino, NodeId) -> bool) {
+        self.open.retain(|ino, (nodes, state)| {
+            nodes.retain(|node| !ended(*ino, *node));
+            if nodes.is_empty() {
+                self.secret.remove(state);
+            }
+            !nodes.is_empty()
+        });
+    }
+
+    /// Checks an entry that the site has just sealed.
+    pub fn check(&self, entry: &Entry) -> Checked {
+        for op in &entry.ops {
+            if let Action::Create { body, mtime, .. } | Action::Write { body, mtime, .. } = &op.action {
+                let secret = self.secret.contains(&(body.clone(), *mtime));
+                ensure!(
+                    !secret,
+                    NoHalfWritten,
+                    "{} publishes {} before its release",
+                    entry.id,
+                    describe(body)
+                );
+            }
+        }
+        Ok(())
+    }
+}

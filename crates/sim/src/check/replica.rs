@@ -1,0 +1,104 @@
+//! A replica shows what the reference does, lists the same conflicts, and claims no more than is true.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use hawser_model::{Attrs, Body, Name, Seen, Time};
+use hawser_tree::{Digest, View};
+
+use super::{Checked, Promise, ensure};
+use crate::history::Path;
+use crate::reference::{Deed, Naming, Thing};
+use crate::shown::{Tree, describe};
+
+/// Compares a site that has no drafts with the reference.
+pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thing>) -> Checked {
+    let mut records = BTreeMap::<_, BTreeSet<_>>::new();
+    for conflict in view.conflicts() {
+        records.entry(conflict.ino).or_default().insert((conflict.kind, conflict.site));
+    }
+    for node in tree.nodes() {
+        let (item, path) = (&node.item, &node.path);
+        let thing = expected.get(&item.seen);
+        let thing =
+            thing.ok_or_else(|| Promise::Reference.broken(format!("{path} should not be in {tree}")))?;
+        let parent = node.at.as_ref().and_then(|at| tree.node(at.dir)).map(|parent| parent.item.seen);
+        let named = node.at.as_ref().is_none_or(|at| match &thing.name {
+            Naming::Holds(name) => at.name == *name,
+            Naming::CopyOf(wanted, deed) => is_copy_name(view, &at.name, wanted, deed),
+        });
+        ensure!(
+            parent == thing.parent && named,
+            Promise::Reference,
+            "{path} is in the wrong place in {tree}"
+        );
+        let time = |mtime: Time| (!item.body.is_directory()).then_some(mtime);
+        let shown = (&item.body, &item.attrs, time(item.mtime), item.is_copy);
+        let right = (&thing.body, &thing.attrs, time(thing.mtime), thing.is_copy);
+        ensure!(shown == right, Promise::Reference, "{path} is {shown:?}, not {right:?}");
+
+        let listed = records.remove(&item.ino).unwrap_or_default();
+        ensure!(listed == thing.records, Promise::Records, "{path} has {listed:?}, not {:?}", thing.records);
+        ensure!(
+            listed.is_empty() || view.has_conflict(item.ino),
+            Promise::Records,
+            "{path} hides its conflict"
+        );
+    }
+    if let Some((_, missing)) =
+        expected.iter().find(|(seen, _)| tree.nodes().all(|node| node.item.seen != **seen))
+    {
+        let (Naming::Holds(name) | Naming::CopyOf(name, _)) = &missing.name;
+        return Err(
+            Promise::Reference.broken(format!("{name}{} is missing from {tree}", describe(&missing.body)))
+        );
+    }
+    let (counted, reached) = (view.totals().items, expected.values().map(|thing| thing.members as u64).sum());
+    ensure!(
+        counted == reached,
+        Promise::ValidTree,
+        "{counted} things are counted, and the root leads to {reached}"
+    );
+    Ok(())
+}
+
+/// `hull (conflict from Skarv 2027-01-04 k3f9).dwg`, with as much of the stem as fits.
+fn is_copy_name(view: &View, name: &Name, wanted: &Name, deed: &Deed) -> bool {
+    let (name, wanted) = (name.to_string(), wanted.to_string());
+    let dot = wanted.rfind('.').filter(|dot| *dot > 0 && wanted.len() - dot <= 16);
+    let (stem, extension) = wanted.split_at(dot.unwrap_or(wanted.len()));
+    let site = view.member(deed.site).expect("all sites know each other").name;
+    let mark = format!(" (conflict from {site} {} ", deed.time.date());
+    name.rsplit_once(&mark).is_some_and(|(start, end)| {
+        let shortened =
+            start.rsplit_once('~').is_some_and(|(start, _)| stem.starts_with(start) && name.len() > 240);
+        (start == stem || shortened) && end.get(4..) == Some(&format!("){extension}"))
+    })
+}
+
+/// All that must be the same at two sites for their trees to be.
+pub type Facts = BTreeMap<Path, (Body, Attrs, Option<Time>, bool)>;
+
+/// The [`Facts`] of a tree.
+pub fn facts(tree: &Tree) -> Facts {
+    let nodes = tree.nodes().map(|node| (node.path.clone(), node.item.clone()));
+    nodes
+        .map(|(path, item)| {
+            let mtime = (!item.body.is_directory()).then_some(item.mtime);
+            (path, (item.body, item.attrs, mtime, item.is_copy))
+        })
+        .collect()
+}
+
+/// Every digest that any site has had.
+#[derive(Default)]
+pub struct Digests(HashMap<Digest, Facts>);
+
+impl Digests {
+    /// Checks that a digest stands for one tree. The converse is checked when the fleet has settled.
+    pub fn check(&mut self, digest: Digest, tree: &Tree) -> Checked {
+        let facts = facts(tree);
+        let first = self.0.entry(digest).or_insert_with(|| facts.clone());
+        ensure!(*first == facts, Promise::Digest, "one digest for {tree} and {first:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Nobody's work is dropped.
+//!
+//! The ledger follows bytes from call to call, as a person watching the users would. It knows
+//! nothing of ids or versions, so it cannot share a mistake with the rules.
+
+use std::collections::{HashMap, HashSet};
+
+use hawser_model::Body;
+use hawser_tree::{Call, RenameMode};
+
+use super::posix::Called;
+use super::{Checked, Promise, ensure};
+use crate::history::SiteIndex;
+use crate::shown::{Tree, describe};
+
+/// One acknowledged save.
+#[derive(Clone, Debug)]
+struct Saved {
+    site: SiteIndex,
+    body: Body,
+    /// Someone who could see it has overwritten or deleted it.
+    replaced: bool,
+    /// Its site has since been restored from an older disk.
+    forgotten: bool,
+}
+
+/// Every save, and what users have done to it.
+#[derive(Default)]
+pub struct Ledger {
+    saves: Vec<Saved>,
+    /// What may be shown in place of some bytes. `None` is a deletion.
+    heirs: HashMap<Body, Vec<Option<Body>>>,
+    /// Bytes that were renamed over another file, which deletes the file that they were in. Nothing need
+    /// stand in for that file's other versions while newer bytes travel.
+    handed_on: HashSet<Body>,
+    /// Bytes that were written over in place, and with what.
+    overwritten: HashMap<Body, Body>,
+    /// Bytes that may be in more files than one, so that overwriting one of them proves nothing.
+    spread: HashSet<Body>,
+}
+
+impl Ledger {
+    /// Notes a call that succeeded.
+    pub fn record(&mut self, site: SiteIndex, called: &Called) {
+        let body_at = |at| called.before.holder(at).map(|node| node.item.body.clone());
+        let placed = match called.call {
+            Call::Create { body, .. } => Some(body.clone()),
+            Call::Save(save) => Some(Body::File(save.content)),
+            Call::Rename { from, .. } => body_at(from),
+            _ => None,
+        };
+        for victim in called.victims() {
+            let old = &victim.item.body;
+            let count = |tree: &Tree| tree.nodes().filter(|node| node.item.body == *old).count();
+            if count(called.after) < count(called.before) || called.unmasked && !called.is_stale() {
+                self.saves
+                    .iter_mut()
+                    .filter(|saved| saved.body == *old)
+                    .for_each(|saved| saved.replaced = true);
+                self.heirs.entry(old.clone()).or_default().push(placed.clone());
+                if let Call::Save(save) = called.call {
+                    self.overwritten.insert(old.clone(), Body::File(save.content));
+                }
+            }
+        }
+        for old in called.predecessors() {
+            self.heirs.entry(old.item.body.clone()).or_default().push(placed.clone());
+        }
+        if let Call::Rename { to, mode, .. } = called.call {
+            let moved = placed.into_iter().chain(body_at(to).filter(|_| *mode == RenameMode::Exchange));
+            let replaces = body_at(to).is_some() || called.predecessors().next().is_some();
+            for body in moved {
+                self.handed_on.extend(replaces.then(|| body.clone()));
+                self.spread.insert(body);
+            }
+        } else if let Some(body) = placed.filter(is_work) {
+            if self.saves.iter().any(|saved| saved.body == body) {
+                self.spread.insert(body.clone());
+            }
+            self.saves.push(Saved { site, body, replaced: false, forgotten: false });
+        }
+    }
+
+    /// How many saves there have been: a point to restore a site to.
+    pub fn mark(&self) -> usize {
+        self.saves.len()
+    }
+
+    /// A site has lost its disk since `mark`. Of its saves since, only those that it had `sent` count.
+    pub fn restore(&mut self, site: SiteIndex, mark: usize, sent: impl Fn(&Body) -> bool) {
+        for saved in self.saves[mark..].iter_mut().filter(|saved| saved.site == site) {
+            saved.forgotten = true;
+            saved.replaced |= !sent(&saved.body);
+        }
+        // Overwrites may have been lost too, and drafts on the old disk may be sealed a second time.
+        self.allow_fallbacks();
+    }
+
+    /// From now on, anything saved so far may come back although it was overwritten.
+    pub fn allow_fallbacks(&mut self) {
+        self.spread.extend(self.saves.iter().map(|saved| saved.body.clone()));
+    }
+
+    /// A site shows each of its own saves, or something that took its place.
+    pub fn check_own_saves(&self, site: SiteIndex, tree: &Tree) -> Checked {
+        for saved in self.saves.iter().filter(|saved| saved.site == site && !saved.forgotten) {
+            let shown = self.stands(&saved.body, tree, &mut Vec::new());
+            ensure!(
+                shown,
+                Promise::OwnSaves,
+                "site {site} saved {}, and shows {tree}",
+                describe(&saved.body)
+            );
+        }
+        Ok(())
+    }
+
+    fn stands<'a>(&'a self, body: &'a Body, tree: &Tree, tried: &mut Vec<&'a Body>) -> bool {
+        if tree.holds(body) {
+            return true;
+        }
+        tried.push(body);
+        let mut heirs = self.heirs.get(body).into_iter().flatten();
+        heirs.any(|heir| {
+            let Some(heir) = heir else { return true };
+            let left_its_file = self.handed_on.contains(body) || self.handed_on.contains(heir);
+            left_its_file || !tried.contains(&heir) && self.stands(heir, tree, tried)
+        })
+    }
+
+    /// In a settled tree every save is visible unless it was replaced, and none that was overwritten is.
+    pub fn check_settled(&self, tree: &Tree, published: impl Fn(&Body) -> bool) -> Checked {
+        for Saved { site, body, replaced, .. } in &self.saves {
+            let (text, shown) = (describe(body), tree.holds(body));
+            ensure!(shown || *replaced, Promise::NoLostSave, "site {site} saved {text}, and all show {tree}");
+            // A save that was deleted before it left its draft has overwritten nothing at other sites.
+            let is_final = |heir: &Body| is_work(heir) && !self.spread.contains(heir) && published(heir);
+            let superseded = !self.spread.contains(body) && self.overwritten.get(body).is_some_and(is_final);
+            ensure!(
+                !(shown && superseded),
+                Promise::NoSupersededSave,
+                "{text} was overwritten, and all show {tree}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Whether `body` can be told from others of its kind.
+fn is_work(body: &Body) -> bool {
+    body.bytes_apart().is_some() || matches!(body, Body::Symlink(_))
+}

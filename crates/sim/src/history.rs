@@ -1,0 +1,157 @@
+//! A history: everything that happens to a fleet, as plain data.
+//!
+//! Any list of steps is a valid history. A step that makes no sense where it stands, such as a
+//! message on a link that is down, does nothing. That is what lets a failure be shrunk by dropping
+//! steps, and be kept as a text file.
+
+use std::fmt;
+use std::str::FromStr;
+
+use hawser_model::NameRules;
+use serde::{Deserialize, Serialize};
+
+/// A site, by its position in the fleet.
+pub type SiteIndex = usize;
+
+/// The site that commits.
+pub const PRIMARY: SiteIndex = 0;
+
+/// A user of a site. Each runs one process, with at most one open file.
+pub type User = u32;
+
+/// Names joined by `/`. `f (conflict from Skarv)` stands for that copy, whatever its date and tag.
+pub type Path = String;
+
+/// The bytes of a file: at most 32, so that they can be their own content id.
+pub type Text = String;
+
+/// What does not change during a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setup {
+    /// How many sites there are, from 2 to 20.
+    pub sites: usize,
+    /// Which names are the same.
+    pub names: NameRules,
+}
+
+/// One thing that happens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// A user acts.
+    Do(SiteIndex, User, Act),
+    /// So many milliseconds pass at a site, and its drafts age.
+    Wait(SiteIndex, u64),
+    /// A site is asked to seal its drafts now.
+    Seal(SiteIndex),
+    /// A site's wall clock is set so many seconds wrong.
+    Skew(SiteIndex, i64),
+
+    /// A link comes up, or starts to carry both ways again.
+    Connect(SiteIndex, SiteIndex),
+    /// A link breaks, and what was on it is lost.
+    Cut(SiteIndex, SiteIndex),
+    /// The second site stops hearing the first, and neither is told.
+    Mute(SiteIndex, SiteIndex),
+    /// At most so many messages travel from the first site to the second.
+    Deliver(SiteIndex, SiteIndex, usize),
+    /// The last message from the first site to the second arrives again.
+    Repeat(SiteIndex, SiteIndex),
+    /// A site ingests again the batch that it got so many batches ago, as after a lost reply.
+    Reingest(SiteIndex, usize),
+    /// Two sites connect and talk until they fall silent. No bytes travel, and the link stays up.
+    Talk(SiteIndex, SiteIndex),
+    /// Two sites talk, trade all bytes that they can, and part.
+    Meet(SiteIndex, SiteIndex),
+
+    /// The first site fetches from the second those of its wants that the mask has bits for.
+    Fetch(SiteIndex, SiteIndex, u8),
+    /// A site lands what it has fetched, however long ago that was.
+    Land(SiteIndex),
+    /// A site drops all bytes that it is not told to keep.
+    Reclaim(SiteIndex),
+    /// A site runs out of space, and gives up the bytes of all deleted files.
+    DiskFull(SiteIndex),
+
+    /// The node that a user works on dies, with its open files.
+    NodeDies(SiteIndex, User),
+    /// Another node of a site takes over its links.
+    NewLeader(SiteIndex),
+    /// All nodes of a site lose power and start again.
+    Restart(SiteIndex),
+    /// A site's rows are copied.
+    Backup(SiteIndex),
+    /// A site other than the primary starts from its last copy, and is not told so.
+    Restore(SiteIndex),
+
+    /// All files are closed, all faults end, and the fleet runs until it is quiet.
+    Settle,
+}
+
+/// What a user does. It may fail, if POSIX says that it must.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Act {
+    /// Makes a directory.
+    Mkdir(Path),
+    /// Makes a symbolic link with the given target.
+    Symlink(Path, Text),
+    /// Makes a named pipe.
+    Mkfifo(Path),
+    /// Removes a directory.
+    Rmdir(Path),
+    /// Removes anything else.
+    Unlink(Path),
+    /// Renames, replacing what has the new name.
+    Rename(Path, Path),
+    /// Renames unless the new name is taken.
+    RenameNew(Path, Path),
+    /// Exchanges two names.
+    Swap(Path, Path),
+    /// Sets the mode.
+    Chmod(Path, u16),
+    /// Sets the owner and the group.
+    Chown(Path, u32),
+    /// Sets the modification time, in seconds.
+    Touch(Path, i64),
+    /// Sets or removes an extended attribute.
+    Xattr(Path, String, Option<Text>),
+
+    /// Loads a file into an editor, whose saves under that path are based on it from then on.
+    Load(Path),
+    /// Opens a file for writing, and creates it if need be.
+    Open(Path),
+    /// Writes the open file and closes a descriptor of it, which may not be the last.
+    Close(Text),
+    /// Writes the open file and calls `fsync`.
+    Fsync(Text),
+    /// Lets go of the open file.
+    Release,
+    /// `Open`, `Close` and `Release`.
+    Write(Path, Text),
+}
+
+/// A fleet and what happens to it. As text it is one line for each, in RON.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct History {
+    /// The fleet.
+    pub setup: Setup,
+    /// What happens. A final [`Step::Settle`] is implied.
+    pub steps: Vec<Step>,
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:?}", (self.setup.sites, self.setup.names))?;
+        self.steps.iter().try_for_each(|step| writeln!(f, "{step:?}"))
+    }
+}
+
+impl FromStr for History {
+    type Err = ron::error::SpannedError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut lines =
+            text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with("//"));
+        let (sites, names) = ron::from_str(lines.next().unwrap_or_default())?;
+        Ok(Self { setup: Setup { sites, names }, steps: lines.map(ron::from_str).collect::<Result<_, _>>()? })
+    }
+}

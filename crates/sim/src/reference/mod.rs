@@ -1,0 +1,164 @@
+//! The naive replica: start from nothing, apply the committed entries, then the tentative ones.
+//!
+//! It is the oracle for every faster method, so it shares no code with `hawser-tree`, keeps every
+//! version in memory and has no index. [`rules`] is the table of `docs/conflicts.md`, and [`show`]
+//! works out what a site shows from the definition.
+
+mod rules;
+mod show;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Attrs, Body, Entry, Genesis, Name, ObjectId, Place, SiteId, Time, VersionId};
+use hawser_tree::ConflictKind;
+
+pub use rules::Rule;
+pub use show::{Naming, Thing};
+
+/// The replicated tree after some entries.
+pub struct Reference {
+    lines: Vec<Line>,
+    versions: BTreeMap<VersionId, Version>,
+    /// Where each version was after the committed entries alone.
+    committed: BTreeMap<VersionId, Place>,
+    /// The rule that decided each operation, in order.
+    pub fired: Vec<Rule>,
+}
+
+/// A directory, a file, or one fork of a file.
+#[derive(Clone)]
+struct Line {
+    object: ObjectId,
+    head: VersionId,
+    place: Place,
+    /// The operation that brought it to its place.
+    arrival: Deed,
+    /// The name that it wanted, if it is a pinned copy.
+    pinned_from: Option<Name>,
+    attrs: Attrs,
+    /// The last time set on a version that was no longer the head.
+    late_touch: Option<(VersionId, Time)>,
+    records: BTreeSet<(ConflictKind, SiteId)>,
+}
+
+struct Version {
+    /// An index into `Reference::lines`.
+    line: usize,
+    parent: Option<VersionId>,
+    body: Body,
+    mtime: Time,
+    made: Deed,
+    dismissed_by: Option<SiteId>,
+}
+
+/// When an operation was applied, and whose it was.
+#[derive(Clone, Copy)]
+pub struct Deed {
+    order: usize,
+    /// The author's site.
+    pub site: SiteId,
+    /// The author's clock.
+    pub time: Time,
+}
+
+impl Reference {
+    /// Applies `committed` in the order given, and then `tentative` by timestamp.
+    pub fn replay<'a>(
+        genesis: &Genesis,
+        committed: impl Iterator<Item = &'a Entry>,
+        tentative: impl Iterator<Item = &'a Entry>,
+    ) -> Self {
+        let mut tentative: Vec<&Entry> = tentative.collect();
+        tentative.sort_by_key(|entry| (entry.lamport, entry.id.origin));
+
+        let mut tree = Self {
+            lines: Vec::new(),
+            versions: BTreeMap::new(),
+            committed: BTreeMap::new(),
+            fired: Vec::new(),
+        };
+        let (uid, gid) = genesis.root_owner;
+        let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
+        let founded = Deed { order: 0, site: genesis.primary.id, time: Time(0) };
+        tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, Attrs::new(0o755, uid, gid), founded);
+        tree.add_version(ObjectId::ROOT.0, 0, None, &Body::Directory, Time(0), founded);
+
+        committed.for_each(|entry| tree.redo(entry));
+        let places = tree.versions.iter().map(|(id, version)| (*id, tree.lines[version.line].place.clone()));
+        tree.committed = places.collect();
+        tentative.into_iter().for_each(|entry| tree.redo(entry));
+        tree
+    }
+
+    /// Whether the committed entries alone have a version at `place`, and its ancestors where they are.
+    pub fn is_committed(&self, version: VersionId, place: &Place) -> bool {
+        self.committed.get(&version) == Some(place)
+            && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
+    }
+
+    fn redo(&mut self, entry: &Entry) {
+        for op in &entry.ops {
+            let rule = self.apply(
+                op,
+                Deed { order: self.fired.len() + 1, site: entry.id.origin.site, time: entry.time() },
+            );
+            self.fired.push(rule);
+        }
+    }
+
+    fn begin_line(
+        &mut self,
+        object: ObjectId,
+        head: VersionId,
+        place: Place,
+        attrs: Attrs,
+        arrival: Deed,
+    ) -> usize {
+        let records = BTreeSet::new();
+        self.lines.push(Line {
+            object,
+            head,
+            place,
+            arrival,
+            pinned_from: None,
+            attrs,
+            late_touch: None,
+            records,
+        });
+        self.lines.len() - 1
+    }
+
+    fn add_version(
+        &mut self,
+        id: VersionId,
+        line: usize,
+        parent: Option<VersionId>,
+        body: &Body,
+        mtime: Time,
+        made: Deed,
+    ) {
+        let earlier = self
+            .versions
+            .insert(id, Version { line, parent, body: body.clone(), mtime, made, dismissed_by: None });
+        assert!(earlier.is_none(), "two operations make the version {id}");
+        self.lines[line].head = id;
+    }
+
+    /// A version, and those that it was made from.
+    fn ancestry(&self, version: VersionId) -> impl Iterator<Item = VersionId> {
+        std::iter::successors(Some(version), |version| self.versions[version].parent)
+    }
+
+    /// A directory, and those that it is in, deleted or not. The root is left out.
+    fn ancestors(&self, directory: ObjectId) -> impl Iterator<Item = &Line> {
+        let line_of = |directory: ObjectId| &self.lines[self.versions[&directory.0].line];
+        let chain =
+            std::iter::successors(Some(line_of(directory)), move |line| Some(line_of(line.place.parent)));
+        chain.take_while(|line| line.object != ObjectId::ROOT)
+    }
+
+    /// Who deleted the newest version of a line.
+    fn deleter(&self, line: &Line) -> Option<SiteId> {
+        self.versions[&line.head].dismissed_by
+    }
+}

@@ -1,0 +1,154 @@
+//! What each operation does to a tree that may not be as its author saw it.
+
+use hawser_model::{Action, Op, Place, VersionId};
+use hawser_tree::ConflictKind::*;
+
+use super::{Deed, Reference};
+
+macro_rules! rules {
+    ($($rule:ident => $name:literal,)+) => {
+        /// One row of the table.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rule { $(#[doc = $name] $rule,)+ }
+
+        impl Rule {
+            /// The name of every rule.
+            pub const NAMES: &[&str] = &[$($name,)+];
+        }
+    };
+}
+
+rules! {
+    Create => "rule: create",
+    CreateInDeleted => "rule: create revives deleted parents",
+    Write => "rule: write",
+    WriteOnFork => "rule: write follows its version to a fork",
+    WriteForks => "rule: write forks",
+    WriteRevives => "rule: write revives",
+    Move => "rule: move",
+    Pin => "rule: move pins a copy",
+    MoveRevives => "rule: move revives",
+    MoveKeepsDirectory => "rule: move in place keeps a deleted directory",
+    MoveAlreadyDone => "rule: move already done",
+    MoveMetMove => "rule: move skipped, moved elsewhere",
+    MoveMetCycle => "rule: move skipped, cycle",
+    MoveMetHiddenCycle => "rule: move skipped, cycle through a deleted directory",
+    Delete => "rule: delete",
+    DeleteAlreadyDone => "rule: delete already done",
+    DeleteMetEdit => "rule: delete keeps an edited file",
+    DeleteMetMove => "rule: delete keeps a moved thing",
+    DeleteMetContents => "rule: delete keeps a directory that is not empty",
+    SetAttrs => "rule: set attributes",
+    Stored => "rule: stored",
+    Dropped => "rule: dropped",
+}
+
+impl Rule {
+    /// Its name in a tally.
+    pub fn name(self) -> &'static str {
+        Self::NAMES[self as usize]
+    }
+}
+
+impl Reference {
+    pub(super) fn apply(&mut self, Op { seen, action }: &Op, deed: Deed) -> Rule {
+        if let Action::Create { place, body, mtime, attrs } = action {
+            let line = self.begin_line(seen.object, seen.version, place.clone(), attrs.clone(), deed);
+            self.add_version(seen.version, line, None, body, *mtime, deed);
+            let buried = self.ancestors(place.parent).any(|above| self.deleter(above).is_some());
+            return if buried { Rule::CreateInDeleted } else { Rule::Create };
+        }
+        // An operation finds its file by the version that its author saw.
+        let index = self.versions[&seen.version].line;
+        let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
+        match action {
+            Action::Write { version, body, mtime } => {
+                let forks = line.head != seen.version;
+                let index = if forks {
+                    self.begin_line(line.object, *version, line.place, line.attrs, deed)
+                } else {
+                    index
+                };
+                self.add_version(*version, index, Some(seen.version), body, *mtime, deed);
+                if let Some(deleter) = deleter {
+                    self.lines[index].arrival = deed;
+                    self.lines[index].records.insert((EditDelete, deleter));
+                }
+                match (forks, deleter) {
+                    (true, _) => Rule::WriteForks,
+                    (false, Some(_)) => Rule::WriteRevives,
+                    (false, None) if index != self.versions[&seen.object.0].line => Rule::WriteOnFork,
+                    (false, None) => Rule::Write,
+                }
+            }
+            Action::Move { from, to, pin } => self.relocate(index, from, to, *pin, deed),
+            Action::Delete { from } => self.delete(index, seen.version, from, deed),
+            Action::SetAttrs(changes) => {
+                for change in changes {
+                    match self.lines[index].attrs.apply(change) {
+                        Some(time) if line.head != seen.version => {
+                            self.lines[index].late_touch = Some((seen.version, time))
+                        }
+                        Some(time) => self.versions.get_mut(&seen.version).expect("found above").mtime = time,
+                        None => {}
+                    }
+                }
+                Rule::SetAttrs
+            }
+            Action::Stored | Action::Create { .. } => Rule::Stored,
+            Action::Dropped => Rule::Dropped,
+        }
+    }
+
+    fn relocate(&mut self, index: usize, from: &Place, to: &Place, pin: bool, deed: Deed) -> Rule {
+        let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
+        if from == to && deleter.is_none() || from != to && line.place == *to {
+            return Rule::MoveAlreadyDone;
+        }
+        if let Some(deleter) = deleter {
+            self.versions
+                .values_mut()
+                .filter(|version| version.line == index)
+                .for_each(|v| v.dismissed_by = None);
+            self.lines[index].records.insert((if from == to { DirectoryKept } else { MoveDelete }, deleter));
+            if from == to {
+                return Rule::MoveKeepsDirectory;
+            }
+        } else if line.place != *from {
+            self.lines[index].records.extend((!pin).then_some((MoveMove, deed.site)));
+            return Rule::MoveMetMove;
+        }
+        if self.ancestors(to.parent).any(|above| above.object == line.object) {
+            self.lines[index].records.insert((MoveCycle, deed.site));
+            let mut between = self.ancestors(to.parent).take_while(|above| above.object != line.object);
+            let hidden = between.any(|above| self.deleter(above).is_some());
+            return if hidden { Rule::MoveMetHiddenCycle } else { Rule::MoveMetCycle };
+        }
+        let line = &mut self.lines[index];
+        (line.place, line.arrival, line.pinned_from) = (to.clone(), deed, pin.then(|| from.name.clone()));
+        match (deleter, pin) {
+            (Some(_), _) => Rule::MoveRevives,
+            (None, true) => Rule::Pin,
+            (None, false) => Rule::Move,
+        }
+    }
+
+    fn delete(&mut self, index: usize, seen: VersionId, from: &Place, deed: Deed) -> Rule {
+        let line = self.lines[index].clone();
+        if self.deleter(&line).is_some() {
+            return Rule::DeleteAlreadyDone;
+        }
+        if line.place != *from {
+            self.lines[index].records.insert((MoveDelete, deed.site));
+            return Rule::DeleteMetMove;
+        }
+        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed.site);
+        if line.head != seen {
+            self.lines[index].records.insert((EditDelete, deed.site));
+            return Rule::DeleteMetEdit;
+        }
+        let occupied =
+            self.lines.iter().any(|inner| inner.place.parent == line.object && self.deleter(inner).is_none());
+        if occupied { Rule::DeleteMetContents } else { Rule::Delete }
+    }
+}

@@ -1,0 +1,131 @@
+//! What a site shows of the replicated tree, given which versions' bytes it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Attrs, Body, Name, NameRules, ObjectId, Seen, SiteId, Time, VersionId};
+use hawser_tree::ConflictKind::{self, *};
+
+use super::{Deed, Line, Reference};
+
+/// What one name stands for.
+pub struct Thing {
+    /// The directory that it is in.
+    pub parent: Option<Seen>,
+    pub name: Naming,
+    pub body: Body,
+    pub mtime: Time,
+    pub attrs: Attrs,
+    pub is_copy: bool,
+    /// How many files or directories have merged into it.
+    pub members: usize,
+    /// A newer version has been made than the one shown.
+    pub outdated: bool,
+    pub records: BTreeSet<(ConflictKind, SiteId)>,
+}
+
+/// How a thing is named.
+pub enum Naming {
+    /// It has the name that it wants.
+    Holds(Name),
+    /// It is a conflict copy of this name, which this operation gave it.
+    CopyOf(Name, Deed),
+}
+
+impl Reference {
+    /// Every shown thing, by the version of the first of its members.
+    pub fn show(&self, rules: NameRules, is_here: impl Fn(Seen) -> bool) -> BTreeMap<Seen, Thing> {
+        let shown = self.shown_versions(is_here);
+        let root = ObjectId::ROOT.0;
+        let mut things = BTreeMap::new();
+        let mut unlisted = vec![(None, vec![root], true)];
+        while let Some((parent, members, holds)) = unlisted.pop() {
+            let seen = self.seen(members[0]);
+            things.insert(seen, self.thing(parent, &members, holds));
+
+            let mut places = BTreeMap::<_, Vec<VersionId>>::new();
+            for &child in shown.iter().filter(|child| members.contains(&self.line(**child).place.parent.0)) {
+                places.entry(rules.key(self.line(child).place.name.as_bytes())).or_default().push(child);
+            }
+            for rivals in places.into_values() {
+                let merged = self.merge(rivals).into_iter().enumerate();
+                unlisted.extend(merged.map(|(rank, members)| (Some(seen), members, rank == 0)));
+            }
+        }
+        let reached: usize = things.values().map(|thing| thing.members).sum();
+        assert_eq!(reached, shown.len() + 1, "the rules have made an orphan or a cycle");
+        things
+    }
+
+    /// A version is shown if its bytes are here, it is not dismissed, and nothing made from it is here
+    /// or dismissed. A dismissed directory is shown while something in it is.
+    fn shown_versions(&self, is_here: impl Fn(Seen) -> bool) -> BTreeSet<VersionId> {
+        let here = |id: &VersionId| is_here(self.seen(*id));
+        let mut shown: BTreeSet<VersionId> = self.versions.keys().copied().filter(here).collect();
+        for (id, version) in &self.versions {
+            if version.dismissed_by.is_some() || here(id) {
+                let hidden = self.ancestry(*id).skip(usize::from(version.dismissed_by.is_none()));
+                hidden.for_each(|id| _ = shown.remove(&id));
+            }
+        }
+        let above = shown.iter().flat_map(|id| self.ancestors(self.line(*id).place.parent));
+        let above: Vec<VersionId> = above.map(|directory| directory.head).collect();
+        shown.extend(above);
+        shown.remove(&ObjectId::ROOT.0);
+        shown
+    }
+
+    /// Directories merge and so do equal files, if the same people may read them. A directory comes
+    /// first, or else the first to arrive.
+    fn merge(&self, mut rivals: Vec<VersionId>) -> Vec<Vec<VersionId>> {
+        rivals.sort_by_key(|id| (!self.versions[id].body.is_directory(), self.line(*id).arrival.order));
+        let looks = |id: VersionId| {
+            let Attrs { mode, uid, gid, xattrs } = &self.line(id).attrs;
+            let acls: Vec<_> = xattrs.iter().filter(|(name, _)| !name.starts_with(b"user.")).collect();
+            (&self.versions[&id].body, mode, uid, gid, acls)
+        };
+        let mut things: Vec<Vec<VersionId>> = Vec::new();
+        for rival in rivals {
+            match things.iter_mut().find(|thing| looks(thing[0]) == looks(rival)) {
+                Some(thing) => thing.push(rival),
+                None => things.push(vec![rival]),
+            }
+        }
+        things
+    }
+
+    fn thing(&self, parent: Option<Seen>, members: &[VersionId], holds: bool) -> Thing {
+        let (first, line, version) = (members[0], self.line(members[0]), &self.versions[&members[0]]);
+        let forked = self.lines.iter().filter(|other| other.object == line.object).count() > 1;
+        let clash = if forked { EditEdit } else { SameName };
+        let mut records = BTreeSet::from_iter((!holds).then_some((clash, line.arrival.site)));
+        for &member in members {
+            let line = self.line(member);
+            records.extend(&line.records);
+            records.extend(self.deleter(line).map(|deleter| (DirectoryKept, deleter)));
+            records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
+        }
+        let name = line.place.name.clone();
+        Thing {
+            parent,
+            name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, line.arrival) },
+            body: version.body.clone(),
+            mtime: line
+                .late_touch
+                .filter(|(touched, _)| *touched == first)
+                .map_or(version.mtime, |(_, time)| time),
+            attrs: line.attrs.clone(),
+            is_copy: !holds || line.pinned_from.is_some(),
+            members: members.len(),
+            outdated: line.head != first,
+            records,
+        }
+    }
+
+    fn line(&self, version: VersionId) -> &Line {
+        &self.lines[self.versions[&version].line]
+    }
+
+    fn seen(&self, version: VersionId) -> Seen {
+        Seen { object: self.line(version).object, version }
+    }
+}

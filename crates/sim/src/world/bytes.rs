@@ -1,0 +1,77 @@
+//! Content, which travels apart from the log and only from a site that has it.
+
+use std::collections::HashSet;
+
+use hawser_replica::Command;
+
+use super::World;
+use crate::check::{Checked, Promise::Bytes, ensure};
+use crate::history::{PRIMARY, SiteIndex};
+use crate::shown::describe;
+
+impl World {
+    pub(super) fn fetch(&mut self, site: SiteIndex, from: SiteIndex, mask: u8) {
+        let wants: Vec<_> = self.view(site).wants(None).collect();
+        for (index, want) in wants.into_iter().enumerate() {
+            let available =
+                [site, from].iter().any(|holder| self.sites[*holder].bytes.contains(&want.content));
+            let site = &mut self.sites[site];
+            if mask >> (index % 8) & 1 == 1 && available && !site.fetched.contains(&(want.seen, want.content))
+            {
+                site.bytes.insert(want.content);
+                site.fetched.push((want.seen, want.content));
+            }
+        }
+    }
+
+    /// Says whether there was anything to land.
+    pub(super) fn land(&mut self, site: SiteIndex) -> Checked<bool> {
+        let versions: Vec<_> = self.sites[site].fetched.drain(..).map(|(seen, _)| seen).collect();
+        if versions.is_empty() {
+            return Ok(false);
+        }
+        let superseded = |seen: &hawser_model::Seen| {
+            self.view(site).wants_of(seen.object).iter().all(|want| want.seen != *seen)
+        };
+        self.tally
+            .count_if(versions.iter().any(superseded), "fault: bytes landed after they were superseded");
+        self.order(site, Command::Land(versions)).map(|()| true)
+    }
+
+    pub(super) fn reclaim(&mut self, index: SiteIndex) -> Checked {
+        let view = self.view(index);
+        let retained = view.retained(None).flat_map(|(_, contents)| contents).map(|(content, _)| content);
+        let mut keep: HashSet<_> = retained.collect();
+        let site = &mut self.sites[index];
+        keep.extend(site.fetched.iter().map(|(_, content)| *content));
+        self.ashore.extend(site.bytes.iter().filter(|_| index == PRIMARY));
+        if !site.restored {
+            self.tally.count_if(!site.bytes.is_subset(&keep), "bytes: reclaimed");
+            site.bytes.retain(|content| keep.contains(content));
+        }
+        self.check_bytes(index)
+    }
+
+    pub(super) fn discard(&mut self, site: SiteIndex) -> Checked {
+        self.ledger.allow_fallbacks();
+        let objects = self.view(site).retained(None).map(|(object, _)| object).collect();
+        self.order(site, Command::Discard(objects))?;
+        self.reclaim(site)
+    }
+
+    /// A site never waits on the network for a read.
+    pub(super) fn check_bytes(&self, index: SiteIndex) -> Checked {
+        let site = &self.sites[index];
+        for node in site.shown.nodes() {
+            let readable = node.item.body.bytes_apart().is_none_or(|content| site.bytes.contains(&content));
+            ensure!(
+                readable,
+                Bytes,
+                "site {index} shows {}{} without its bytes",
+                node.path,
+                describe(&node.item.body)
+            );
+        }
+        Ok(())
+    }
+}

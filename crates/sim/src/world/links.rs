@@ -1,0 +1,161 @@
+//! Links between sites. Each carries encoded messages in order, until it is cut.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hawser_model::codec;
+use hawser_replica::{Command, Log, MAX_MESSAGE_BYTES, Message};
+
+use super::World;
+use crate::check::{Checked, Promise::Protocol, ensure};
+use crate::history::{PRIMARY, SiteIndex};
+
+/// How many messages a lane takes before its sender has to wait.
+const LANE_MESSAGES: usize = 4;
+
+/// No exchange needs nearly so many rounds. One that does is going round in circles.
+const MAX_ROUNDS: usize = 500;
+
+/// Longer than anti-entropy waits for anything.
+const PATIENCE: Duration = Duration::from_secs(7);
+
+/// One direction of a link.
+#[derive(Default)]
+pub struct Lane {
+    queue: VecDeque<Vec<u8>>,
+    last: Option<Vec<u8>>,
+    pub muted: bool,
+}
+
+impl World {
+    /// The sites that `site` has a link to.
+    pub fn peers(&self, site: SiteIndex) -> impl Iterator<Item = SiteIndex> {
+        self.lanes.range((site, 0)..(site + 1, 0)).map(|((_, peer), _)| *peer)
+    }
+
+    pub(super) fn connect(&mut self, a: SiteIndex, b: SiteIndex) {
+        for (from, to) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+            if !self.lanes.contains_key(&(from, to)) {
+                let peer = self.sites[to].id;
+                self.sites[from].exchange.handle_connected(self.elapsed, peer);
+            }
+            self.lanes.entry((from, to)).or_default().muted = false;
+        }
+    }
+
+    pub(super) fn cut(&mut self, a: SiteIndex, b: SiteIndex) {
+        for (from, to) in [(a, b), (b, a)] {
+            if let Some(lane) = self.lanes.remove(&(from, to)) {
+                self.tally.count_if(!lane.queue.is_empty(), "fault: exchange broken half-way");
+                let peer = self.sites[to].id;
+                self.sites[from].exchange.handle_disconnected(peer);
+            }
+        }
+    }
+
+    pub(super) fn cut_all(&mut self, site: SiteIndex) {
+        (0..self.sites.len()).for_each(|peer| self.cut(site, peer));
+    }
+
+    /// Delivers at most `limit` messages, and says whether there were any.
+    pub(super) fn deliver(&mut self, from: SiteIndex, to: SiteIndex, limit: usize) -> Checked<bool> {
+        for count in 0..limit {
+            self.fill(from, to)?;
+            let lane = self.lanes.get_mut(&(from, to)).filter(|lane| !lane.muted);
+            let Some(bytes) =
+                lane.and_then(|lane| lane.queue.pop_front().inspect(|bytes| lane.last = Some(bytes.clone())))
+            else {
+                return Ok(count > 0);
+            };
+            let refusal = self.receive(from, to, &bytes)?;
+            ensure!(
+                refusal.is_none(),
+                Protocol,
+                "site {to} refused site {from}: {}",
+                refusal.unwrap_or_default()
+            );
+        }
+        Ok(limit > 0)
+    }
+
+    /// A lane never repeats itself, so the receiver may hang up. It may do nothing worse.
+    pub(super) fn repeat(&mut self, from: SiteIndex, to: SiteIndex) -> Checked {
+        if let Some(bytes) = self.lanes.get(&(from, to)).and_then(|lane| lane.last.clone()) {
+            self.tally.count("fault: duplicated message");
+            if self.receive(from, to, &bytes)?.is_some() {
+                self.cut(from, to);
+            }
+        }
+        Ok(())
+    }
+
+    /// Delivers on all of `lanes` until none has anything to say.
+    pub(super) fn talk(&mut self, lanes: &[(SiteIndex, SiteIndex)]) -> Checked {
+        let mut waited = false;
+        for _ in 0..MAX_ROUNDS {
+            let mut busy = false;
+            for &(from, to) in lanes {
+                busy |= self.deliver(from, to, LANE_MESSAGES)?;
+            }
+            if !busy && waited {
+                return Ok(());
+            } else if !busy {
+                self.pass(PATIENCE)?;
+            }
+            waited = !busy;
+        }
+        Err(Protocol.broken("the sites never stop talking"))
+    }
+
+    pub(super) fn pass(&mut self, span: Duration) -> Checked {
+        self.elapsed += span;
+        self.open_epoch()
+    }
+
+    fn open_epoch(&mut self) -> Checked {
+        let due = |world: &Self| {
+            let primary = &world.sites[PRIMARY];
+            primary.exchange.epoch_is_due(world.elapsed, &Log::new(&primary.disk.rows))
+        };
+        while due(self) {
+            self.tally.count("log: epoch opened");
+            self.order(PRIMARY, Command::OpenEpoch)?;
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, from: SiteIndex, to: SiteIndex) -> Checked {
+        let (peer, site) = (self.sites[to].id, &mut self.sites[from]);
+        let Some(lane) = self.lanes.get_mut(&(from, to)) else { return Ok(()) };
+        let log = Log::new(&site.disk.rows);
+        while lane.queue.len() < LANE_MESSAGES
+            && let Some(message) = site.exchange.poll_message(self.elapsed, &log, peer)
+        {
+            let bytes = codec::encode(&message);
+            ensure!(bytes.len() <= MAX_MESSAGE_BYTES, Protocol, "a message has {} bytes", bytes.len());
+            lane.queue.push_back(bytes);
+        }
+        Ok(())
+    }
+
+    /// Hands a message to its receiver, and returns the reason if it is refused.
+    fn receive(&mut self, from: SiteIndex, to: SiteIndex, bytes: &[u8]) -> Checked<Option<String>> {
+        let message: Message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
+        let (peer, site) = (self.sites[from].id, &mut self.sites[to]);
+        let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
+        ensure!(
+            site.exchange.forks().next().is_none(),
+            Protocol,
+            "site {to} sees a fork where there is none"
+        );
+        let refusal = match handled {
+            Ok(Some(batch)) => {
+                site.batches.push(batch.clone());
+                self.execute(to, Command::Ingest(batch))?.err().map(|refusal| refusal.to_string())
+            }
+            Ok(None) => None,
+            Err(error) => Some(error.to_string()),
+        };
+        Ok(refusal)
+    }
+}

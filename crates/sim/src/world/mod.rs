@@ -1,0 +1,217 @@
+//! The simulated fleet, and what each step of a history does to it.
+
+mod bytes;
+mod links;
+mod settle;
+mod site;
+mod users;
+mod watch;
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use hawser_model::{Content, FleetChange, FleetId, Genesis, Origin, Time};
+use hawser_replica::{Command, Exchange};
+use hawser_tree::View;
+use hawser_tree::storage::MemoryRows;
+
+use crate::check::logs::Archive;
+use crate::check::replica::Digests;
+use crate::check::saves::Ledger;
+use crate::check::{Checked, Promise};
+use crate::history::{PRIMARY, Setup, SiteIndex, Step};
+use crate::shown::Tree;
+use crate::tally::Tally;
+use links::Lane;
+pub use site::signing_key;
+use site::{Backup, Site};
+
+/// 2027-01-04, when every history starts.
+const EPOCH_SECONDS: i64 = 1_799_020_800;
+
+/// A fleet, with the checkers that watch it.
+pub struct World {
+    sites: Vec<Site>,
+    /// By sender and receiver. A link is two lanes.
+    lanes: BTreeMap<(SiteIndex, SiteIndex), Lane>,
+    /// Monotonic time, which only anti-entropy sees.
+    elapsed: Duration,
+    /// Makes every reading of a wall clock differ.
+    commands: u32,
+    archive: Archive,
+    ledger: Ledger,
+    digests: Digests,
+    /// What the primary has held, and has since reclaimed.
+    ashore: HashSet<Content>,
+    /// The only site that has changed the tree since the fleet last settled.
+    writer: Option<SiteIndex>,
+    /// Somebody has acted without having seen all that was done before.
+    concurrent: bool,
+    tally: Tally,
+}
+
+impl World {
+    /// A fleet with an empty tree, whose sites all know each other and have no links up.
+    pub fn new(setup: Setup) -> Checked<Self> {
+        let mut world = Self {
+            sites: (0..setup.sites).map(Site::new).collect(),
+            lanes: BTreeMap::new(),
+            elapsed: Duration::ZERO,
+            commands: 0,
+            archive: Archive::default(),
+            ledger: Ledger::default(),
+            digests: Digests::default(),
+            ashore: HashSet::new(),
+            writer: None,
+            concurrent: false,
+            tally: Tally::of_one_seed(),
+        };
+        let primary = world.sites[PRIMARY].member(PRIMARY);
+        let genesis = Genesis { fleet: FleetId([7; 16]), names: setup.names, primary, root_owner: (0, 0) };
+        for index in 0..setup.sites {
+            let (site, nonce) = (world.sites[index].member(index), world.new_origin(index));
+            world.order(index, Command::Start { genesis: genesis.clone(), site: site.clone(), nonce })?;
+            if index != PRIMARY {
+                world.order(PRIMARY, Command::Fleet(FleetChange::Admit(site)))?;
+            }
+        }
+        (1..setup.sites).try_for_each(|site| world.step(&Step::Meet(PRIMARY, site)))?;
+        Ok(world)
+    }
+
+    /// What a site shows.
+    pub fn shown(&self, site: SiteIndex) -> &Tree {
+        &self.sites[site].shown
+    }
+
+    /// A site's rows.
+    pub fn rows(&self, site: SiteIndex) -> &MemoryRows {
+        &self.sites[site].disk.rows
+    }
+
+    /// A view of a site's rows.
+    pub fn view(&self, site: SiteIndex) -> View<'_> {
+        View::new(self.rows(site))
+    }
+
+    /// What has happened so far.
+    pub fn into_tally(mut self) -> Tally {
+        self.tally_rules();
+        self.tally.count_if(!self.concurrent, "seeds without concurrency");
+        self.tally
+    }
+
+    /// Lives through one step.
+    pub fn step(&mut self, step: &Step) -> Checked {
+        self.tally.count("steps");
+        self.pass(Duration::from_millis(100))?;
+        match *step {
+            Step::Do(site, user, ref act) => self.act(site, user, act)?,
+            Step::Wait(site, elapsed_ms) => {
+                self.pass(Duration::from_millis(elapsed_ms))?;
+                self.order(site, Command::Tick { elapsed_ms })?;
+            }
+            Step::Seal(site) => self.order(site, Command::Seal)?,
+            Step::Skew(site, seconds) => {
+                self.tally.count("fault: wrong clock");
+                self.sites[site].skew_seconds = seconds;
+            }
+
+            Step::Connect(a, b) => self.connect(a, b),
+            Step::Cut(a, b) => self.cut(a, b),
+            Step::Mute(from, to) => {
+                let lane = self.lanes.get_mut(&(from, to)).map(|lane| lane.muted = true);
+                self.tally.count_if(lane.is_some(), "fault: one-way cut");
+            }
+            Step::Deliver(from, to, limit) => drop(self.deliver(from, to, limit)?),
+            Step::Repeat(from, to) => self.repeat(from, to)?,
+            Step::Reingest(site, age) => {
+                if let Some(batch) = self.sites[site].batches.iter().rev().nth(age) {
+                    self.tally.count("fault: batch ingested twice");
+                    self.order(site, Command::Ingest(batch.clone()))?;
+                }
+            }
+            Step::Talk(a, b) => {
+                self.connect(a, b);
+                self.talk(&[(a, b), (b, a)])?;
+            }
+            Step::Meet(a, b) => self.meet(a, b)?,
+
+            Step::Fetch(site, from, mask) => self.fetch(site, from, mask),
+            Step::Land(site) => drop(self.land(site)?),
+            Step::Reclaim(site) => self.reclaim(site)?,
+            Step::DiskFull(site) => self.discard(site)?,
+
+            Step::NodeDies(site, user) => {
+                self.tally.count("fault: node died");
+                let node = users::node_of(user);
+                self.sites[site].processes.retain(|user, _| users::node_of(*user) != node);
+                self.order(site, Command::NodeGone(node))?;
+            }
+            Step::NewLeader(site) => self.new_leader(site, false)?,
+            Step::Restart(site) => self.restart(site)?,
+            Step::Backup(site) => {
+                let site = &mut self.sites[site];
+                site.backup = Some(Backup {
+                    disk: site.disk.clone(),
+                    bytes: site.bytes.clone(),
+                    mark: self.ledger.mark(),
+                });
+            }
+            Step::Restore(site) => self.restore(site)?,
+            Step::Settle => self.settle()?,
+        }
+        Ok(())
+    }
+
+    fn new_leader(&mut self, site: SiteIndex, cold: bool) -> Checked {
+        self.cut_all(site);
+        self.sites[site].exchange = Exchange::new(self.sites[site].key.clone(), self.elapsed);
+        self.sites[site].fetched.clear();
+        let nonce = self.new_origin(site);
+        self.order(site, Command::Restart { nonce, cold })
+    }
+
+    fn restart(&mut self, site: SiteIndex) -> Checked {
+        self.tally.count(if site == PRIMARY { "fault: primary restarted" } else { "fault: site restarted" });
+        self.sites[site].processes.clear();
+        self.sites[site].batches.clear();
+        self.new_leader(site, true)?;
+        (0..2).try_for_each(|user| self.order(site, Command::NodeGone(users::node_of(user))))
+    }
+
+    /// The site keeps its newer bytes. Losing the only copy of a version calls for an administrator.
+    fn restore(&mut self, index: SiteIndex) -> Checked {
+        let site = &mut self.sites[index];
+        let Some(Backup { disk, bytes, mark }) = site.backup.take().filter(|_| index != PRIMARY) else {
+            return Ok(());
+        };
+        self.tally.count("fault: site restored from an old disk");
+        site.bytes.extend(bytes);
+        site.shown = Tree::read(&View::new(&disk.rows))?;
+        (site.disk, site.restored, self.concurrent) = (disk, true, true);
+
+        let sites = &self.sites;
+        self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
+        self.ledger.restore(index, mark, |body| self.archive.publishes(body));
+        self.restart(index)
+    }
+
+    /// Nonces follow no order, as random ones would not.
+    fn new_origin(&mut self, site: SiteIndex) -> u32 {
+        let nonce = (self.archive.origins.len() as u32 + 1).wrapping_mul(0x9e37_79b9);
+        self.archive.origins.push(Origin { site: self.sites[site].id, nonce });
+        nonce
+    }
+
+    fn wall_clock(&self, site: SiteIndex) -> Time {
+        let seconds = EPOCH_SECONDS + self.sites[site].skew_seconds + self.elapsed.as_secs() as i64;
+        Time::from_parts(seconds, self.commands)
+    }
+
+    /// Executes a command that has no reason to fail.
+    fn order(&mut self, site: SiteIndex, command: Command) -> Checked {
+        let reply = self.execute(site, command)?;
+        reply.map(drop).map_err(|refusal| Promise::Protocol.broken(format!("site {site} refused: {refusal}")))
+    }
+}

@@ -1,0 +1,120 @@
+//! The end of all faults, and the promises that hold from then on.
+
+use hawser_replica::{Command, Log};
+
+use super::World;
+use crate::check::replica::facts;
+use crate::check::{Checked, Promise::*, ensure};
+use crate::history::{PRIMARY, SiteIndex};
+
+/// A little more than any draft may wait for the rest of a save.
+const DRAFT_MS: u64 = 2_100;
+
+impl World {
+    pub(super) fn meet(&mut self, a: SiteIndex, b: SiteIndex) -> Checked {
+        self.connect(a, b);
+        loop {
+            self.talk(&[(a, b), (b, a)])?;
+            self.fetch(a, b, u8::MAX);
+            self.fetch(b, a, u8::MAX);
+            if !(self.land(a)? | self.land(b)?) {
+                self.cut(a, b);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Links that are up stay as they are, so anti-entropy must recover from whatever state it is in.
+    /// The new ones form a tree, so most sites hear from the primary only through others.
+    pub(super) fn settle(&mut self) -> Checked {
+        let sites = 0..self.sites.len();
+        for site in sites.clone() {
+            let users: Vec<_> = self.sites[site].processes.keys().copied().collect();
+            users.into_iter().try_for_each(|user| self.release(site, user))?;
+            self.order(site, Command::Tick { elapsed_ms: DRAFT_MS })?;
+            ensure!(
+                self.view(site).drafts().is_empty(),
+                Convergence,
+                "site {site} keeps a draft for too long"
+            );
+            self.connect(site, site / 2);
+        }
+        self.lanes.values_mut().for_each(|lane| lane.muted = false);
+        let lanes: Vec<_> = self.lanes.keys().copied().collect();
+        loop {
+            let commands = self.commands;
+            self.talk(&lanes)?;
+            for site in sites.clone() {
+                self.fetch_from_all(site);
+                self.land(site)?;
+            }
+            if commands == self.commands {
+                break;
+            }
+        }
+        lanes.into_iter().for_each(|(a, b)| self.cut(a, b));
+        sites.clone().try_for_each(|site| self.check_converged(site))?;
+        self.sites.iter_mut().for_each(|site| site.restored = false);
+        self.writer = None;
+
+        self.ledger.check_settled(self.shown(PRIMARY), |body| self.archive.publishes(body))?;
+        let conflicts = self.view(PRIMARY).conflicts();
+        let copies = self.shown(PRIMARY).nodes().any(|node| node.item.is_copy);
+        ensure!(self.concurrent || conflicts.is_empty() && !copies, NoNeedlessConflict, "{conflicts:?}");
+        Ok(())
+    }
+
+    fn fetch_from_all(&mut self, site: SiteIndex) {
+        if self.view(site).wants(None).next().is_some() {
+            (0..self.sites.len()).for_each(|from| self.fetch(site, from, u8::MAX));
+        }
+    }
+
+    fn check_converged(&self, site: SiteIndex) -> Checked {
+        let (view, log, primary) = (self.view(site), Log::new(self.rows(site)), self.view(PRIMARY));
+        let (tree, theirs) = (self.shown(site), self.shown(PRIMARY));
+        let want = view.wants(None).next();
+        ensure!(want.is_none(), Bytes, "site {site} wants {want:?}, which no site has");
+        let same_log = self.sites[site].disk.held == self.sites[PRIMARY].disk.held;
+        ensure!(
+            same_log && log.tentative_entries() == 0,
+            Convergence,
+            "site {site} never gets the whole log"
+        );
+        ensure!(
+            facts(tree) == facts(theirs),
+            Convergence,
+            "site {site} shows {tree}, and the primary {theirs}"
+        );
+
+        let totals = view.totals();
+        ensure!(
+            totals.digest == primary.totals().digest,
+            Digest,
+            "site {site} has the same tree and another digest"
+        );
+        let idle =
+            [totals.incoming_files, totals.incoming_bytes, totals.unstored_files, totals.outgoing_bytes]
+                == [0; 4];
+        ensure!(
+            idle && view.unstored().next().is_none(),
+            Convergence,
+            "site {site} has work left: {totals:?}"
+        );
+        for node in tree.nodes() {
+            let done = log.is_committed(node.item.ino) == Ok(true) && !view.is_incoming(node.item.ino);
+            ensure!(done, Convergence, "site {site} never calls {} committed", node.path);
+        }
+        let records = |view: &hawser_tree::View| {
+            let records = view.conflicts().into_iter();
+            let mut records: Vec<_> = records
+                .map(|c| format!("{:?}", (c.kind, c.path, c.copy_path, c.wanted, c.site, c.uid, c.time)))
+                .collect();
+            records.sort();
+            records
+        };
+        let (ours, theirs) = (records(&view), records(&primary));
+        ensure!(ours == theirs, Records, "site {site} lists {ours:?}, and the primary {theirs:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! Users, who turn acts into calls as the file system's adapter does.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
+use hawser_replica::{Command, Reply};
+use hawser_tree::{Call, Item, RenameMode, Save};
+
+use super::World;
+use crate::check::Checked;
+use crate::history::{Act, Path, SiteIndex, User};
+use crate::shown::content;
+
+/// What one user's process remembers.
+#[derive(Default)]
+pub struct Process {
+    /// The version last loaded or saved under each path that it has loaded.
+    loaded: BTreeMap<Path, Seen>,
+    /// Its open file, as it last saw it, and the path that it opened.
+    pub open: Option<(Item, Path)>,
+}
+
+/// The node that a user works on. Some users share one.
+pub fn node_of(user: User) -> NodeId {
+    NodeId(u64::from(user % 2))
+}
+
+impl World {
+    pub(super) fn act(&mut self, site: SiteIndex, user: User, act: &Act) -> Checked {
+        let tree = &self.sites[site].shown;
+        let basis = |path: &Path| self.sites[site].processes.get(&user)?.loaded.get(path).copied();
+        let create = |path: &Path, body: Body, held_by| {
+            let attrs = Attrs::new(if body.is_directory() { 0o755 } else { 0o644 }, 0, 0);
+            Some(Call::Create { at: tree.resolve(path)?, body, attrs, held_by, basis: basis(path) })
+        };
+        let rename = |from: &Path, to: &Path, mode| {
+            Some(Call::Rename { from: tree.resolve(from)?, to: tree.resolve(to)?, mode, basis: basis(to) })
+        };
+        let set = |path: &Path, changes: &[AttrChange]| {
+            Some(Call::SetAttrs { ino: tree.find(path)?.item.ino, changes: changes.to_vec(), atime: None })
+        };
+        let call = match act {
+            Act::Mkdir(path) => create(path, Body::Directory, None),
+            Act::Symlink(path, target) => create(path, Body::Symlink(format!("to {target}").into()), None),
+            Act::Mkfifo(path) => create(path, Body::Special(Special::Fifo), None),
+            Act::Rmdir(path) => tree.resolve(path).map(Call::RemoveDir),
+            Act::Unlink(path) => tree.resolve(path).map(Call::Unlink),
+            Act::Rename(from, to) => rename(from, to, RenameMode::Replace),
+            Act::RenameNew(from, to) => rename(from, to, RenameMode::NoReplace),
+            Act::Swap(from, to) => rename(from, to, RenameMode::Exchange),
+            Act::Chmod(path, mode) => set(path, &[AttrChange::Mode(*mode)]),
+            Act::Chown(path, id) => set(path, &[AttrChange::Uid(*id), AttrChange::Gid(*id)]),
+            Act::Touch(path, seconds) => set(path, &[AttrChange::Mtime(Time::from_parts(*seconds, 0))]),
+            Act::Xattr(path, name, value) => set(
+                path,
+                &[AttrChange::Xattr { name: name.clone().into(), value: value.clone().map(Into::into) }],
+            ),
+            Act::Load(path) => {
+                let loaded = tree.find(path).map(|node| (path.clone(), node.item.seen));
+                self.process(site, user).loaded.extend(loaded);
+                return Ok(());
+            }
+            Act::Open(path) => {
+                let create = create(path, Body::File(Content::EMPTY), Some(node_of(user)));
+                return self.open(site, user, path, create);
+            }
+            Act::Close(text) => return self.save(site, user, content(text), Some(node_of(user))),
+            Act::Fsync(text) => return self.save(site, user, content(text), None),
+            Act::Release => return self.release(site, user),
+            Act::Write(path, text) => {
+                let acts = [Act::Open(path.clone()), Act::Close(text.clone()), Act::Release];
+                return acts.iter().try_for_each(|act| self.act(site, user, act));
+            }
+        };
+        let Some(call) = call else { return Ok(()) };
+        if let (Some(item), Act::Rename(_, to) | Act::RenameNew(_, to)) = (self.call(site, user, call)?, act)
+        {
+            self.process(site, user).saved(to, &item);
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, site: SiteIndex, user: User, path: &Path, create: Option<Call>) -> Checked {
+        let existing = self.sites[site].shown.find(path).map(|node| node.item.clone());
+        if self.process(site, user).open.is_some() {
+            self.release(site, user)?;
+            return self.act(site, user, &Act::Open(path.clone()));
+        }
+        let item = match (existing, create) {
+            (Some(item), _) => Some(item).filter(|item| item.body.kind() == Kind::File),
+            (None, Some(create)) => {
+                let item = self.call(site, user, create)?;
+                item.inspect(|item| self.process(site, user).saved(path, item))
+            }
+            (None, None) => None,
+        };
+        self.process(site, user).open = item.map(|item| (item, path.clone()));
+        Ok(())
+    }
+
+    fn save(&mut self, site: SiteIndex, user: User, content: Content, held_by: Option<NodeId>) -> Checked {
+        let Some((opened, path)) = self.process(site, user).open.clone() else { return Ok(()) };
+        let loaded = self.process(site, user).loaded.get(&path).copied();
+        let shown = self.sites[site].shown.node(opened.ino);
+        let save = Save {
+            ino: opened.ino,
+            content,
+            mtime: self.wall_clock(site),
+            built_on: None,
+            basis: Some(loaded.filter(|_| shown.is_some()).unwrap_or(opened.seen)),
+            held_by,
+            reclaim: shown.is_some_and(|node| node.item.is_copy && !opened.is_copy),
+        };
+        self.tally.count_if(shown.is_none(), "call: save through an old handle");
+        self.sites[site].bytes.insert(content);
+        if let Some(item) = self.call(site, user, Call::Save(save))? {
+            self.process(site, user).saved(&path, &item);
+            self.process(site, user).open = Some((item, path));
+        }
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self, site: SiteIndex, user: User) -> Checked {
+        let Some((item, _)) = self.process(site, user).open.take() else { return Ok(()) };
+        let node = node_of(user);
+        let mut neighbours = self.sites[site].processes.iter().filter(|(other, _)| node_of(**other) == node);
+        if !neighbours.any(|(_, process)| process.open.as_ref().is_some_and(|open| open.0.ino == item.ino)) {
+            self.call(site, user, Call::Release { ino: item.ino, node })?;
+        }
+        Ok(())
+    }
+
+    fn call(&mut self, site: SiteIndex, uid: User, call: Call) -> Checked<Option<Item>> {
+        Ok(match self.execute(site, Command::Call { uid, call })? {
+            Ok(Reply::Item(item)) => Some(item),
+            Ok(Reply::Done) | Err(_) => None,
+        })
+    }
+
+    fn process(&mut self, site: SiteIndex, user: User) -> &mut Process {
+        self.sites[site].processes.entry(user).or_default()
+    }
+}
+
+impl Process {
+    fn saved(&mut self, path: &Path, item: &Item) {
+        self.loaded.entry(path.clone()).and_modify(|seen| *seen = item.seen);
+    }
+}

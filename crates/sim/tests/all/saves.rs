@@ -1,0 +1,131 @@
+//! However a program saves, other sites get one new version of the same file.
+
+use hawser_sim::history::{Act, Step};
+use hawser_sim::programs::Program;
+
+use crate::story::*;
+
+/// Runs `test` with what each program does to save `f.dwg`, and the backup that it leaves.
+fn for_each_program(test: impl Fn(&[Act], &[&str])) {
+    for program in Program::ALL {
+        println!("{program:?}");
+        let backup = program.backup("f.dwg").map(|name| name + "=old");
+        test(&program.save("f.dwg", "new"), backup.as_deref().as_slice());
+    }
+}
+
+#[test]
+fn a_save_forks_against_a_concurrent_edit_under_the_real_name() {
+    for_each_program(|save, backup| {
+        let race = Race { before: &[write("f.dwg", "old")], skarv: save, terne: &[write("f.dwg", "terne")] };
+        let tree = [&["f.dwg=new", "f (conflict from Terne).dwg=terne"], backup].concat();
+        race.skarv_first().ends_with(&tree, &["edit-edit f.dwg: Terne"]);
+        let tree = [&["f.dwg=terne", "f (conflict from Skarv).dwg=new"], backup].concat();
+        race.terne_first().ends_with(&tree, &["edit-edit f.dwg: Skarv"]);
+    });
+}
+
+#[test]
+fn a_save_follows_a_concurrent_rename() {
+    for_each_program(|save, backup| {
+        Race { before: &[write("f.dwg", "old")], skarv: save, terne: &[mv("f.dwg", "g.dwg")] }
+            .either_way_ends_with(&[&["g.dwg=new"], backup].concat(), &[]);
+    });
+}
+
+#[test]
+fn a_save_survives_a_concurrent_delete() {
+    for_each_program(|save, backup| {
+        Race { before: &[write("f.dwg", "old")], skarv: save, terne: &[rm("f.dwg")] }
+            .either_way_ends_with(&[&["f.dwg=new"], backup].concat(), &["edit-delete f.dwg: Terne"]);
+    });
+}
+
+#[test]
+fn other_sites_never_see_the_name_missing_or_half_written() {
+    for_each_program(|save, _| {
+        let mut story = Story::after(&[write("f.dwg", "old")]);
+        for act in save {
+            story =
+                story.begin(SKARV, std::slice::from_ref(act)).step(Step::Wait(SKARV, 100)).meet(SKARV, TERNE);
+            let shown = story.0.shown(TERNE).listing();
+            assert!(
+                shown.iter().any(|line| line == "f.dwg=old" || line == "f.dwg=new"),
+                "after {act:?}: {shown:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_save_is_sent_with_the_previous_version_as_its_base() {
+    for_each_program(|save, _| {
+        let story = Story::after(&[write("f.dwg", "old")]).at(SKARV, save).step(Step::Talk(SKARV, TERNE));
+        let want =
+            story.0.view(TERNE).wants(None).find(|want| want.place.name.as_bytes() == b"f.dwg").unwrap();
+        assert_eq!(want.base, Some(hawser_sim::shown::content("old")));
+    });
+}
+
+#[test]
+fn a_stale_editor_takes_the_name_and_keeps_the_version_that_it_had_not_seen() {
+    for_each_program(|save, backup| {
+        let story = Story::after(&[write("f.dwg", "old")])
+            .at(SKARV, &[Act::Load("f.dwg".into())])
+            .at(TERNE, &[write("f.dwg", "terne")])
+            .settle()
+            .at(SKARV, save)
+            .settle();
+        let shown = story.0.shown(BERGEN).listing();
+        let kept = shown.iter().filter(|line| !line.starts_with("f.dwg.bak")).collect::<Vec<_>>();
+        assert_eq!(kept, ["f (conflict from Terne).dwg=terne", "f.dwg=new"]);
+        assert_eq!(shown.len(), 2 + backup.len());
+    });
+}
+
+#[test]
+fn a_save_through_an_old_handle_is_a_concurrent_edit() {
+    let opened = || Story::after(&[write("f", "old")]).begin(SKARV, &[Act::Open("f".into())]);
+    let save = [Act::Close("skarv".into()), Act::Release];
+    let story = opened().at(TERNE, &[write("f", "terne")]).meet(SKARV, TERNE).at(SKARV, &save).settle();
+    story.ends_with(&["f=skarv", "f (conflict from Terne)=terne"], &["edit-edit f: Terne"]);
+    let story = opened().at(TERNE, &[rm("f")]).meet(SKARV, TERNE).at(SKARV, &save).settle();
+    story.ends_with(&["f=skarv"], &["edit-delete f: Terne"]);
+}
+
+#[test]
+fn two_editors_that_keep_saving_make_one_copy_between_them() {
+    let load = [Act::Load("f".into())];
+    for program in [Program::InPlace, Program::Git, Program::Word, Program::Vim] {
+        let mut story = Story::after(&[write("f", "old")]).at(SKARV, &load).at(TERNE, &load);
+        for round in 1..=5 {
+            story = story.at(SKARV, &program.save("f", &format!("skarv {round}"))).settle();
+            story = story.at(TERNE, &program.save("f", &format!("terne {round}"))).settle();
+        }
+        story.shows(BERGEN, &["f=terne 5", "f (conflict from Skarv)=skarv 5"]);
+    }
+}
+
+#[test]
+fn an_open_file_is_published_by_fsync_release_or_the_death_of_its_node() {
+    let closed = || {
+        let story = Story::after(&[]).at(SKARV, &[Act::Open("f".into()), Act::Close("half".into())]);
+        story.meet(SKARV, TERNE).shows(TERNE, &[])
+    };
+    closed().at(SKARV, &[Act::Fsync("synced".into())]).meet(SKARV, TERNE).shows(TERNE, &["f=synced"]);
+    for end in [Step::Do(SKARV, 0, Act::Release), Step::NodeDies(SKARV, 0), Step::Restart(SKARV)] {
+        closed().step(end).at(SKARV, &[]).meet(SKARV, TERNE).shows(TERNE, &["f=half"]);
+    }
+}
+
+#[test]
+fn a_site_restored_from_an_old_disk_gets_back_what_it_had_sent() {
+    Story::after(&[write("f", "old")])
+        .step(Step::Backup(SKARV))
+        .at(SKARV, &[write("sent", "first life")])
+        .meet(SKARV, TERNE)
+        .step(Step::Restore(SKARV))
+        .at(SKARV, &[write("later", "second life")])
+        .commit(&[SKARV, TERNE])
+        .ends_with(&["f=old", "sent=first life", "later=second life"], &[]);
+}

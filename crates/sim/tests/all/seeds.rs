@@ -1,0 +1,37 @@
+//! Random histories, and the ones that once found a bug.
+
+use std::fs;
+use std::path::Path;
+
+use hawser_sim::history::History;
+
+#[test]
+fn thousands_of_seeds_keep_every_promise_and_reach_every_rule() {
+    let report = hawser_sim::run_seeds(0..3_000, 1);
+    if let Some(failure) = report.failures.into_iter().next() {
+        panic!("{}", failure.shrunk());
+    }
+    println!("{}", report.tally);
+    assert_eq!(report.tally.unreached(), [""; 0], "these never happened");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_history() {
+    for seed in 0..20 {
+        assert_eq!(hawser_sim::run_seed(seed).unwrap(), hawser_sim::run_seed(seed).unwrap());
+    }
+}
+
+#[test]
+fn histories_that_once_failed_now_pass() {
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/histories")).unwrap();
+    let failures: Vec<String> = files
+        .map(|file| file.unwrap().path())
+        .filter_map(|path| {
+            let history: History = fs::read_to_string(&path).unwrap().parse().unwrap();
+            assert_eq!(history.to_string().parse(), Ok(history.clone()));
+            hawser_sim::replay(&history).err().map(|violation| format!("{}: {violation}", path.display()))
+        })
+        .collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
