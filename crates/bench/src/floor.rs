@@ -17,7 +17,7 @@ pub struct Change {
 
 /// The size of `changes`, compressed in solid pieces against the old versions.
 pub fn compressed_bytes(changes: impl Iterator<Item = Change>) -> Result<u64> {
-    let (mut changes, mut total) = (changes.peekable(), 0);
+    let (mut changes, mut total) = (changes.filter(|change| !change.new.is_empty()).peekable(), 0);
     while changes.peek().is_some() {
         let dir = tempfile::tempdir()?;
         let create = |name| std::fs::File::create(dir.path().join(name)).map(BufWriter::new);

@@ -44,7 +44,7 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Size {
-    /// 20,000 files; 10,000 operations on shore and 2,000 at sea. Its floor is too short for a fair ratio.
+    /// 15,000 files; 7,500 operations on shore and 1,500 at sea. Its floor is too short for a fair ratio.
     Quick,
     /// 100,000 files; 50,000 operations on shore and 10,000 at sea.
     Standard,
@@ -60,7 +60,7 @@ struct Counts {
 impl Size {
     fn counts(self) -> Counts {
         let (files, shore_operations, vessel_operations, quiet_seconds) = match self {
-            Self::Quick => (20_000, 10_000, 2_000, 10),
+            Self::Quick => (15_000, 7_500, 1_500, 10),
             Self::Standard => (100_000, 50_000, 10_000, 40),
         };
         Counts { files, shore_operations, vessel_operations, quiet: Duration::from_secs(quiet_seconds) }

@@ -15,7 +15,7 @@ use super::project::{FileSpec, Folder, Project, Side};
 use crate::floor::Change;
 
 /// With the share of new files below, this makes an operation leave about 800 compressed bytes.
-const MEDIAN_EDIT_BYTES: f64 = 300.0;
+const MEDIAN_EDIT_BYTES: f64 = 360.0;
 
 /// A project as one side has changed it. Files and folders keep their numbers, and new ones follow.
 pub struct Shift {
