@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test
+.PHONY: setup test demo demo-stop
 
 setup:
 	scripts/setup
@@ -8,4 +8,12 @@ setup:
 test: setup
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+	cargo build --workspace --bin hawser
 	cargo test --workspace
+
+demo: setup
+	cargo build --release --bin hawser
+	@scripts/demo
+
+demo-stop:
+	@scripts/demo stop
