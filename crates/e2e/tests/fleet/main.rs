@@ -1,10 +1,18 @@
 //! Real fleets, used through their mounts and the `hawser` command.
 
 mod by_hand;
+mod commit;
+mod conflicts;
+mod crashes;
 mod data_directory;
+mod demo;
+mod editors;
 mod interface;
+mod links;
 mod nodes;
 mod office;
+mod offline;
 mod relaying;
 mod restores;
+mod save_patterns;
 mod trust;
