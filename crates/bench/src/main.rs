@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod floor;
+mod fresh_reads;
 mod measure;
 mod workload;
 
@@ -27,6 +28,8 @@ struct Arguments {
 enum Benchmark {
     /// The main job: a vessel returns, and all sites reach the same tree while people keep working.
     CatchUp(catch_up::Arguments),
+    /// Opens and saves of popular files on all nodes of one site, also as a node fails.
+    FreshReads(fresh_reads::Arguments),
 }
 
 /// What every benchmark is given.
@@ -44,5 +47,6 @@ fn main() -> anyhow::Result<()> {
     println!("seed {}", run.seed);
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
+        Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
     }
 }

@@ -19,6 +19,11 @@ impl Latencies {
         result
     }
 
+    /// Adds the calls that another client timed.
+    pub fn absorb(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// The time in milliseconds that `share` of the calls stayed within.
     pub fn quantile_ms(&self, share: f64) -> f64 {
         let mut sorted = self.0.clone();

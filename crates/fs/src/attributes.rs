@@ -203,10 +203,12 @@ impl FileSystem {
     /// The value of an extended attribute.
     pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         check_namespace(name)?;
-        let rows = self.0.site.fresh().await;
         if name != STATE_XATTR {
+            let rows = self.0.site.fresh().await;
             return self.current(&rows, ino).await?.attrs.xattrs.remove(name).ok_or(Errno::NODATA);
         }
+        // Once any node has said `committed`, none may say otherwise.
+        self.0.site.confirmed().await;
         let unsaved = match self.0.files.get(ino) {
             Some(file) => file.state.lock().await.unsaved.is_some(),
             None => false,

@@ -32,12 +32,14 @@ pub enum Service {
     Raft,
     /// Snapshots for a node that is far behind.
     Snapshot,
-    /// Requests to the leader.
+    /// Requests to store file bytes.
     Site,
-    /// File bytes.
+    /// Requests for file bytes.
     Content,
     /// Questions for the node that holds the links to other sites.
     Gateway,
+    /// A writer's questions to the nodes that read under a lease.
+    Lease,
 }
 
 /// A node, and where it listens.

@@ -102,7 +102,7 @@ impl Node {
     }
 
     pub(crate) async fn fresh(&self) -> Result<hawser_site::View, String> {
-        tokio::time::timeout(MAJORITY_LIMIT, self.site.fresh()).await.map_err(|_| NO_MAJORITY.to_owned())
+        tokio::time::timeout(MAJORITY_LIMIT, self.site.confirmed()).await.map_err(|_| NO_MAJORITY.to_owned())
     }
 
     /// Why the mount is not usable yet.

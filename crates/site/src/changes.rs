@@ -1,6 +1,6 @@
 //! How what the state machine has applied reaches the rest of the node.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use hawser_model::NodeId;
 use hawser_tree::Event;
@@ -44,11 +44,21 @@ impl Changes {
     }
 }
 
+/// A copy of what the site shows that answers without asking it: the kernel's.
+///
+/// It may keep nothing for longer than [`crate::Site::lease_left`].
+pub trait Cache: Send + Sync {
+    /// Drops what `change`, which [`crate::Site::view`] already shows, has made wrong. The site log
+    /// waits for this, so it must not wait for any call.
+    fn changed(&self, change: &Change);
+}
+
 /// Written by the state machine, and read by everyone.
 pub(crate) struct Published {
     view: RwLock<View>,
     positions: watch::Sender<Position>,
     changes: broadcast::Sender<Change>,
+    cache: RwLock<Option<Weak<dyn Cache>>>,
     /// Notified when the view may hold fewer locks than before.
     pub locks_changed: Notify,
 }
@@ -59,6 +69,7 @@ impl Published {
             view: RwLock::default(),
             positions: watch::Sender::default(),
             changes: broadcast::Sender::new(QUEUED_BATCHES),
+            cache: RwLock::default(),
             locks_changed: Notify::new(),
         }
     }
@@ -75,10 +86,18 @@ impl Published {
         Changes(self.changes.subscribe())
     }
 
+    pub fn attach(&self, cache: Weak<dyn Cache>) {
+        *self.cache.write() = Some(cache);
+    }
+
     pub fn publish(&self, view: View, change: Option<Change>) {
         let position = view.position;
-        // Outside the lock, since the last view of a replaced store removes its files.
+        // Dropped outside the lock, since the last view of a replaced store removes its files.
         let previous = std::mem::replace(&mut *self.view.write(), view);
+        let cache = self.cache.read().as_ref().and_then(Weak::upgrade);
+        if let (Some(cache), Some(change)) = (cache, &change) {
+            cache.changed(change);
+        }
         self.positions.send_replace(position);
         if let Some(change) = change {
             let _ = self.changes.send(change);

@@ -10,6 +10,7 @@
 mod bytes;
 mod changes;
 mod duties;
+mod leases;
 mod locks;
 mod machine;
 mod order;
@@ -18,28 +19,27 @@ mod start;
 pub mod testing;
 mod view;
 
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
 
+use ::bytes::Bytes;
 use hawser_model::{NodeId, codec};
-use hawser_net::{Net, NodeAddr};
+use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::{SiteLog, SubmitError};
 use hawser_tree::{Call, CallError, Item};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 pub use bytes::BytesError;
-pub use changes::{Applied, Change, Changes};
+pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};
 use order::{Answer, Order, Stamped};
 pub use start::{Config, StartError, found};
 pub use view::View;
-
-/// How long the kernel may cache in a site of one node, where every call passes through it.
-const CACHE_ALONE: Duration = Duration::from_secs(1);
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
@@ -51,6 +51,7 @@ struct Shared {
     log: SiteLog,
     published: Arc<changes::Published>,
     holdings: locks::Holdings,
+    leases: leases::Leases,
     keeper: bytes::Keeper,
     /// One permit: a local call then never has more than one slice of remote work ahead of it.
     remote_turn: Semaphore,
@@ -77,29 +78,24 @@ impl Site {
         item_of(self.execute(Command::Call { uid, call }).await)
     }
 
-    /// Executes `command`. On return it is durable on a majority, and [`Self::view`] includes it.
+    /// Executes `command`. On return it is durable on a majority, and every node shows it.
     pub async fn execute(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
-        self.submit(Order::Replica(command)).await.into_reply()
+        self.submit_and_show(Order::Replica(command)).await.into_reply()
     }
 
-    /// Like [`Self::execute`], for a slice of other sites' work. Slices go one at a time.
+    /// Executes a slice of other sites' work. Slices go one at a time. On return it is durable on a
+    /// majority, and this node shows it.
     pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
+        self.ready().await;
         let _turn = self.0.remote_turn.acquire().await;
-        self.execute(command).await
+        self.submit(Order::Replica(command)).await.into_reply()
     }
 
     /// Whether this is the first time that any node of the site has claimed `key`.
     pub async fn claim(&self, key: [u8; 16]) -> bool {
         self.ready().await;
         matches!(self.submit(Order::Claim(key)).await, Answer::Claimed)
-    }
-
-    /// A view that includes every change that had returned, on any node, when this was called.
-    pub async fn fresh(&self) -> View {
-        self.ready().await;
-        or_wait(self.0.log.barrier().await).await;
-        self.view()
     }
 
     /// What this node has applied. All of it is durable on a majority, but there may be more.
@@ -109,9 +105,9 @@ impl Site {
         self.0.published.view()
     }
 
-    /// How long the kernel may keep what a later view says, if it is told of [`Self::changes`].
-    pub fn cache_for(&self) -> Duration {
-        if self.0.log.group().borrow().nodes.len() == 1 { CACHE_ALONE } else { Duration::ZERO }
+    /// Has `cache` told of every change before any call can learn that this node has applied it.
+    pub fn attach(&self, cache: Weak<dyn Cache>) {
+        self.0.published.attach(cache);
     }
 
     /// What is applied on this node from now on.
@@ -142,6 +138,17 @@ impl Site {
     /// The site log, for changing its members and for recovery.
     pub fn log(&self) -> &SiteLog {
         &self.0.log
+    }
+
+    async fn submit_and_show(&self, order: Order) -> Answer {
+        let answer = self.submit(order).await;
+        self.wait_for_tenants().await;
+        answer
+    }
+
+    /// `None` if the node cannot be reached, or is not understood.
+    async fn ask<T: DeserializeOwned>(&self, to: &NodeAddr, service: Service, request: Bytes) -> Option<T> {
+        codec::decode(&self.0.net.call(to, service, request).await.ok()?).ok()
     }
 
     async fn submit(&self, order: Order) -> Answer {

@@ -7,6 +7,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{CallError, Event, Ino};
 use serde::{Deserialize, Serialize};
 
+use crate::leases;
 use crate::locks::{self, Holding, Lock};
 
 /// An order as the log holds it.
@@ -30,6 +31,8 @@ pub(crate) enum Order {
     LetGo,
     /// The leader gives a node up for dead. Void in any era but the one in which it looked.
     GiveUp { node: NodeId, era: u64 },
+    /// Changes who may hold a lease.
+    Lease(leases::Step),
     /// Succeeds only the first time.
     Claim([u8; 16]),
     /// Changes nothing itself, but like any order it makes a new leader's era begin.
@@ -76,6 +79,8 @@ pub(crate) enum Row {
     Locks = 3,
     /// The keys that have been claimed.
     Claimed = 4,
+    /// The nodes that may hold a lease.
+    Tenants = 5,
 }
 
 impl Row {
@@ -143,6 +148,10 @@ impl Executor<'_> {
             },
             Order::LetGo => self.release(by, at),
             Order::GiveUp { node, era: seen } if seen == era(&self.txn) => self.release(node, at),
+            Order::Lease(step) => {
+                leases::apply(&mut self.txn, index, by, step);
+                Answer::Done
+            }
             Order::Claim(key) => {
                 let key = Row::Claimed.key().bytes(&key);
                 let first = self.txn.get(Table::Host, key.as_ref()).is_none();

@@ -87,6 +87,7 @@ impl Site {
             log,
             published,
             holdings: Default::default(),
+            leases: Default::default(),
             keeper: Keeper::new(content),
             remote_turn: Semaphore::new(1),
             ready: watch::Sender::new(false),
@@ -94,6 +95,7 @@ impl Site {
             tasks: Default::default(),
         }));
         site.serve_log();
+        site.serve_leases();
         site.serve_bytes();
         site.spawn(site.clone().arrive(config.genesis, config.site));
         Ok(site)
@@ -110,7 +112,7 @@ impl Site {
     async fn arrive(self, genesis: Genesis, site: Member) {
         or_wait(self.0.log.ready().await).await;
         // Besides its effect, this gives a restarted node its first view.
-        self.submit(Order::LetGo).await;
+        self.let_go().await;
         if !hawser_replica::is_started(&self.view()) {
             let start = Command::Start { genesis, site, nonce: rand::random() };
             self.submit(Order::Replica(start)).await;
@@ -119,6 +121,9 @@ impl Site {
         let listed = |group: &sitelog::Group| group.nodes.iter().any(|node| node.member.id == self.node());
         or_wait(self.0.log.group().wait_for(listed).await.map(drop)).await;
         self.0.ready.send_replace(true);
+        if std::env::var("HAWSER_FRESHNESS").as_deref() != Ok("ask") {
+            self.spawn(self.clone().keep_lease());
+        }
         self.spawn(self.clone().keep_bytes());
         self.lead_when_elected().await;
     }
@@ -126,16 +131,25 @@ impl Site {
     /// Releases this node's locks and drafts, hands on the leadership, and stops. Calls that are
     /// waiting never return. The files close once the [`Net`] and every clone of this are gone.
     pub async fn shutdown(&self) {
+        self.stop_tasks().await;
         if *self.0.ready.borrow() {
-            let _ = tokio::time::timeout(FAREWELL, self.submit(Order::LetGo)).await;
+            let _ = tokio::time::timeout(FAREWELL, self.let_go()).await;
         }
         self.halt().await;
     }
 
-    pub(crate) async fn halt(&self) {
+    async fn let_go(&self) {
+        tokio::join!(self.submit(Order::LetGo), self.give_up_lease());
+    }
+
+    async fn stop_tasks(&self) {
         let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
         tasks.shutdown().await;
         self.0.leading.send_replace(false);
+    }
+
+    pub(crate) async fn halt(&self) {
+        self.stop_tasks().await;
         self.0.log.shutdown().await;
         self.0.tasks.lock().abort_all();
     }

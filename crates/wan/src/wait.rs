@@ -101,6 +101,7 @@ impl Wan {
         if self.0.site.view().tree().drafts().iter().any(|draft| draft.masking) {
             mark::seal(&self.0.site).await;
         }
+        self.0.site.settle().await;
         Ok(())
     }
 

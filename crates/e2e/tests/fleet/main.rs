@@ -12,6 +12,7 @@ mod links;
 mod nodes;
 mod office;
 mod offline;
+mod one_site;
 mod relaying;
 mod restores;
 mod save_patterns;

@@ -4,13 +4,13 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
     FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, LockType, Mode, Notifier, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
     ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
     XattrFlags,
@@ -20,13 +20,13 @@ use hawser_site::Family;
 use hawser_tree::{Ino, RenameMode};
 use tokio::sync::watch;
 
+use super::cache::KernelCache;
 use super::calls::Nature::{Change, Closing, LockWait, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno};
 use crate::{Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
-/// How long the kernel may answer from a name or attributes that it was given. Any other node may
-/// change them at any moment, so it must ask each time.
+/// The timeout of every name, and of attributes that the [`KernelCache`] has not lent.
 const TTL: Duration = Duration::ZERO;
 /// A site never reuses an inode number.
 const GENERATION: Generation = Generation(0);
@@ -48,8 +48,7 @@ const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 pub(super) struct Adapter {
     pub fs: FileSystem,
     pub calls: Calls,
-    /// Set as soon as the session exists, before it reads any request.
-    pub notifier: Arc<OnceLock<Notifier>>,
+    pub cache: Arc<KernelCache>,
     pub ended: watch::Sender<bool>,
 }
 
@@ -123,10 +122,10 @@ impl Adapter {
             let work = async move { fs.unlock(lock).await };
             return self.run(req, Change, work, reply, done);
         };
-        let notifier = self.notifier.clone();
+        let cache = self.cache.clone();
         let drop_cache_and_answer = move |reply: ReplyEmpty| {
             // It waits for reads and write-backs in progress, so not on a thread that serves those.
-            drop(tokio::task::spawn_blocking(move || match notifier.wait().inval_inode(ino, 0, 0) {
+            drop(tokio::task::spawn_blocking(move || match cache.notifier.wait().inval_inode(ino, 0, 0) {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(error.into()),
             }))
@@ -179,13 +178,28 @@ impl fuser::Filesystem for Adapter {
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (fs, name) = (self.fs.clone(), bytes(name));
         let work = async move { fs.lookup(Ino(parent.0), &name).await };
-        self.run(req, Query, work, reply, entry)
+        let (cache, reading) = (self.cache.clone(), self.cache.begin());
+        self.run(req, Query, work, reply, move |reply, metadata| {
+            reply.entry_with_ttls(
+                &cache.lend_again(metadata.ino, reading),
+                &TTL,
+                &attr(&metadata),
+                GENERATION,
+            )
+        })
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, _: u64) {
+        self.cache.forget(Ino(ino.0))
     }
 
     fn getattr(&self, req: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let fs = self.fs.clone();
         let work = async move { fs.metadata(Ino(ino.0)).await };
-        self.run(req, Query, work, reply, attributes)
+        let (cache, reading) = (self.cache.clone(), self.cache.begin());
+        self.run(req, Query, work, reply, move |reply, metadata| {
+            reply.attr(&cache.lend(metadata.ino, reading), &attr(&metadata))
+        })
     }
 
     fn setattr(

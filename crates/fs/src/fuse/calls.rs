@@ -119,7 +119,7 @@ impl Calls {
         if nature == Nature::LockWait {
             return;
         }
-        while timeout_at(patient_until.max(Instant::now() + SILENCE), self.site.fresh()).await.is_ok() {
+        while timeout_at(patient_until.max(Instant::now() + SILENCE), self.site.confirmed()).await.is_ok() {
             tokio::time::sleep(SILENCE / 4).await;
         }
     }

@@ -1,17 +1,18 @@
 //! Mounts a [`FileSystem`] through FUSE.
 
 mod adapter;
+mod cache;
 mod calls;
 mod convert;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
-use hawser_site::Site;
+use hawser_site::{Cache, Site};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
@@ -19,6 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use self::adapter::Adapter;
+use self::cache::KernelCache;
 use self::calls::Calls;
 use crate::{Errno, FileSystem, locate};
 
@@ -77,15 +79,16 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         .and_then(|()| data_dir.canonicalize())
         .map_err(|error| MountError::DataDir(staging.clone(), error))?;
     let fs = FileSystem::new(site.clone(), staging);
-    let (notifier, (ended_sender, ended)) = (Arc::new(OnceLock::new()), watch::channel(false));
+    let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
+    site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
     let adapter =
-        Adapter { fs: fs.clone(), calls: Calls::new(site), notifier: notifier.clone(), ended: ended_sender };
+        Adapter { fs: fs.clone(), calls: Calls::new(site), cache: cache.clone(), ended: ended_sender };
     let mounting = spawn_blocking(move || {
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         clear_dead_mounts(&mountpoint)?;
         fs::create_dir_all(&mountpoint).map_err(failed)?;
         let mut session = Session::new(adapter, &mountpoint, &config(&data_dir)).map_err(failed)?;
-        notifier.get_or_init(|| session.notifier());
+        cache.notifier.get_or_init(|| session.notifier());
         let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
         Ok(Mount { fs, mountpoint, session, unmounter, ended })

@@ -170,7 +170,7 @@ impl Site {
             if self.0.keeper.awaiting_names.lock().iter().all(Vec::is_empty) {
                 continue;
             }
-            self.fresh().await;
+            self.confirmed().await;
             let mut pins = self.0.keeper.awaiting_names.lock();
             pins.push_back(Vec::new());
             if pins.len() > SECONDS_AWAITING_NAMES {

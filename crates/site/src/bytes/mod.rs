@@ -125,14 +125,6 @@ impl Site {
         }
     }
 
-    /// Takes those of `contents` that a neighbour has, so that they need not cross a slow link again.
-    pub async fn gather(&self, contents: &[Content]) {
-        let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
-        if let Ok(pins) = self.pull(goals, Vec::new(), None).await {
-            self.0.keeper.await_names(pins);
-        }
-    }
-
     /// Copies blobs of unfinished files to the neighbours in the background, children before their
     /// lists. Whichever node next talks to other sites then carries on from there.
     pub fn share(&self, blobs: Vec<BlobId>) {

@@ -6,8 +6,7 @@
 use bytes::Bytes;
 use hawser_content::{Blob, BlobId, Purpose, Store};
 use hawser_model::{Content, NodeId, codec};
-use hawser_net::{NodeAddr, Service};
-use serde::de::DeserializeOwned;
+use hawser_net::Service;
 use serde::{Deserialize, Serialize};
 
 use super::MESSAGE_BYTES;
@@ -38,16 +37,6 @@ impl Site {
         self.0.net.serve(Service::Site, move |from, request| site.clone().keep(from, request));
         let site = self.clone();
         self.0.net.serve(Service::Content, move |_, request| site.clone().give(request));
-    }
-
-    /// `None` if the node cannot be reached, or is not understood.
-    pub(super) async fn ask<T: DeserializeOwned>(
-        &self,
-        to: &NodeAddr,
-        service: Service,
-        request: Bytes,
-    ) -> Option<T> {
-        codec::decode(&self.0.net.call(to, service, request).await.ok()?).ok()
     }
 
     async fn keep(self, from: NodeId, request: Bytes) -> Bytes {

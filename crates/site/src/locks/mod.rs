@@ -119,7 +119,7 @@ impl Site {
 
     /// A lock that is in the way of `lock`.
     pub async fn test_lock(&self, lock: Lock) -> Option<Lock> {
-        table::in_the_way(&self.fresh().await, lock.file, &self.only(&lock))
+        table::in_the_way(&self.confirmed().await, lock.file, &self.only(&lock))
     }
 
     /// Whether `owner` has, or is taking, any lock of that family on `file`.
@@ -153,7 +153,7 @@ impl Site {
         let owners = (file, Family::Posix, 0)..=(file, Family::Flock, u64::MAX);
         let since = self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min();
         let Some(since) = since else { return Ok(self.call(uid, call).await) };
-        match self.submit(Order::Fenced(since, Command::Call { uid, call })).await {
+        match self.submit_and_show(Order::Fenced(since, Command::Call { uid, call })).await {
             Answer::Refused => Err(LockLost),
             answer => Ok(item_of(answer.into_reply())),
         }

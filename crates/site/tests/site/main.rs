@@ -2,6 +2,7 @@
 
 mod bytes;
 mod calls;
+mod leases;
 mod locks;
 
 use std::time::Duration;

@@ -1,0 +1,173 @@
+//! Fresh reads without asking: a reader holds a lease, and a writer waits for every reader.
+//!
+//! A node that begins a read barrier at time `t`, and afterwards finds itself a renewable *tenant*,
+//! may answer from its own rows and let its kernel cache until `t + LEASE`. In return, a call that has
+//! been applied does not return until each tenant has applied it too, or `LEASE` has passed: any lease
+//! that is still running by then came from a barrier that included the call.
+//!
+//! No node grants a lease, so an election changes nothing. A tenant that keeps a writer waiting is
+//! given notice through the log, and struck off one lease later. It then asks the leader for each
+//! read, and holds nobody up, until it has been quick for a while.
+
+mod table;
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use hawser_model::codec;
+use hawser_net::Service;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::{sleep, timeout};
+
+use crate::order::Order;
+use crate::{Position, Site, View, address_of, or_wait};
+use table::{Standing, Tenancy, tenants};
+pub(crate) use table::{Step, apply};
+
+/// The longest that a dead node can delay a save.
+const LEASE: Duration = Duration::from_millis(300);
+
+/// A tenant stops this early, for clocks that run at different rates and the kernel's coarse timers.
+const MARGIN: Duration = Duration::from_millis(30);
+
+const RENEWAL: Duration = Duration::from_millis(75);
+
+/// A tenant that keeps a writer waiting this long is given notice.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// It comes back after this many barriers in a row have each taken less than [`QUICK`].
+const PROBATION: u32 = 10;
+const QUICK: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(crate) struct Leases {
+    /// When this node's lease ends, by [`now`].
+    expiry: Mutex<Duration>,
+    /// The tenancies that this node is ending.
+    evicting: Mutex<HashSet<Tenancy>>,
+}
+
+/// Unlike `Instant`, this clock also runs while the machine is suspended.
+fn now() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
+}
+
+impl Site {
+    /// A view that includes every call that had returned, on any node, when this was called.
+    ///
+    /// A change that has not returned yet may show on one node a moment before another.
+    pub async fn fresh(&self) -> View {
+        if self.lease_left().is_zero() { self.confirmed().await } else { self.view() }
+    }
+
+    /// A view that includes all that any node had shown when this was called. It asks a majority.
+    pub async fn confirmed(&self) -> View {
+        self.ready().await;
+        or_wait(self.0.log.barrier().await).await;
+        self.view()
+    }
+
+    /// How long from now an [attached](Self::attach) cache may keep what [`Self::view`] says.
+    pub fn lease_left(&self) -> Duration {
+        self.0.leases.expiry.lock().saturating_sub(now())
+    }
+
+    /// Waits until no node of the site, nor any cache, can answer from before [`Self::view`].
+    /// Local calls do this themselves; other sites' work does not.
+    pub async fn settle(&self) {
+        let position = self.view().position();
+        self.reach(position).await;
+        self.wait_for_tenants().await;
+    }
+
+    /// Waits until this node's views and its cache have both come to `position`.
+    async fn reach(&self, position: Position) {
+        or_wait(self.positions().wait_for(|&reached| reached >= position).await.map(drop)).await
+    }
+
+    pub(crate) async fn wait_for_tenants(&self) {
+        let (position, tenants) = {
+            let view = self.view();
+            (view.position(), tenants(&view))
+        };
+        let others = tenants.into_values().filter(|(tenancy, _)| tenancy.node != self.node());
+        let _ = timeout(LEASE, join_all(others.map(|(tenancy, _)| self.wait_for(tenancy, position)))).await;
+    }
+
+    async fn wait_for(&self, tenancy: Tenancy, position: Position) {
+        let confirmed = async {
+            let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
+            self.ask::<()>(&node, Service::Lease, codec::encode(&position).into()).await
+        };
+        let evicted = async {
+            sleep(PATIENCE).await;
+            self.evict(tenancy);
+            let mut positions = self.positions();
+            while tenants(&self.view()).values().any(|(current, _)| *current == tenancy) {
+                or_wait(positions.changed().await).await;
+            }
+        };
+        tokio::select! {
+            Some(()) = confirmed => {}
+            () = evicted => {}
+        }
+    }
+
+    fn evict(&self, tenancy: Tenancy) {
+        if !self.0.leases.evicting.lock().insert(tenancy) {
+            return;
+        }
+        tracing::debug!(node = %tenancy.node, "a node is slow to confirm changes: ending its lease");
+        let site = self.clone();
+        self.spawn(async move {
+            site.submit(Order::Lease(Step::Notice(tenancy))).await;
+            sleep(LEASE).await;
+            site.submit(Order::Lease(Step::End(tenancy))).await;
+            site.0.leases.evicting.lock().remove(&tenancy);
+        });
+    }
+
+    pub(crate) async fn keep_lease(self) {
+        let mut quick_barriers = PROBATION;
+        loop {
+            let began = now();
+            let tenant = tenants(&self.confirmed().await).remove(&self.node());
+            match tenant {
+                Some((_, Standing::Renewable)) => *self.0.leases.expiry.lock() = began + LEASE - MARGIN,
+                // Whoever gave the notice may have died since.
+                Some((tenancy, Standing::UnderNotice)) => self.evict(tenancy),
+                None if quick_barriers >= PROBATION => {
+                    self.submit(Order::Lease(Step::Enter)).await;
+                    quick_barriers = 0;
+                    continue;
+                }
+                None if now() - began < QUICK => quick_barriers += 1,
+                None => quick_barriers = 0,
+            }
+            sleep(RENEWAL).await;
+        }
+    }
+
+    /// Spares writers the wait for a lease that nothing uses. [`Self::keep_lease`] must not be running.
+    pub(crate) async fn give_up_lease(&self) {
+        *self.0.leases.expiry.lock() = Duration::ZERO;
+        self.submit(Order::Lease(Step::Leave)).await;
+    }
+
+    pub(crate) fn serve_leases(&self) {
+        let site = self.clone();
+        self.0.net.serve(Service::Lease, move |_, request| site.clone().confirm(request));
+    }
+
+    /// Replies `()` once this node has reached the position in the request.
+    async fn confirm(self, request: Bytes) -> Bytes {
+        let done = async {
+            self.reach(codec::decode(&request).ok()?).await;
+            Some(codec::encode(&()).into())
+        };
+        timeout(LEASE, done).await.ok().flatten().unwrap_or_default()
+    }
+}
