@@ -57,6 +57,15 @@ impl Lab {
         self.change_cuts(|cuts, _| *cuts = Cuts::default())
     }
 
+    /// Replaces all cuts, in one step, by these one-way cuts: for faults that overlap and end apart.
+    pub fn set_cuts(&self, from_to: &[(String, String)]) -> Result<()> {
+        let mut wanted = Cuts::default();
+        for (from, to) in from_to {
+            wanted.add(Cut::OneWay { from: self.group(from)?, to: self.group(to)? });
+        }
+        self.change_cuts(|cuts, _| *cuts = wanted)
+    }
+
     /// Changes a site's link.
     pub fn reshape(&self, site: &str, link: Link) -> Result<()> {
         link.check()?;

@@ -1,0 +1,105 @@
+//! Before and after a run: making the layout, and reading all of it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use super::Post;
+use super::content::{Content, recognise};
+use super::neighbour::items_of;
+use super::session::{Session, names_in, state_of};
+use crate::history::{Entry, Error, Op, Outcome, Pattern};
+use crate::layout::{Collection, FLEET_FILE, Fleet, ROOT, SHARED_DOCUMENTS, parent_of, shared_document};
+
+/// No run makes a tree nearly so deep, so this is where a cycle ends.
+const DEEPEST: usize = 200;
+
+/// Makes the layout. Every site must have it before any client starts.
+pub fn prepare(post: &Post, fleet: &Fleet) -> Result<()> {
+    let top = post.mount.join(ROOT);
+    fs::create_dir(&top).with_context(|| format!("cannot make {}, which must be new", top.display()))?;
+    let shared: Vec<_> = (0..SHARED_DOCUMENTS).map(shared_document).collect();
+    let owned = fleet.owned_documents();
+    for directory in shared.iter().chain(&owned).map(|path| parent_of(path)).chain(["tree", "hoard"]) {
+        fs::create_dir_all(top.join(directory))?;
+    }
+    for site in &fleet.0 {
+        fs::create_dir(top.join(Collection::Claims.path(&site.name)))?;
+        fs::write(top.join(Collection::Log.path(&site.name)), "")?;
+        fs::write(top.join(Collection::Ledger.path(&site.name)), "")?;
+    }
+    fs::write(top.join(FLEET_FILE), serde_json::to_vec(fleet)?)?;
+
+    let mut session = Session::open(post, "prepare", 0)?;
+    session.recorder.fleet(fleet);
+    session.attach();
+    for path in shared {
+        let content = Content::fresh(&mut session.rng, 4000);
+        ensure!(session.save(&path, None, &content, Pattern::Create), "cannot save {path}");
+    }
+    Ok(())
+}
+
+/// Records the whole tree as one node shows it. The fleet must have settled.
+pub fn survey(post: &Post) -> Result<()> {
+    let mut session = Session::open(post, "survey", 0)?;
+    session.attach();
+    session.call(Op::Survey, |top| {
+        let mut tree = BTreeMap::new();
+        walk(top, "", &mut tree)?;
+        // No client writes beside the layout, so whatever is there came from Hawser.
+        for name in names_in(&post.mount)?.into_iter().filter(|name| name != ROOT) {
+            tree.insert(format!("../{name}"), Entry::default());
+        }
+        Ok(Outcome::Tree(tree))
+    });
+    session.ask(Op::Status, &["status", "--json"], Outcome::Status);
+    session.ask(Op::Conflicts, &["conflicts", "--json"], Outcome::Conflicts);
+    Ok(())
+}
+
+fn walk(top: &Path, directory: &str, tree: &mut BTreeMap<String, Entry>) -> Result<(), Error> {
+    for name in names_in(&top.join(directory)).map_err(|error| Error::from(error).during(directory))? {
+        let path = if directory.is_empty() { name } else { format!("{directory}/{name}") };
+        if let Some(entry) = tree.get_mut(&path) {
+            entry.repeats += 1;
+            continue;
+        }
+        let (entry, is_directory) = examine(top, &path).map_err(|error| Error::from(error).during(&path))?;
+        tree.insert(path.clone(), entry);
+        if is_directory && path.matches('/').count() < DEEPEST {
+            walk(top, &path, tree)?;
+        }
+    }
+    Ok(())
+}
+
+fn examine(top: &Path, path: &str) -> io::Result<(Entry, bool)> {
+    let full = top.join(path);
+    let meta = fs::symlink_metadata(&full)?;
+    let mut facts = vec![format!("{:o} {}:{}", meta.mode(), meta.uid(), meta.gid())];
+    let mut entry = Entry::default();
+    if meta.is_symlink() {
+        facts.push(format!("-> {}", fs::read_link(&full)?.display()));
+    } else {
+        entry.state = Some(state_of(&full)?);
+        let mut names: Vec<_> = xattr::list(&full)?.collect();
+        names.sort();
+        for name in names {
+            let value = xattr::get(&full, &name)?.unwrap_or_default();
+            facts.push(format!("{}={}", name.display(), value.escape_ascii()));
+        }
+    }
+    if meta.is_file() {
+        let bytes = fs::read(&full)?;
+        facts.push(format!("{}.{:09} {} bytes", meta.mtime(), meta.mtime_nsec(), meta.len()));
+        facts.push(format!("{:.16}", blake3::hash(&bytes).to_hex()));
+        entry.seen = Some(recognise(&bytes));
+    }
+    entry.items = Collection::at(path).map(|collection| items_of(collection, &full)).transpose()?;
+    Ok((Entry { replicated: facts.join(" "), ..entry }, meta.is_dir()))
+}

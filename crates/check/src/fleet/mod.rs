@@ -1,0 +1,186 @@
+//! One run: a lab, clients on every node, a seed's faults, and a history of it all.
+
+mod disks;
+mod faults;
+mod gate;
+mod injector;
+mod plan;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_lab::{Lab, Link, Options, Site, Topology};
+
+use self::injector::Injector;
+use crate::client::Role;
+use crate::history::{Clock, FaultKind, Recorder};
+use crate::layout::{Fleet, SitePlan};
+
+/// Each node's file system. Its image is sparse.
+const DISK_MIB: u64 = 2048;
+/// How long a healed fleet may take to settle, and a client to end.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Run {
+    /// The program under test.
+    pub hawser: PathBuf,
+    /// This checker's own program, which the clients are.
+    pub checker: PathBuf,
+    /// An empty directory. The history is left in `history/`, and the nodes' logs in `lab/logs/`.
+    pub dir: PathBuf,
+    /// Decides the faults, the clients' choices and which packets are lost.
+    pub seed: u64,
+    /// For how long clients work and faults come.
+    pub length: Duration,
+    /// From 1 to [`SITE_NAMES`]`.len()`.
+    pub sites: usize,
+    /// Nodes at each site.
+    pub nodes: usize,
+    /// The kinds of fault that the seed may choose from.
+    pub faults: Vec<FaultKind>,
+}
+
+/// The primary, and then the others. The last two that a run uses are its vessels.
+pub const SITE_NAMES: [&str; 6] = ["bergen", "oslo", "skarv", "terne", "lomvi", "alke"];
+
+fn link(site: usize, sites: usize) -> Link {
+    match sites - site {
+        1 if site > 0 => Link::new(2.0, 600, 1.0),
+        2 if site > 0 => Link::new(4.0, 300, 0.5),
+        _ => Link::new(20.0, 150, 0.0),
+    }
+}
+
+impl Run {
+    /// Makes the history. An error means that the fleet did not start or settle, or the lab failed.
+    pub fn record(&self) -> Result<()> {
+        let plan = |name: &&str| SitePlan { name: name.to_string(), nodes: self.nodes };
+        let fleet = Fleet(SITE_NAMES.iter().take(self.sites).map(plan).collect());
+        let lab = self.start_lab(&fleet).context("the fleet did not start")?;
+        let clients = Clients { run: self, lab: &lab };
+
+        let nodes = fleet.nodes();
+        let mut prepare = clients.command(&nodes[0], "prepare");
+        prepare.args(fleet.0.iter().map(|site| format!("--site={}={}", site.name, site.nodes)));
+        clients.await_all(vec![prepare.spawn()?], PATIENCE)?;
+        lab.settle(PATIENCE).context("the fleet did not settle before any fault")?;
+
+        let roles = nodes.iter().flat_map(|node| Role::STEADY.map(|role| clients.start(node, role)));
+        let working = roles.collect::<Result<Vec<_>>>()?;
+        let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
+        let injector = Injector::new(&lab, &fleet, &clients, recorder, Instant::now() + self.length);
+        self.supervise(&injector, || {
+            self.inject_all(&injector)?;
+            clients.await_all(working, PATIENCE / 6)?;
+            lab.settle(PATIENCE).context("the healed fleet did not settle")?;
+            let surveys = nodes.iter().map(|node| clients.command(node, "survey").spawn());
+            clients.await_all(surveys.collect::<Result<_, _>>()?, PATIENCE)
+        })
+    }
+
+    fn start_lab(&self, fleet: &Fleet) -> Result<Lab> {
+        let site = |(index, plan): (usize, &SitePlan)| {
+            Site::new(&plan.name).nodes(plan.nodes).link(link(index, self.sites)).disk_mib(DISK_MIB)
+        };
+        let mut topology = Topology::new(fleet.0.iter().enumerate().map(site));
+        topology.adjustable_clocks = true;
+        let options =
+            Options { dir: Some(self.dir.join("lab")), seed: self.seed, ..Options::new(&self.hawser) };
+        let lab = Lab::up(&topology, options)?;
+        ensure!(lab.is_shaped(), "the checker needs root, to shape and cut links");
+        Ok(lab)
+    }
+
+    fn inject_all<'a>(&self, injector: &'a Injector<'a>) -> Result<()> {
+        let started = injector.deadline - self.length;
+        let plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
+        thread::scope(|scope| {
+            let start = |planned| {
+                let &plan::Planned { at, kind, .. } = planned;
+                sleep((started + at).saturating_duration_since(Instant::now()));
+                scope.spawn(move || injector.inject(planned).with_context(|| format!("{kind:?} at {at:?}")))
+            };
+            let faults: Vec<_> = plan.iter().map(start).collect();
+            injector.rest(self.length);
+            faults.into_iter().try_for_each(|fault| fault.join().expect("a fault does not panic"))
+        })
+    }
+
+    /// Runs `work`, and meanwhile records and restarts any node that ends by itself.
+    fn supervise<'a>(
+        &self,
+        injector: &'a Injector<'a>,
+        work: impl FnOnce() -> Result<()> + Send,
+    ) -> Result<()> {
+        thread::scope(|scope| {
+            let mut tasks = vec![scope.spawn(work)];
+            while !tasks[0].is_finished() {
+                for (site, plan) in injector.fleet.0.iter().enumerate().filter(|_| !injector.is_hopeless()) {
+                    for node in plan.node_names() {
+                        let pass = injector.find_exit(site, &node);
+                        tasks.extend(pass.map(|pass| scope.spawn(move || injector.revive(&node, pass))));
+                    }
+                }
+                sleep(Duration::from_millis(20));
+            }
+            tasks.into_iter().try_for_each(|task| task.join().expect("no task panics"))
+        })
+    }
+}
+
+/// Starts client processes on the lab's machines. They end with the lab at the latest.
+struct Clients<'a> {
+    run: &'a Run,
+    lab: &'a Lab,
+}
+
+impl Clients<'_> {
+    fn command(&self, node: &str, verb: &str) -> Command {
+        let mut command = self.lab.command(node, &self.run.checker);
+        command.args([verb, "--clock=monotonic", "--node", node]).arg("--mount").arg(self.lab.mount(node));
+        command.arg("--record").arg(self.run.dir.join("history")).arg("--hawser").arg(&self.run.hawser);
+        command.stdin(Stdio::null());
+        command
+    }
+
+    fn start(&self, node: &str, role: Role) -> Result<Child> {
+        let mut command = self.command(node, "work");
+        command.args(["--role", &role.name(), "--seed", &self.run.seed.to_string()]);
+        command.args(["--seconds", &self.run.length.as_secs().to_string()]);
+        command.spawn().context("cannot start a client")
+    }
+
+    fn run(&self, node: &str, role: Role) -> Result<()> {
+        self.await_all(vec![self.start(node, role)?], PATIENCE)
+    }
+
+    fn await_all(&self, clients: Vec<Child>, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        for mut client in clients {
+            while client.try_wait()?.is_none() {
+                if Instant::now() > deadline {
+                    bail!("a client's call has not returned after {patience:?}");
+                }
+                sleep(Duration::from_millis(50));
+            }
+            ensure!(client.wait()?.success(), "a client failed");
+        }
+        Ok(())
+    }
+}
+
+/// Empties and makes the directory for a run.
+pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
+    if dir.exists() {
+        ensure!(dir.join("lab").exists(), "{} is not from an earlier run; choose another", dir.display());
+        fs::remove_dir_all(dir).with_context(|| format!("cannot empty {}", dir.display()))?;
+    }
+    fs::create_dir_all(dir.join("lab")).with_context(|| format!("cannot make {}", dir.display()))?;
+    Ok(dir.canonicalize()?)
+}

@@ -1,0 +1,76 @@
+//! A seed's faults. The plan is fixed by the seed; who leads a site at the time is not.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::history::FaultKind::{self, *};
+use crate::layout::Fleet;
+
+/// Which nodes of a site.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scope {
+    Leader,
+    Follower,
+    Majority,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Planned {
+    pub kind: FaultKind,
+    pub at: Duration,
+    pub lasts: Duration,
+    pub site: usize,
+    pub scope: Scope,
+    /// Decides the particulars.
+    pub seed: u64,
+}
+
+/// Each seed leaves some kinds out and has its own pace. So some runs have one fault at a time,
+/// others many at once, and no common fault always hides a rare one.
+pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Vec<Planned> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut kinds: Vec<_> = allowed.iter().copied().filter(|_| rng.random_ratio(2, 3)).collect();
+    if kinds.len() < 3 {
+        kinds = allowed.to_vec();
+    }
+    let mean_gap_ms = *[2000, 3500, 6000].choose(&mut rng).expect("some paces");
+    let weight = |kind: &FaultKind| match kind {
+        Kill | PowerLoss | Partition => 3,
+        Pause | Isolate => 2,
+        _ => 1,
+    };
+
+    let (mut faults, mut at) = (Vec::new(), Duration::from_secs(3));
+    while let (true, Ok(&kind)) = (at < length, kinds.choose_weighted(&mut rng, weight)) {
+        // The primary has most to lose, so it gets more than its share.
+        let site = if rng.random_ratio(1, 6) { 0 } else { rng.random_range(0..fleet.0.len()) };
+        let scopes: &[_] = match kind {
+            PowerLoss => {
+                &[Scope::Leader, Scope::Follower, Scope::Majority, Scope::All, Scope::All, Scope::All]
+            }
+            Kill | Stop | Pause | FullDisk | Clock => {
+                &[Scope::Leader, Scope::Leader, Scope::Follower, Scope::Majority, Scope::All]
+            }
+            Hoard => &[Scope::All],
+            _ => &[Scope::Leader, Scope::Follower],
+        };
+        let longest_ms = match kind {
+            Flap => 120_000,
+            Partition | CutBetween | BadLink | Clock => 45_000,
+            Pause | Isolate | CutInside | FullDisk => 16_000,
+            _ => 8000,
+        };
+        let lasts = Duration::from_millis(rng.random_range(0..longest_ms));
+        let scope = *scopes.choose(&mut rng).expect("some scopes");
+        // A site of one node has no neighbours to be cut from, or to get its data back from.
+        let needs_neighbours = matches!(kind, EmptyDisk | OldDisk | Damage | Isolate | CutInside);
+        let fault = Planned { kind, at, lasts, site, scope, seed: rng.random() };
+        faults.extend((!needs_neighbours || fleet.0[site].nodes >= 3).then_some(fault));
+        at += Duration::from_millis(rng.random_range(0..2 * mean_gap_ms));
+    }
+    faults
+}

@@ -1,0 +1,91 @@
+//! Faults, and when each was in force.
+
+use serde::{Deserialize, Serialize};
+
+use super::Micros;
+
+/// What can be done to a fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL, and a restart
+    Kill,
+    /// SIGTERM, and a restart
+    Stop,
+    /// SIGSTOP, then SIGCONT
+    Pause,
+    /// Unsynced writes are dropped, and the nodes restart
+    PowerLoss,
+    /// A node's disk is emptied, and it joins again
+    EmptyDisk,
+    /// A node restarts from an earlier copy of its disk
+    OldDisk,
+    /// Bytes are flipped in a node's stored data
+    Damage,
+    /// Something else takes all free space on the nodes' disks
+    FullDisk,
+    /// A user fills the disks of a site that is cut off, then deletes what they saved
+    Hoard,
+    /// A node cannot reach its neighbours, and perhaps no other site either
+    Isolate,
+    /// Two nodes of a site lose each other, in one direction or both
+    CutInside,
+    /// Some sites reach only each other: one alone, the primary alone, or two vessels in port
+    Partition,
+    /// One site loses another, in one direction or both, and must use a relay
+    CutBetween,
+    /// A site's link goes down and up again and again
+    Flap,
+    /// A site's link turns slow and lossy
+    BadLink,
+    /// Wall clocks jump by days
+    Clock,
+    /// Not injected: a node ended by itself
+    #[value(skip)]
+    Exit,
+}
+
+impl FaultKind {
+    /// Whether the nodes' processes end, and their mounts with them.
+    pub fn ends_nodes(self) -> bool {
+        use FaultKind::*;
+        matches!(self, Kill | Stop | PowerLoss | EmptyDisk | OldDisk | Damage | Exit)
+    }
+
+    /// Whether the nodes may be unable to work with the rest of their site.
+    pub fn disables_nodes(self) -> bool {
+        self.ends_nodes() || matches!(self, Self::Pause | Self::Isolate | Self::CutInside)
+    }
+
+    /// Whether the nodes' disks may be full.
+    pub fn fills_disks(self) -> bool {
+        matches!(self, Self::FullDisk | Self::Hoard)
+    }
+}
+
+/// One fault. It may excuse something from `began` to `over`, and it can prove something only from
+/// `in_force` to `lifted`. A time that was not reached is [`NEVER`](super::NEVER).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// What was done.
+    pub kind: FaultKind,
+    /// The nodes that it was done to, or for wide-area faults the sites.
+    pub targets: Vec<String>,
+    /// Particulars, for people.
+    pub detail: String,
+    /// Before anything was touched.
+    pub began: Micros,
+    /// After it had been applied.
+    pub in_force: Micros,
+    /// Before it was undone.
+    pub lifted: Micros,
+    /// After its nodes had reported that they were serving again.
+    pub over: Micros,
+}
+
+impl Fault {
+    /// Whether it was done to this node or site.
+    pub fn hits(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target == name)
+    }
+}

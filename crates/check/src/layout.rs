@@ -1,0 +1,191 @@
+//! Who writes where. What a path may show depends on that, so clients and checks share this map.
+//!
+//! | Under `check/` | Written by | So that |
+//! |---|---|---|
+//! | `own/SITE/N-K/plan.dwg` | one process | its versions have one order, and any conflict is needless |
+//! | `own/SITE/board/plan.dwg`, `log`, `ledger`, `claims/` | every node of one site | the nodes must agree |
+//! | `shared/K/plan.dwg` | one editor at each site | each save names the version that its author saw |
+//! | `tree/` | everyone | moves, deletes and names collide |
+//! | `hoard/` | whoever is to fill a disk | |
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// The directory of the mount under which everything happens. Recorded paths start below it.
+pub const ROOT: &str = "check";
+/// Holds the [`Fleet`], so that a client need only be told which node it is on.
+pub const FLEET_FILE: &str = "fleet.json";
+/// How many documents each node has to itself. The first is large.
+pub const OWN_DOCUMENTS: usize = 3;
+/// How many documents all sites edit.
+pub const SHARED_DOCUMENTS: usize = 12;
+
+/// The sites, the primary first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fleet(pub Vec<SitePlan>);
+
+/// One site. Its nodes are called `NAME-1`, `NAME-2` and so on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SitePlan {
+    /// Its name.
+    pub name: String,
+    /// How many nodes it has.
+    pub nodes: usize,
+}
+
+impl FromStr for SitePlan {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parsed = text.split_once('=').and_then(|(name, nodes)| Some((name, nodes.parse().ok()?)));
+        match parsed {
+            Some((name, nodes)) if nodes > 0 => Ok(Self { name: name.into(), nodes }),
+            _ => Err("give a site as NAME=NODES, such as bergen=3".into()),
+        }
+    }
+}
+
+impl SitePlan {
+    /// The names of its nodes.
+    pub fn node_names(&self) -> Vec<String> {
+        (1..=self.nodes).map(|number| format!("{}-{number}", self.name)).collect()
+    }
+}
+
+impl Fleet {
+    /// The site that commits.
+    pub fn primary(&self) -> &str {
+        self.0.first().map_or("", |site| &site.name)
+    }
+
+    /// How many nodes a site has.
+    pub fn size_of(&self, site: &str) -> usize {
+        self.0.iter().find(|plan| plan.name == site).map_or(1, |plan| plan.nodes)
+    }
+
+    /// The names of all nodes.
+    pub fn nodes(&self) -> Vec<String> {
+        self.0.iter().flat_map(SitePlan::node_names).collect()
+    }
+
+    /// Every document that only one site writes.
+    pub fn owned_documents(&self) -> Vec<String> {
+        let own = |node: String| (0..OWN_DOCUMENTS).map(move |index| own_document(&node, index));
+        self.nodes().into_iter().flat_map(own).chain(self.0.iter().map(|site| board(&site.name))).collect()
+    }
+}
+
+/// The site of a node called `SITE-N`.
+pub fn site_of(node: &str) -> &str {
+    node.rsplit_once('-').map_or(node, |(site, _)| site)
+}
+
+/// A node's place in its site, from 0.
+pub fn index_of(node: &str) -> usize {
+    node.rsplit_once('-').and_then(|(_, number)| number.parse::<usize>().ok()?.checked_sub(1)).unwrap_or(0)
+}
+
+/// A document that one editor has to itself.
+pub fn own_document(node: &str, index: usize) -> String {
+    format!("own/{}/{}-{index}/plan.dwg", site_of(node), index_of(node) + 1)
+}
+
+/// A document that every node of the site replaces.
+pub fn board(site: &str) -> String {
+    format!("own/{site}/board/plan.dwg")
+}
+
+/// A document that every site edits.
+pub fn shared_document(index: usize) -> String {
+    format!("shared/{index}/plan.dwg")
+}
+
+/// Something that the nodes of one site add to, and never take from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Collection {
+    /// Lines written with `O_APPEND`.
+    Log,
+    /// Lines written under a lock, at the offset where the writer found the end.
+    Ledger,
+    /// Files made with `O_EXCL`.
+    Claims,
+}
+
+impl Collection {
+    /// Each of them.
+    pub const ALL: [Self; 3] = [Self::Log, Self::Ledger, Self::Claims];
+
+    /// Where a site keeps it.
+    pub fn path(self, site: &str) -> String {
+        format!("own/{site}/{}", format!("{self:?}").to_lowercase())
+    }
+
+    /// The one at this path.
+    pub fn at(path: &str) -> Option<Self> {
+        let Area::Own(site) = Area::of(path) else { return None };
+        Self::ALL.into_iter().find(|collection| collection.path(site) == path)
+    }
+}
+
+/// Which part of the layout a path is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Area<'a> {
+    /// Only this site writes there.
+    Own(&'a str),
+    /// Documents that all sites edit.
+    Shared,
+    /// Anything goes.
+    Tree,
+    /// The hoard, and the top of the layout.
+    Other,
+}
+
+impl<'a> Area<'a> {
+    /// The area of a path.
+    pub fn of(path: &'a str) -> Self {
+        let mut parts = path.split('/');
+        match (parts.next(), parts.next()) {
+            (Some("own"), Some(site)) => Self::Own(site),
+            (Some("shared"), _) => Self::Shared,
+            (Some("tree"), _) => Self::Tree,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The last part of a path.
+pub fn name_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
+}
+
+/// All but the last part of a path.
+pub fn parent_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(parent, _)| parent)
+}
+
+/// A name for a file in `tree/` that no other has. It keeps it wherever it is moved.
+pub fn unique_name(number: u32) -> String {
+    format!("f{number:08x}.txt")
+}
+
+/// The number in a [`unique_name`], or in the name of its conflict copy.
+pub fn unique_number(path: &str) -> Option<u32> {
+    u32::from_str_radix(name_of(path).strip_prefix('f')?.get(..8)?, 16).ok()
+}
+
+/// What all versions of one file have in common, whatever they are called now: a document's
+/// directory, or a unique name. Files in `tree/` whose names may clash count as one.
+pub fn file_key(path: &str) -> &str {
+    match Area::of(path) {
+        Area::Own(_) | Area::Shared => parent_of(path),
+        Area::Tree if unique_number(path).is_some() => &name_of(path)[..9],
+        Area::Tree => "tree",
+        Area::Other => path,
+    }
+}
+
+/// Whether Hawser gave this name to a conflict copy.
+pub fn is_conflict_copy(path: &str) -> bool {
+    name_of(path).contains(" (conflict from ")
+}

@@ -1,0 +1,201 @@
+//! What a read of a document may return: one whole version, and no older one than is due.
+
+use std::collections::BTreeMap;
+
+use super::evidence::{Evidence, Saved};
+use super::{Promise, Verdict};
+use crate::history::{Call, Micros, Op, Outcome, Seen};
+use crate::layout::{Area, SHARED_DOCUMENTS, shared_document};
+
+/// One look at one path, by a client or in a survey.
+#[derive(Clone, Copy)]
+struct Look<'a> {
+    call: &'a Call,
+    path: &'a str,
+    seen: Seen,
+}
+
+/// From some time on, a site must show this save or a later one.
+struct Floor<'a> {
+    from: Micros,
+    saved: Saved<'a>,
+    promise: Promise,
+    /// The call that raised it.
+    witness: &'a Call,
+}
+
+pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
+    let mut documents = evidence.fleet.owned_documents();
+    documents.extend((0..SHARED_DOCUMENTS).map(shared_document));
+    let mut looks: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for call in &evidence.calls {
+        if let Outcome::Saw(seen) = call.outcome {
+            let path = call.op.path();
+            looks.entry((path, call.site())).or_default().push(Look { call, path, seen });
+        }
+    }
+    for survey in &evidence.surveys {
+        for path in &documents {
+            let seen = survey.tree.get(path).and_then(|entry| entry.seen).unwrap_or(Seen::Missing);
+            looks.entry((path, survey.call.site())).or_default().push(Look { call: survey.call, path, seen });
+        }
+    }
+    // Whatever is left in the end, under any name, is a whole version too.
+    for survey in evidence.final_trees() {
+        for (path, entry) in survey.tree {
+            let judged = Area::of(path) == Area::Tree || path.ends_with(".dwg") && !documents.contains(path);
+            if let Some(seen) = entry.seen.filter(|_| judged) {
+                check_whole(evidence, Look { call: survey.call, path, seen }, verdict);
+            }
+        }
+    }
+
+    let commits = super::commit::answers(evidence);
+    let waits: Vec<_> =
+        evidence.calls.iter().filter(|call| call.op == Op::Wait && call.acknowledged()).collect();
+    for (&(path, site), looks) in &looks {
+        verdict.count("reads", looks.len());
+        let whole: Vec<_> =
+            looks.iter().copied().filter(|&look| check_whole(evidence, look, verdict)).collect();
+        match Area::of(path) {
+            Area::Own(owner) => {
+                let mut floors = floors(evidence, path, site, owner, &whole, &waits);
+                if site == evidence.fleet.primary() {
+                    let committed = commits.iter().filter(|answer| answer.committed && answer.path == path);
+                    floors.extend(committed.map(|answer| Floor {
+                        from: answer.call.end,
+                        saved: answer.saved,
+                        promise: Promise::NoEarlyCommit,
+                        witness: answer.call,
+                    }));
+                }
+                whole.iter().for_each(|&look| check_fresh(evidence, look, &floors, verdict));
+            }
+            Area::Shared => whole.iter().for_each(|&look| check_not_superseded(evidence, look, verdict)),
+            Area::Tree | Area::Other => {}
+        }
+    }
+}
+
+/// Whether `saved` was in progress at the reader's own site, where POSIX lets its steps show.
+fn beside(evidence: &Evidence, saved: Saved, look: Look) -> bool {
+    saved.call.site() == look.call.site() && evidence.overlap(saved.call, look.call)
+}
+
+/// Whether `saved` can account for what was seen.
+fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
+    let (save, beside) = (saved.save, beside(evidence, saved, look));
+    let being_written = beside && save.pattern.in_place();
+    let left_empty = save.pattern.empties() && saved.came_apart();
+    !evidence.before(look.call.end, saved.call.start)
+        && match look.seen {
+            Seen::Whole(version) => version == save.version,
+            Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart()),
+            Seen::Empty | Seen::Size(0) => being_written || left_empty || saved.cut_short(),
+            Seen::Torn(version) => being_written || saved.cut_short() && version == Some(save.version),
+            Seen::Size(len) => being_written || saved.cut_short() || len == save.len,
+        }
+}
+
+fn check_whole(evidence: &Evidence, look: Look, verdict: &mut Verdict) -> bool {
+    // Only a shared document has been there from the start; the others' floors tell when they are due.
+    let may_be_missing = look.seen == Seen::Missing && Area::of(look.path) != Area::Shared;
+    let saves = evidence.saves_of(look.path);
+    let explained = may_be_missing || saves.iter().any(|&saved| explains(evidence, saved, look));
+    if !explained {
+        let earlier = saves.iter().map(|saved| saved.call).filter(|call| call.start < look.call.end);
+        let calls: Vec<_> = [look.call].into_iter().chain(earlier.max_by_key(|call| call.start)).collect();
+        let claim = format!("{} showed {:?}, which no save accounts for", look.path, look.seen);
+        verdict.accuse(Promise::WholeVersions, claim, &calls);
+    }
+    explained
+}
+
+fn floors<'a>(
+    evidence: &Evidence<'a>,
+    path: &str,
+    site: &str,
+    owner: &str,
+    looks: &[Look<'a>],
+    waits: &[&'a Call],
+) -> Vec<Floor<'a>> {
+    let floor = |saved, promise, witness: &'a Call| Floor { from: witness.end, saved, promise, witness };
+    let acknowledged = || evidence.saves_of(path).iter().copied().filter(|saved| saved.call.acknowledged());
+    let mut floors = Vec::new();
+    if site == owner {
+        floors.extend(acknowledged().map(|saved| floor(saved, Promise::FreshReads, saved.call)));
+    }
+    for look in looks.iter().filter(|look| look.call.op != Op::Survey) {
+        // The writer's own node shows staged writes, which are not yet, and may never be, a save.
+        if let Seen::Whole(version) = look.seen
+            && let Some(&saved) = evidence.by_version.get(&version)
+            && saved.call.node != look.call.node
+        {
+            floors.push(floor(saved, Promise::FreshReads, look.call));
+        }
+    }
+    for wait in waits.iter().filter(|wait| wait.site() == site && site != owner) {
+        let earlier = acknowledged().filter(|saved| evidence.before(saved.call.end, wait.start));
+        let last = earlier.max_by_key(|saved| saved.call.start);
+        floors.extend(last.map(|saved| floor(saved, Promise::WaitMeansHere, wait)));
+    }
+    floors
+}
+
+/// A document that one site writes is a register: some save that explains the look must not be
+/// older than the highest floor.
+fn check_fresh<'a>(evidence: &Evidence<'a>, look: Look<'a>, floors: &[Floor<'a>], verdict: &mut Verdict) {
+    let saves = evidence.saves_of(look.path);
+    let last_save =
+        saves.iter().filter(|saved| saved.call.acknowledged()).max_by_key(|saved| saved.call.start);
+    let at_the_end = last_save.filter(|_| look.call.op == Op::Survey).map(|&saved| Floor {
+        from: 0,
+        saved,
+        promise: Promise::NoLostSave,
+        witness: saved.call,
+    });
+    let due = floors.iter().filter(|floor| evidence.before(floor.from, look.call.start));
+    let highest = due.max_by_key(|floor| (floor.saved.call.start, std::cmp::Reverse(floor.from)));
+
+    for floor in at_the_end.iter().chain(highest) {
+        let too_old = |saved: Saved| {
+            let is_passing_state = match look.seen {
+                Seen::Whole(_) => false,
+                Seen::Size(len) => len != saved.save.len,
+                _ => true,
+            };
+            let same = saved.save.version == floor.saved.save.version;
+            evidence.precedes(saved.call, floor.saved.call)
+                || same && is_passing_state && !beside(evidence, saved, look)
+        };
+        let explaining = || saves.iter().copied().filter(|&saved| explains(evidence, saved, look));
+        if explaining().all(too_old) {
+            let claim =
+                format!("{} showed {:?} after {:?} was due", look.path, look.seen, floor.saved.save.version);
+            let mut calls = vec![look.call, floor.witness, floor.saved.call];
+            calls.dedup_by_key(|call| std::ptr::from_ref(*call));
+            calls.extend(explaining().next_back().map(|saved| saved.call));
+            return verdict.accuse(floor.promise, claim, &calls);
+        }
+    }
+}
+
+/// A shared document may show another site's concurrent version, but never one that this site has
+/// already replaced.
+fn check_not_superseded<'a>(evidence: &Evidence<'a>, look: Look<'a>, verdict: &mut Verdict) {
+    let Seen::Whole(version) = look.seen else { return };
+    if evidence.unravelled(look.path).is_some_and(|apart| apart.start < look.call.end) {
+        return;
+    }
+    let own = evidence.saves_of(look.path).iter().filter(|saved| {
+        saved.call.site() == look.call.site()
+            && saved.call.acknowledged()
+            && evidence.before(saved.call.end, look.call.start)
+    });
+    for &saved in own {
+        if evidence.lineage(saved).skip(1).any(|ancestor| ancestor.save.version == version) {
+            let claim = format!("{} showed {version:?}, which this site had replaced", look.path);
+            return verdict.accuse(Promise::FreshReads, claim, &[look.call, saved.call]);
+        }
+    }
+}

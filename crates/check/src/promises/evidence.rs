@@ -1,0 +1,137 @@
+//! A history, indexed, and the reasoning that several checks share.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Deref;
+
+use rustix::io::Errno;
+
+use crate::history::{Call, Entry, FaultKind, History, Micros, Op, Outcome, SECOND, Save, Seen, Version};
+use crate::layout::file_key;
+
+/// A save by replacement is one change only if its name is refilled this soon.
+const REPLACEMENT_WINDOW: Micros = 2 * SECOND;
+
+/// What a call gets when somebody else has changed the names that it uses. It then had no effect.
+pub const LOST_RACE: &[Errno] =
+    &[Errno::NOENT, Errno::EXIST, Errno::NOTEMPTY, Errno::NOTDIR, Errno::ISDIR, Errno::INVAL];
+
+/// A save, and the call that made it.
+#[derive(Clone, Copy)]
+pub struct Saved<'a> {
+    pub call: &'a Call,
+    pub save: &'a Save,
+}
+
+impl Saved<'_> {
+    /// Whether it stopped or dawdled in its gap, so that its steps may travel one by one.
+    pub fn came_apart(&self) -> bool {
+        let pattern = self.save.pattern;
+        (pattern.vacates() || pattern.empties())
+            && self.call.gap >= REPLACEMENT_WINDOW
+            && !self.call.failed_with(LOST_RACE)
+    }
+
+    /// Whether a full disk refused one of its writes, after which its `close` saved the others.
+    pub fn cut_short(&self) -> bool {
+        let refused =
+            |error: &crate::history::Error| error.is(&[Errno::NOSPC]) && error.text.starts_with("write");
+        self.save.pattern.in_place() && matches!(&self.call.outcome, Outcome::Failed(error) if refused(error))
+    }
+}
+
+/// One node's tree after the fleet had settled.
+pub struct Survey<'a> {
+    pub call: &'a Call,
+    pub tree: &'a BTreeMap<String, Entry>,
+}
+
+impl Survey<'_> {
+    /// Each file that holds a whole version.
+    pub fn versions(&self) -> impl Iterator<Item = (&str, Version)> {
+        self.tree.iter().filter_map(|(path, entry)| match entry.seen {
+            Some(Seen::Whole(version)) => Some((path.as_str(), version)),
+            _ => None,
+        })
+    }
+}
+
+pub struct Evidence<'a> {
+    history: &'a History,
+    /// By [`file_key`].
+    pub saves: BTreeMap<&'a str, Vec<Saved<'a>>>,
+    pub by_version: HashMap<Version, Saved<'a>>,
+    pub surveys: Vec<Survey<'a>>,
+}
+
+impl Deref for Evidence<'_> {
+    type Target = History;
+
+    fn deref(&self) -> &History {
+        self.history
+    }
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let mut evidence =
+            Self { history, saves: BTreeMap::new(), by_version: HashMap::new(), surveys: vec![] };
+        for call in &history.calls {
+            if let Op::Save(save) = &call.op {
+                evidence.saves.entry(file_key(&save.path)).or_default().push(Saved { call, save });
+                evidence.by_version.insert(save.version, Saved { call, save });
+            } else if let Outcome::Tree(tree) = &call.outcome {
+                evidence.surveys.push(Survey { call, tree });
+            }
+        }
+        evidence
+    }
+
+    /// All saves of the file at this path.
+    pub fn saves_of(&self, path: &str) -> &[Saved<'a>] {
+        self.saves.get(file_key(path)).map_or(&[], Vec::as_slice)
+    }
+
+    /// One survey for each different final tree. That there are several is another check's business.
+    pub fn final_trees(&self) -> impl Iterator<Item = &Survey<'a>> {
+        let is_new =
+            |index: usize| self.surveys[..index].iter().all(|seen| seen.tree != self.surveys[index].tree);
+        (0..self.surveys.len()).filter(move |&index| is_new(index)).map(|index| &self.surveys[index])
+    }
+
+    /// Whether a partition kept two sites from hearing of each other for all of this time.
+    pub fn parted(&self, a: &str, b: &str, from: Micros, to: Micros) -> bool {
+        self.faults().iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Partition | FaultKind::Flap)
+                && fault.hits(a) != fault.hits(b)
+                && fault.in_force <= from
+                && to <= fault.lifted
+        })
+    }
+
+    /// Whether the effect of `earlier` can have been showing where `later` was made.
+    pub fn could_see(&self, later: &Call, earlier: &Call) -> bool {
+        !self.before(later.end, earlier.start)
+            && !self.parted(later.site(), earlier.site(), earlier.start, later.end)
+    }
+
+    /// Whether `a` certainly took effect before `b`, if at all. Both are at one site.
+    pub fn precedes(&self, a: &Call, b: &Call) -> bool {
+        if a.client == b.client { a.start < b.start } else { a.acknowledged() && self.before(a.end, b.start) }
+    }
+
+    /// The save, its parent, and so on, for as long as each is one change to the one before.
+    pub fn lineage(&self, saved: Saved<'a>) -> impl Iterator<Item = Saved<'a>> {
+        std::iter::successors(Some(saved), |child| {
+            let parent = child.save.parent.filter(|_| !child.came_apart())?;
+            self.by_version.get(&parent).copied()
+        })
+    }
+
+    /// The first save of a file that came apart with its name vacant. It is then a move or a delete,
+    /// so from then on other sites' edits may follow the old version to a backup's name.
+    pub fn unravelled(&self, path: &str) -> Option<&'a Call> {
+        let apart =
+            self.saves_of(path).iter().filter(|saved| saved.came_apart() && saved.save.pattern.vacates());
+        apart.map(|saved| saved.call).min_by_key(|call| call.start)
+    }
+}

@@ -1,0 +1,158 @@
+//! Judging a history. `docs/promises.md` says what each check means and what it lets pass.
+//!
+//! A check accuses only when no reading of the history is innocent: a call that failed or never
+//! returned may have taken effect, and calls that overlap may have happened in either order.
+
+mod collections;
+mod commit;
+mod documents;
+mod evidence;
+mod outages;
+mod service;
+mod settled;
+mod survival;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use self::evidence::Evidence;
+use crate::history::{Call, FaultKind, History, Micros, NEVER, Op, SECOND};
+
+/// What Hawser promises, as far as it can be seen from outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// An acknowledged save is in the final tree, unless replaced by someone who could see it.
+    NoLostSave,
+    /// Every node shows its site's saves, and nothing older than the site has shown.
+    FreshReads,
+    /// A read returns one whole saved version.
+    WholeVersions,
+    /// Appends, locks and exclusive creates are atomic across a site.
+    AtomicInSite,
+    /// `committed` means that the primary has it.
+    NoEarlyCommit,
+    /// `committed` is not taken back.
+    CommitIsFinal,
+    /// All sites commit the same order.
+    SameOrder,
+    /// After `hawser wait`, everything saved before it is here.
+    WaitMeansHere,
+    /// No cycles, no duplicate names, no bookkeeping files.
+    ValidTree,
+    /// Trees end identical and committed.
+    Convergence,
+    /// No conflict without a concurrent change, and nothing superseded comes back.
+    NoNeedlessConflict,
+    /// Every conflict copy has a record.
+    ConflictsAreRecorded,
+    /// No call is refused while there is room; reads and deletes not even then.
+    NoRefusal,
+    /// Deleting frees space while other sites are away.
+    DeletingFreesSpace,
+    /// Calls wait only for a majority of their own site.
+    NoWaiting,
+    /// A node stays up, and comes back without help.
+    NodesRecover,
+    /// The run did enough to mean something.
+    Exercised,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// When it showed.
+    pub at: Micros,
+    /// The evidence, for people.
+    pub account: String,
+}
+
+/// What a history shows.
+#[derive(Debug, Default)]
+pub struct Verdict {
+    /// In order of time.
+    pub violations: Vec<Violation>,
+    /// How much there was to judge.
+    pub counts: BTreeMap<String, u64>,
+    timeline: Vec<String>,
+    start: Micros,
+}
+
+/// Holds a history to every promise.
+pub fn judge(history: &History) -> Verdict {
+    let evidence = Evidence::new(history);
+    let mut verdict = Verdict { start: history.start(), ..Verdict::default() };
+    for check in
+        [documents::check, collections::check, survival::check, commit::check, settled::check, service::check]
+    {
+        check(&evidence, &mut verdict);
+    }
+    verdict.violations.sort_by_key(|violation| violation.at);
+
+    verdict.count("calls", history.calls.len());
+    let is_save = |call: &&Call| matches!(call.op, Op::Save(_) | Op::Add(..)) && call.acknowledged();
+    verdict.count("saves", history.calls.iter().filter(is_save).count());
+    for fault in history.faults() {
+        verdict.count(if fault.kind == FaultKind::Exit { "exits" } else { "faults" }, 1);
+        verdict.count(&format!("fault {:?}", fault.kind), 1);
+        let times = [fault.began, fault.in_force, fault.lifted, fault.over].map(|time| verdict.time(time));
+        let detail = fault.detail.lines().next().unwrap_or_default();
+        verdict.timeline.push(format!("{}  {:?} {:?} {detail}", times.join(" "), fault.kind, fault.targets));
+    }
+    verdict
+}
+
+impl Verdict {
+    /// The promises that were broken.
+    pub fn broken(&self) -> Vec<Promise> {
+        let mut promises: Vec<_> = self.violations.iter().map(|violation| violation.promise).collect();
+        promises.sort();
+        promises.dedup();
+        promises
+    }
+
+    fn count(&mut self, what: &str, how_many: usize) {
+        *self.counts.entry(what.into()).or_default() += how_many as u64;
+    }
+
+    /// The first of `calls` is the one in which it showed.
+    fn accuse(&mut self, promise: Promise, claim: impl fmt::Display, calls: &[&Call]) {
+        let lines: String = calls.iter().map(|call| format!("\n    {}", self.describe(call))).collect();
+        let at = calls.first().map_or(self.start, |call| call.start);
+        self.violations.push(Violation { promise, at, account: format!("{claim}{lines}") });
+    }
+
+    fn describe(&self, call: &Call) -> String {
+        let (start, end) = (self.time(call.start), self.time(call.end));
+        let outcome = format!("{:?}", call.outcome);
+        let gap = if call.gap > SECOND / 10 { format!(", gap {}", seconds(call.gap)) } else { String::new() };
+        format!("{start}..{end} {}: {:?} -> {outcome:.200}{gap}", call.client, call.op)
+    }
+
+    fn time(&self, time: Micros) -> String {
+        seconds(if time == NEVER { NEVER } else { time.saturating_sub(self.start) })
+    }
+}
+
+fn seconds(duration: Micros) -> String {
+    if duration == NEVER { "never".into() } else { format!("{:.3}", duration as f64 / SECOND as f64) }
+}
+
+/// The short account: the first few cases of each broken promise, the faults, and the counts.
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for promise in self.broken() {
+            let cases: Vec<_> = self.violations.iter().filter(|case| case.promise == promise).collect();
+            writeln!(f, "BROKEN: {promise:?}, {} times", cases.len())?;
+            cases.iter().take(4).try_for_each(|case| writeln!(f, "  {}", case.account))?;
+        }
+        if self.violations.is_empty() {
+            writeln!(f, "Every promise was kept.")?;
+        }
+        writeln!(f, "\nTimes are seconds after {} microseconds on the recorded clock.", self.start)?;
+        writeln!(f, "Faults (began, in force, lifted, over):")?;
+        self.timeline.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
+        writeln!(f, "Counts: {:?}", self.counts)
+    }
+}
