@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Action, Body, Entry, EntryId, FleetChange, Genesis, Member, ObjectId, Op, Seen};
+use hawser_model::{Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen};
 use hawser_tree::rules::Inapplicable;
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Need, Tree, View};
@@ -26,7 +26,7 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batch: &Batch) -> Res
     // A rename over another file, or a backup, gives old bytes a new version. Waiting for those to be
     // fetched would hide them for a while, though they may be this site's own save.
     let mut here = HashSet::new();
-    if made.values().any(|body| body.bytes_apart().is_some()) {
+    if made.values().any(|made| made.body.bytes_apart().is_some()) {
         let retained = reused.into_iter().flat_map(|object| tree.view().retained_of(object));
         here.extend(
             retained
@@ -36,7 +36,7 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batch: &Batch) -> Res
     }
     let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
     let landed: Vec<Seen> =
-        made.into_iter().filter(|(_, body)| is_here(body)).map(|(seen, _)| seen).collect();
+        made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen).collect();
     writer.land(tree, &landed);
     Ok(())
 }
@@ -46,9 +46,15 @@ struct Intake<'t, 'a> {
     writer: &'t mut Writer,
     genesis: Genesis,
     /// The versions that this batch has made. The tree shows them only once replay has settled.
-    made: BTreeMap<Seen, Body>,
+    made: BTreeMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
+}
+
+struct Made {
+    entry: EntryId,
+    lamport: Lamport,
+    body: Body,
 }
 
 impl Intake<'_, '_> {
@@ -144,8 +150,13 @@ impl Intake<'_, '_> {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
-            let made = follows(&view, &self.made, op).map_err(|error| BatchError::Inapplicable(id, error))?;
-            self.made.extend(made);
+            let made =
+                follows(&view, &self.made, entry, op).map_err(|error| BatchError::Inapplicable(id, error))?;
+            self.made.extend(
+                made.map(|(seen, body)| {
+                    (seen, Made { entry: id, lamport: entry.lamport, body: body.clone() })
+                }),
+            );
             let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
             self.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
         }
@@ -162,33 +173,41 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
     new.id == new.key.site_id() && view.members().iter().all(compatible)
 }
 
-/// Checks that all that `op` names exists, and returns the version that it makes. Whether something
-/// exists does not depend on the order of entries, so every site decides this alike.
-fn follows(view: &View, made: &BTreeMap<Seen, Body>, op: &Op) -> Result<Option<(Seen, Body)>, Inapplicable> {
-    let is_directory = |seen: Seen| {
+/// Checks that all that `op` names exists and sorts before `entry`, and returns the version that it
+/// makes. Neither depends on the order in which entries arrive, so every site decides this alike.
+fn follows<'o>(
+    view: &View,
+    made: &BTreeMap<Seen, Made>,
+    entry: &Entry,
+    op: &'o Op,
+) -> Result<Option<(Seen, &'o Body)>, Inapplicable> {
+    let find = |seen: Seen| {
+        if let Some(made) = made.get(&seen) {
+            return Some((made.body.is_directory(), made.entry == entry.id || made.lamport < entry.lamport));
+        }
         // Replay may be half-way through moving a version to another branch, so its place says nothing.
         let head =
-            || view.object(seen.object)?.branches.into_iter().find(|branch| branch.head.id == seen.version);
-        let held = || head().map(|branch| branch.head).or_else(|| Some(view.old_version(seen)?.version));
-        made.get(&seen).map(Body::is_directory).or_else(|| Some(held()?.body.is_directory()))
+            view.object(seen.object)?.branches.into_iter().find(|branch| branch.head.id == seen.version);
+        let version = head.map(|branch| branch.head).or_else(|| Some(view.old_version(seen)?.version))?;
+        Some((version.body.is_directory(), version.lamport < entry.lamport))
     };
-    let expect = |seen: Seen, directory: bool| match is_directory(seen) {
-        None => Err(Inapplicable::Unknown),
-        Some(is) if is != directory => Err(Inapplicable::WrongKind),
-        Some(_) => Ok(()),
+    let is_directory = |seen: Seen| match find(seen) {
+        Some((is_directory, true)) => Ok(is_directory),
+        _ => Err(Inapplicable::Unknown),
+    };
+    let expect = |seen: Seen, directory: bool| {
+        (is_directory(seen)? == directory).then_some(()).ok_or(Inapplicable::WrongKind)
     };
     let parent = |object: ObjectId| expect(Seen { object, version: object.0 }, true);
-    let fresh = |seen: Seen, body: &Body| match is_directory(seen) {
-        None => Ok(Some((seen, body.clone()))),
-        Some(_) => Err(Inapplicable::Duplicate),
-    };
+    let fresh =
+        |seen: Seen, body| find(seen).map_or(Ok(Some((seen, body))), |_| Err(Inapplicable::Duplicate));
     match &op.action {
         Action::Create { place, body, .. } => parent(place.parent).and_then(|()| fresh(op.seen, body)),
         Action::Write { version, body, .. } => {
             expect(op.seen, false).and_then(|()| fresh(Seen { version: *version, ..op.seen }, body))
         }
         action => {
-            is_directory(op.seen).ok_or(Inapplicable::Unknown)?;
+            is_directory(op.seen)?;
             if let Action::Move { to, .. } = action {
                 parent(to.parent)?;
             }

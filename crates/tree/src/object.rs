@@ -55,6 +55,8 @@ pub struct Version {
     pub mtime: Time,
     /// Who saved it.
     pub by: Stamp,
+    /// The timestamp of its entry, which any entry that names it must exceed.
+    pub lamport: Lamport,
     /// The primary holds its bytes, or it has none.
     pub stored: bool,
     /// Perhaps no site holds its bytes any more.
@@ -154,6 +156,7 @@ impl Object {
             body: Body::Directory,
             mtime: Time(0),
             by,
+            lamport: Lamport(0),
             stored: true,
             dropped: false,
             fallback: None,

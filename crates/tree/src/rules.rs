@@ -149,6 +149,7 @@ fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, co
         body: body.clone(),
         mtime,
         by: context.arrival.by,
+        lamport: context.arrival.lamport,
         stored,
         dropped: false,
         fallback: fallback.filter(|_| !stored),

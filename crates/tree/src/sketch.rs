@@ -4,10 +4,11 @@
 //! worked out when it is sealed. So any sequence of calls collapses to its net effect, and other
 //! sites' changes cannot come between the steps of a save by replacement.
 
-use hawser_model::{Body, NodeId, Time, VersionId};
+use hawser_model::{Body, Name, NameRules, NodeId, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
+use crate::view::Directory;
 
 /// Names a draft within its site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,6 +61,12 @@ pub(crate) struct Vacancy {
     pub uid: u32,
     /// The file as it was under that name.
     pub face: Face,
+}
+
+impl Vacancy {
+    pub fn is_at(&self, rules: NameRules, dir: &Directory, name: &Name) -> bool {
+        dir.members.contains(&self.face.place.parent) && rules.same(&self.face.place.name, name)
+    }
 }
 
 impl Slot {

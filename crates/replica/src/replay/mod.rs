@@ -162,9 +162,8 @@ impl Replay {
     }
 
     fn redo(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
-        // All that it names is held, so this fails only if its author lied about its timestamp.
-        // It then takes effect when it commits, as it does at every other site.
-        let _ = self.apply(tree, Layer::Shown, op, context);
+        let applied = self.apply(tree, Layer::Shown, op, context);
+        debug_assert_eq!(applied, Ok(()), "all that an entry names is held, and sorts before it");
     }
 
     fn apply(

@@ -238,7 +238,9 @@ impl Local<'_, '_> {
         let objects: Vec<ObjectId> = dir.members.iter().filter_map(row).flatten().collect();
         let slots =
             objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|sketch| sketch.slots);
-        if refills && slots.flat_map(|slot| slot.vacancies).all(|vacancy| vacancy.uid == self.uid) {
+        let mut vacancies =
+            slots.flat_map(|slot| slot.vacancies).filter(|left| left.is_at(view.header.names, dir, name));
+        if refills && vacancies.all(|vacancy| vacancy.uid == self.uid) {
             return objects;
         }
         self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));

@@ -14,10 +14,9 @@ impl Edit<'_, '_> {
     /// The slots of `objects` that have left `name`.
     pub fn vacancies(&mut self, objects: &[ObjectId], dir: &Directory, name: &Name) -> Vec<Left> {
         let rules = self.tree.header.names;
-        let is_here = |place: &Place| dir.members.contains(&place.parent) && rules.same(&place.name, name);
         let slots: Vec<SlotRef> = objects.iter().flat_map(|object| self.open(*object)).collect();
         let left =
-            |slot| Some((slot, self.slot(slot).vacancies.iter().rposition(|v| is_here(&v.face.place))?));
+            |slot| Some((slot, self.slot(slot).vacancies.iter().rposition(|v| v.is_at(rules, dir, name))?));
         slots.into_iter().filter_map(left).collect()
     }
 

@@ -1,6 +1,6 @@
 //! The calls that change a file's content or attributes.
 
-use hawser_model::{AttrChange, Attrs, Body, NodeId, Seen, Time};
+use hawser_model::{AttrChange, Attrs, Body, NodeId, ObjectId, Seen, Time};
 
 use super::Local;
 use super::edit::{Edit, Inode};
@@ -77,6 +77,7 @@ impl Local<'_, '_> {
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
         let (place, successor) =
             (branch.place.clone(), successor.map(|thing| (self.directory_of(&thing), thing)));
+        self.renumber_hidden(place.parent);
         self.edit(|edit| {
             edit.reclaim_number(basis, save.ino);
             match successor {
@@ -93,6 +94,20 @@ impl Local<'_, '_> {
             }
         });
         Ok(())
+    }
+
+    /// Directories that are about to be revived come back as newcomers, so that one which merges with
+    /// a shown directory does not change that one's inode number.
+    fn renumber_hidden(&mut self, mut directory: ObjectId) {
+        loop {
+            let mut record = self.tree.view().record(directory);
+            let Some(object) = record.object.as_ref().filter(|_| record.faces(directory).is_empty()) else {
+                return;
+            };
+            let parent = object.trunk().place.parent;
+            record.landed.iter_mut().for_each(|landed| landed.ino = self.tree.header.next_ino());
+            self.tree.store(std::mem::replace(&mut directory, parent), record);
+        }
     }
 
     pub fn release(&mut self, ino: Ino, node: NodeId) {
