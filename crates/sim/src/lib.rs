@@ -7,6 +7,8 @@
 mod check;
 mod generate;
 pub mod history;
+pub mod hostile;
+mod metered;
 pub mod programs;
 mod reference;
 pub mod shown;
@@ -23,6 +25,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use check::{Checked, Promise, Violation};
 use generate::Generator;
 use history::{History, Step};
+pub use metered::Metered;
 pub use tally::Tally;
 pub use world::{World, signing_key};
 

@@ -27,6 +27,11 @@ enum Arguments {
         /// A failure as `run` printed it.
         file: PathBuf,
     },
+    /// Writes real messages and entries as files, for a fuzzer to start from.
+    Corpus {
+        /// Where.
+        directory: PathBuf,
+    },
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -51,6 +56,13 @@ fn main() -> anyhow::Result<ExitCode> {
             }
             println!("{passed} passed, {failed} failed");
             Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
+        Arguments::Corpus { directory } => {
+            std::fs::create_dir_all(&directory)?;
+            for (index, bytes) in hawser_sim::hostile::corpus().iter().enumerate() {
+                std::fs::write(directory.join(format!("start-{index}")), bytes)?;
+            }
+            Ok(ExitCode::SUCCESS)
         }
         Arguments::Replay { file } => {
             let text =

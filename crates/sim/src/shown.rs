@@ -119,11 +119,7 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
         let page = page.map_err(|error| ValidTree.broken(format!("listing {}: {error}", parent.path)))?;
         for listed in page.names {
             let path = join(&parent.path, &listed.name.to_string());
-            ensure!(
-                str::from_utf8(listed.name.as_bytes()).is_ok(),
-                ValidTree,
-                "{path} is cut inside a letter"
-            );
+
             let key = view.genesis().names.key(listed.name.as_bytes()).into_owned();
             ensure!(keys.insert(key), ValidTree, "{path} is listed twice");
             let item = view.lookup(dir, &listed.name);

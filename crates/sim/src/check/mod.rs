@@ -4,6 +4,7 @@ pub mod events;
 pub mod holds;
 pub mod logs;
 pub mod posix;
+pub mod replacement;
 pub mod replica;
 pub mod saves;
 
@@ -20,6 +21,8 @@ pub enum Promise {
     OwnSaves,
     /// A local call has exactly its POSIX effect.
     Posix,
+    /// A save by replacement makes a new version of the same file.
+    SameFile,
     /// A replica shows what the naive reference does.
     Reference,
     /// Whatever was not applied as asked has a conflict record, and nothing else has.

@@ -73,6 +73,7 @@ impl Called<'_> {
     /// The version that the caller has seen of the name or file that it writes, and what is there now.
     fn target(&self) -> (Option<Seen>, Option<&Node>) {
         match self.call {
+            Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
             Call::Create { basis, at, .. } | Call::Rename { basis, to: at, .. } => {
                 (*basis, self.before.holder(at))
             }
@@ -92,10 +93,15 @@ impl Called<'_> {
 
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
     pub fn victims(&self) -> impl Iterator<Item = &Node> {
-        let (basis, there) = self.target();
-        let replaces = !matches!(self.call, Call::Rename { mode: RenameMode::Exchange, .. });
-        let own = self.before.nodes().find(|node| Some(node.item.seen) == basis);
-        there.into_iter().chain(own).filter(move |_| replaces)
+        self.target().1.into_iter().chain(self.own_copy())
+    }
+
+    /// The conflict copy that the caller's own last save had become, if the call has done away with it.
+    fn own_copy(&self) -> Option<&Node> {
+        let basis = self.target().0?;
+        let mut gone =
+            self.before.nodes().filter(|node| node.item.is_copy && self.after.node(node.item.ino).is_none());
+        gone.find(|node| self.past.read.contains(&(basis, node.item.body.clone())))
     }
 
     /// The files that have left the name which the call fills. It may be a save by replacement of one.
@@ -235,7 +241,19 @@ impl Called<'_> {
             return Err(CallError::Unlinked);
         }
         let line = std::iter::successors(self.after.node(ino), |node| self.after.node(node.at.as_ref()?.dir));
-        line.for_each(|node| _ = inodes.entry(node.item.ino).or_insert_with(|| Inode::of(node)));
+        for node in line.filter(|node| self.before.node(node.item.ino).is_none()) {
+            inodes.insert(node.item.ino, Inode::of(node));
+            // A directory takes its name back from a file.
+            let holder = node
+                .at
+                .as_ref()
+                .filter(|_| node.item.body.is_directory())
+                .and_then(|at| self.before.holder(at));
+            let moved = holder.and_then(|holder| self.after.node(holder.item.ino));
+            moved.into_iter().for_each(|moved| {
+                _ = inodes.entry(moved.item.ino).and_modify(|file| file.at = moved.at.clone())
+            });
+        }
         // What other sites did behind the draft may have removed it again.
         inodes.entry(ino).or_insert_with(|| Inode::of(self.before.node(Ino::ROOT).expect("there is a root")));
         Ok(())
@@ -252,8 +270,7 @@ impl Called<'_> {
             return Ok(());
         }
         let beside = |inode: &Inode| inode.at.as_ref().is_some_and(|other| other.dir == at.dir);
-        let own_copy = self.before.nodes().find(|node| node.item.seen == basis && node.item.is_copy);
-        let own_copy = own_copy.map(|node| node.item.ino).filter(|ino| !shown.contains_key(ino));
+        let own_copy = self.own_copy().map(|node| node.item.ino);
         expected.retain(|ino, inode| Some(*ino) != own_copy || !beside(inode));
         if reclaims {
             expected

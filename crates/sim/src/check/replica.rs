@@ -63,7 +63,7 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
 
 /// `hull (conflict from Skarv 2027-01-04 k3f9).dwg`, with as much of the stem as fits.
 fn is_copy_name(view: &View, name: &Name, wanted: &Name, deed: &Deed) -> bool {
-    let (name, wanted) = (name.to_string(), wanted.to_string());
+    let (Ok(name), wanted) = (str::from_utf8(name.as_bytes()), wanted.to_string()) else { return false };
     let dot = wanted.rfind('.').filter(|dot| *dot > 0 && wanted.len() - dot <= 16);
     let (stem, extension) = wanted.split_at(dot.unwrap_or(wanted.len()));
     let site = view.member(deed.site).expect("all sites know each other").name;

@@ -88,9 +88,11 @@ impl Ledger {
 
     /// A site has lost its disk since `mark`. Of its saves since, only those that it had `sent` count.
     pub fn restore(&mut self, site: SiteIndex, mark: usize, sent: impl Fn(&Body) -> bool) {
+        let twins = |body: &Body| self.saves.iter().filter(|saved| saved.body == *body).count() > 1;
+        let unsure: HashSet<Body> = self.spread.iter().filter(|body| twins(body)).cloned().collect();
         for saved in self.saves[mark..].iter_mut().filter(|saved| saved.site == site) {
             saved.forgotten = true;
-            saved.replaced |= !sent(&saved.body);
+            saved.replaced |= !sent(&saved.body) || unsure.contains(&saved.body);
         }
         // Overwrites may have been lost too, and drafts on the old disk may be sealed a second time.
         self.allow_fallbacks();

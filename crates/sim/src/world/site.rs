@@ -13,6 +13,7 @@ use super::users::Process;
 use crate::check::holds::Holds;
 use crate::check::logs::Held;
 use crate::check::posix::Past;
+use crate::check::replacement::Vacated;
 use crate::history::{SiteIndex, User};
 use crate::shown::Tree;
 
@@ -28,6 +29,7 @@ pub struct Disk {
     pub here: HashSet<Seen>,
     pub holds: Holds,
     pub past: Past,
+    pub vacated: Vacated,
 }
 
 /// What a site can be restored to.

@@ -11,7 +11,8 @@ use super::World;
 use crate::check::logs::{Held, version_made};
 use crate::check::posix::{self, Called};
 use crate::check::{Checked, Promise, ensure, events, replica};
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::{PRIMARY, SiteIndex, User};
+use crate::metered::Metered;
 use crate::reference::{Naming, Reference, Thing};
 use crate::shown::{Node, Tree};
 
@@ -24,7 +25,8 @@ impl World {
         let masking = drafts.iter().any(|draft| draft.masking);
         let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
 
-        let Executed { reply, changes, events, log_grew } = execute(self.rows(index), now, &command);
+        let Executed { reply, changes, events, log_grew } =
+            execute(&Metered::new(self.rows(index)), now, &command);
         ensure!(
             reply.is_ok() || changes.is_empty(),
             Promise::Protocol,
@@ -43,8 +45,11 @@ impl World {
         let unmasked = masking && (log_grew || self.view(index).drafts().len() < drafts.len());
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
         match &command {
-            Command::Call { call, .. } => self.watch_call(index, call, &reply, now, &before, unmasked)?,
+            Command::Call { uid, call } => {
+                self.watch_call(index, (*uid, call, now), &reply, &before, unmasked)?
+            }
             Command::NodeGone(gone) => self.sites[index].disk.holds.let_go(|_, node| node == *gone),
+            Command::Tick { .. } | Command::Seal => self.sites[index].disk.vacated.expire(),
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
             Command::Discard(_) => {
                 posix::unchanged(&before, self.shown(index))?;
@@ -76,9 +81,8 @@ impl World {
         &mut self,
         index: SiteIndex,
 
-        call: &Call,
+        (user, call, now): (User, &Call, Time),
         reply: &Result<Reply, Refusal>,
-        now: Time,
         before: &Tree,
         unmasked: bool,
     ) -> Checked {
@@ -96,6 +100,7 @@ impl World {
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
         site.disk.holds.record(call, item);
+        site.disk.vacated.check(user, &called, &View::new(&site.disk.rows))?;
         self.ledger.record(index, &called);
         let stale = called.is_stale();
         site.disk.past.record(call, before);
@@ -110,6 +115,9 @@ impl World {
         let gained = self.archive.absorb(&Log::new(&disk.rows), &mut disk.held)?;
         ensure!(log_grew || disk.held == held, Promise::Events, "the log of site {index} grew unannounced");
         let view = View::new(&disk.rows);
+        if log_grew {
+            disk.vacated.expire();
+        }
         for entry in &gained {
             // What comes back to a restored site is its own too, but from an earlier life.
             let made_here = entry.id.origin == view.origin();

@@ -1,6 +1,10 @@
 //! The tree, its rules and the commit protocol, tested as whole fleets.
 
 mod conflicts;
+mod fuzz;
+mod logs;
+mod refusals;
 mod saves;
+mod scale;
 mod seeds;
 mod story;

@@ -1,0 +1,5 @@
+//! Well-formed entries from a member that lies.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = hawser_sim::hostile::fuzz_entries(bytes));

@@ -1,0 +1,56 @@
+//! The work for a call or a batch does not grow with the tree, or with the tentative log.
+
+use hawser_model::{Attrs, Body, Name, Time};
+use hawser_replica::{Command, Message, execute};
+use hawser_sim::Metered;
+use hawser_sim::history::PRIMARY;
+use hawser_sim::hostile::{BYSTANDER, Replica, VICTIM};
+use hawser_sim::shown::content;
+use hawser_tree::{At, Call, Ino, RenameMode, View};
+
+fn at(dir: Ino, name: &str) -> At {
+    At { dir, name: Name::new(name).unwrap() }
+}
+
+/// How many rows each of some commands reads, at a site with so many tentative files in one directory.
+fn reads(files: usize) -> Vec<u64> {
+    let mut site = Replica::new(VICTIM);
+    let big = View::new(&site.rows).lookup(Ino::ROOT, &Name::new("a").unwrap()).unwrap().ino;
+    let call = |call| Command::Call { uid: 0, call };
+    let create = |name: &str| {
+        let body = Body::File(content(name));
+        call(Call::Create { at: at(big, name), body, attrs: Attrs::default(), held_by: None, basis: None })
+    };
+    for file in 0..files {
+        site.execute(&create(&format!("file {file}"))).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    }
+    let rename = |from, to| call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None });
+    let mut commands = vec![
+        create("temporary"),
+        rename(at(big, "temporary"), at(big, "file 3")),
+        call(Call::Unlink(at(big, "file 4"))),
+        rename(at(Ino::ROOT, "a"), at(Ino::ROOT, "moved")),
+        Command::Seal,
+    ];
+    // The primary's batch commits a move and an edit that this site's tentative ones must be redone after.
+    for peer in [BYSTANDER, PRIMARY] {
+        let mut said = Replica::new(VICTIM).trade(&mut Replica::new(peer)).into_iter();
+        commands.extend(said.find_map(|said| {
+            if let Message::Batch(batch) = said { Some(Command::Ingest(batch)) } else { None }
+        }));
+    }
+    let measure = |command: &Command| {
+        let rows = Metered::new(&site.rows);
+        execute(&rows, Time(0), command).reply.unwrap();
+        let reads = rows.reads();
+        site.execute(command).unwrap();
+        reads
+    };
+    commands.iter().map(measure).collect()
+}
+
+#[test]
+fn commands_read_as_many_rows_among_five_thousand_files_as_among_ten() {
+    assert_eq!(reads(5_000), reads(10));
+}
