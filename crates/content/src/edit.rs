@@ -16,6 +16,8 @@ pub enum Patch {
     Written(Range<u64>),
     /// Holds zeros: a punched hole, or what a truncation cut off and an extension brought back.
     Zeroed(Range<u64>),
+    /// Holds the bytes of another stored file, from an offset in that.
+    Copied(Range<u64>, Content, u64),
 }
 
 impl Store {
@@ -37,19 +39,22 @@ impl Store {
         let mut buffer = Vec::new();
         let mut done = 0;
         for patch in patches {
-            let (Patch::Written(range) | Patch::Zeroed(range)) = patch;
+            let (Patch::Written(range) | Patch::Zeroed(range) | Patch::Copied(range, ..)) = patch;
             let range = range.start.min(size)..range.end.min(size);
             assert!(done <= range.start && range.start <= range.end, "patches must be sorted and disjoint");
             keep(&mut writer, base, done..range.start)?;
             done = range.end;
-            if let Patch::Zeroed(_) = patch {
-                writer.write_zeros(range.end - range.start);
-                continue;
-            }
-            for offset in range.step_by(READ_BYTES as usize) {
-                buffer.resize((done - offset).min(READ_BYTES) as usize, 0);
-                read(offset, &mut buffer)?;
-                writer.write(&buffer)?;
+            let length = range.end - range.start;
+            match *patch {
+                Patch::Zeroed(_) => writer.write_zeros(length),
+                Patch::Copied(_, from, offset) => writer.copy(from, offset..offset + length)?,
+                Patch::Written(_) => {
+                    for offset in range.step_by(READ_BYTES as usize) {
+                        buffer.resize((done - offset).min(READ_BYTES) as usize, 0);
+                        read(offset, &mut buffer)?;
+                        writer.write(&buffer)?;
+                    }
+                }
             }
         }
         keep(&mut writer, base, done..size)?;

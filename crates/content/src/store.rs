@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_model::Content;
 use parking_lot::Mutex;
@@ -59,7 +60,8 @@ pub(crate) struct Shared {
     progress: Mutex<Progress>,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
-    pub ballast: Ballast,
+    ballast: Ballast,
+    written_bytes: AtomicU64,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
 }
@@ -108,6 +110,7 @@ impl Store {
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
             ballast,
+            written_bytes: AtomicU64::new(0),
             dir: handle,
         })))
     }
@@ -237,6 +240,7 @@ impl Store {
     pub(crate) fn append(&self, blob: &Blob, purpose: Purpose) -> Result<()> {
         self.admit(record::length(blob).into(), purpose)?;
         let unflushed_bytes = self.0.packs.append(blob)?;
+        self.0.written_bytes.fetch_add(blob.len() as u64, Ordering::Relaxed);
         self.0.damaged.lock().remove(&blob.id);
         if unflushed_bytes >= MAX_UNFLUSHED_BYTES { self.sync() } else { Ok(()) }
     }
@@ -273,6 +277,11 @@ impl Store {
         packs.indexed(&flushed.unindexed);
         progress.indexed = flushed.through;
         Ok(())
+    }
+
+    /// The bytes of new blobs since the store was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.0.written_bytes.load(Ordering::Relaxed)
     }
 
     /// How full the disk is.

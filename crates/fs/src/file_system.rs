@@ -1,6 +1,5 @@
 //! What all calls share, and how they reach the site.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -55,14 +54,14 @@ pub(crate) struct Shared {
 }
 
 impl FileSystem {
-    /// Unsaved writes that outgrow memory go to the directory `staging`. Needs a tokio runtime.
-    pub fn new(site: Site, staging: PathBuf) -> Self {
+    /// Needs a tokio runtime.
+    pub fn new(site: Site) -> Self {
         let files = OpenFiles::new();
         let mut tasks = JoinSet::new();
         tasks.spawn(mark_unlinked_files(site.clone(), files.clone()));
         Self(Arc::new(Shared {
+            staging: StagingSpace::new(site.content().clone()),
             site,
-            staging: StagingSpace::new(staging),
             files,
             handles: Handles::new(),
             dir_handles: Handles::new(),

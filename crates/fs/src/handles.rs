@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use hawser_content::Purpose;
 use hawser_model::{Body, Seen};
 use hawser_site::Family;
 use hawser_tree::Ino;
@@ -21,7 +20,7 @@ use crate::save::Occasion;
 use crate::stage::{Piece, Stage};
 use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
 
-/// The largest file: 8 TiB, which the file system under the staging directory can hold too.
+/// The largest file: 8 TiB.
 pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
 
 /// One open of a file or directory, however many descriptors share it.
@@ -220,21 +219,28 @@ impl FileSystem {
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
         }
-        self.stage(&handle, &mut state, &edit)
+        match self.stage(&handle, &mut state, &edit) {
+            Err(Errno::NOSPC) => drop(state),
+            staged => return staged,
+        }
+        self.0.site.make_room().await;
+        self.stage(&handle, &mut *file.state.lock().await, &edit)
     }
 
     /// The caller has the file's turn.
     pub(crate) fn stage(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
-        let admit = |len| self.0.site.content().admit(len, Purpose::Save).map_err(Cause::errno);
         let now = now();
         let unsaved = match &mut state.unsaved {
             Some(unsaved) => {
-                Arc::get_mut(&mut unsaved.stage).expect("no save is in progress").apply(edit, admit)?;
+                Arc::get_mut(&mut unsaved.stage)
+                    .expect("no save is in progress")
+                    .apply(edit)
+                    .map_err(Cause::errno)?;
                 unsaved
             }
             none => {
                 let mut stage = Stage::new(&self.0.staging, edit);
-                stage.apply(edit, admit)?;
+                stage.apply(edit).map_err(Cause::errno)?;
                 let (stage, writers) = (Arc::new(stage), HashMap::new());
                 none.insert(Unsaved {
                     stage,
@@ -273,8 +279,8 @@ impl FileSystem {
         if range.end > MAX_FILE_BYTES {
             return Err(Errno::FBIG);
         }
-        if !zero && range.end.saturating_sub(size.max(range.start)) > self.space()?.free_bytes {
-            return Err(Errno::NOSPC);
+        if !zero && range.end > size {
+            self.0.site.admit(range.end - size.max(range.start)).await.map_err(Cause::errno)?;
         }
         let end = if keep_size { range.end.min(size) } else { range.end };
         let edit = match zero {

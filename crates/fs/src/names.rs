@@ -14,6 +14,9 @@ fn at(dir: Ino, name: &[u8]) -> Result<At> {
     Ok(At { dir, name: Name::new(name).map_err(Cause::errno)? })
 }
 
+/// About what a new name adds to the metadata.
+const NAME_BYTES: u64 = 4096;
+
 impl FileSystem {
     /// What `name` is in `dir`, counting every call that has returned on any node of the site.
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
@@ -79,6 +82,8 @@ impl FileSystem {
         held: bool,
     ) -> Result<Item> {
         let site = &self.0.site;
+        // A name takes room too, and the reserve is kept for deleting.
+        site.admit(NAME_BYTES).await.map_err(Cause::errno)?;
         let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
         if let Ok(parent) = site.view().tree().stat(at.dir)
             && parent.attrs.mode & SET_GID != 0

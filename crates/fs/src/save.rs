@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hawser_content::{Patch, Saved, Store};
+use hawser_content::Saved;
 use hawser_model::{Attrs, Body, Content, Name};
 use hawser_site::LockLost;
 use hawser_tree::{At, Call, CallError, Ino, Item, Save};
@@ -12,7 +12,7 @@ use crate::editors::NameKey;
 use crate::error::{Cause, broken};
 use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
-use crate::stage::{Piece, Stage};
+use crate::stage::Stage;
 use crate::{Errno, FileSystem, Result};
 
 /// The directory, in the root, for saves to files that the site has forgotten.
@@ -101,14 +101,16 @@ impl FileSystem {
             return Ok(None);
         }
         let attempt = || async {
-            let (store, stage) = (site.content().clone(), stage.clone());
-            tokio::task::spawn_blocking(move || apply(&store, base, &stage))
-                .await
-                .expect("saving does not panic")
+            let stage = stage.clone();
+            tokio::task::spawn_blocking(move || stage.build(base)).await.expect("saving does not panic")
         };
         let built = match attempt().await {
             Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) => {
                 site.hold(base).await.map_err(Cause::errno)?;
+                attempt().await
+            }
+            Err(hawser_content::Error::Full) => {
+                site.make_room().await;
                 attempt().await
             }
             built => built,
@@ -203,14 +205,4 @@ impl FileSystem {
         // It can fail only if the file is gone, and its hold with it.
         drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
     }
-}
-
-fn apply(store: &Store, base: Content, stage: &Stage) -> Result<Saved, hawser_content::Error> {
-    let patch = |piece| match piece {
-        Piece::Base(_) => None,
-        Piece::Staged(range) => Some(Patch::Written(range)),
-        Piece::Zeros(range) => Some(Patch::Zeroed(range)),
-    };
-    let patches: Vec<Patch> = stage.pieces(base.size, 0..u64::MAX).into_iter().filter_map(patch).collect();
-    store.edit(base, stage.size(base.size), &patches, |offset, buffer| stage.read(base.size, offset, buffer))
 }

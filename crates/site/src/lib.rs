@@ -88,6 +88,9 @@ impl Site {
     /// majority, and this node shows it.
     pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
+        if let Command::Ingest(_) = command {
+            self.wait_for_room_for(&command).await;
+        }
         let _turn = self.0.remote_turn.acquire().await;
         self.submit(Order::Replica(command)).await.into_reply()
     }
@@ -152,8 +155,12 @@ impl Site {
     }
 
     async fn submit(&self, order: Order) -> Answer {
+        let naming = order.content().map(|content| self.naming(content));
         let stamped = Stamped { by: self.0.node, at: SystemTime::now().into(), order };
         let submitted = self.0.log.submit(codec::encode(&stamped).into()).await;
+        if let Some(naming) = naming {
+            naming.settle();
+        }
         if let Err(SubmitError::TooLarge(_)) = submitted {
             return Answer::TooLarge;
         }

@@ -1,10 +1,10 @@
 //! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
 
-use hawser_model::{NodeId, Time};
+use hawser_model::{Content, NodeId, Time};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
-use hawser_tree::{CallError, Event, Ino};
+use hawser_tree::{Call, CallError, Event, Ino};
 use serde::{Deserialize, Serialize};
 
 use crate::leases;
@@ -37,6 +37,21 @@ pub(crate) enum Order {
     Claim([u8; 16]),
     /// Changes nothing itself, but like any order it makes a new leader's era begin.
     Lead,
+}
+
+impl Order {
+    /// The bytes that this would bring into the tree from this node.
+    pub fn content(&self) -> Option<Content> {
+        let (Self::Replica(Command::Call { call, .. }) | Self::Fenced(_, Command::Call { call, .. })) = self
+        else {
+            return None;
+        };
+        match call {
+            Call::Create { body, .. } => body.bytes_apart(),
+            Call::Save(save) => Some(save.content),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -97,6 +97,7 @@ impl Site {
         site.serve_log();
         site.serve_leases();
         site.serve_bytes();
+        site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().arrive(config.genesis, config.site));
         Ok(site)
     }

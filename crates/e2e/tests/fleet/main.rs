@@ -3,10 +3,12 @@
 mod by_hand;
 mod commit;
 mod conflicts;
+mod content;
 mod crashes;
 mod data_directory;
 mod demo;
 mod editors;
+mod full_disk;
 mod interface;
 mod links;
 mod nodes;

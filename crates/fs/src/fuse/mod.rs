@@ -49,7 +49,7 @@ pub enum MountError {
         /// The other node's data directory.
         data_dir: PathBuf,
     },
-    /// The directory for unsaved writes could not be made.
+    /// The data directory cannot be found.
     #[error("cannot use {0}: {1}")]
     DataDir(PathBuf, io::Error),
     /// The system refused the mount.
@@ -74,11 +74,8 @@ pub struct Mount {
 /// Mounts `site`'s tree, after clearing any mount that a killed node left there.
 pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountError> {
     let MountOptions { mountpoint, data_dir } = options;
-    let staging = data_dir.join("staging");
-    let data_dir = fs::create_dir_all(&staging)
-        .and_then(|()| data_dir.canonicalize())
-        .map_err(|error| MountError::DataDir(staging.clone(), error))?;
-    let fs = FileSystem::new(site.clone(), staging);
+    let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
+    let fs = FileSystem::new(site.clone());
     let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
     let adapter =

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_content::Saved;
 
 /// What one range holds.
 #[derive(Clone, Debug)]
 pub(super) enum Extent {
     Memory(Bytes),
-    /// This many bytes of the spill file.
-    Spilled(u64),
+    /// A range of a piece that has been put in the content store, and is pinned there.
+    Stored(Arc<Saved>, Range<u64>),
     Zeros(u64),
 }
 
@@ -18,14 +20,15 @@ impl Extent {
     pub fn len(&self) -> u64 {
         match self {
             Self::Memory(data) => data.len() as u64,
-            Self::Spilled(len) | Self::Zeros(len) => *len,
+            Self::Stored(_, range) => range.end - range.start,
+            Self::Zeros(len) => *len,
         }
     }
 
     fn slice(&self, from: u64, to: u64) -> Self {
         match self {
             Self::Memory(data) => Self::Memory(data.slice(from as usize..to as usize)),
-            Self::Spilled(_) => Self::Spilled(to - from),
+            Self::Stored(piece, range) => Self::Stored(piece.clone(), range.start + from..range.start + to),
             Self::Zeros(_) => Self::Zeros(to - from),
         }
     }
@@ -45,15 +48,7 @@ impl Extents {
             return;
         }
         self.remove(offset..offset + extent.len());
-        // A file of any size that is written in order stays one extent.
-        if let (Extent::Spilled(more), Some((start, Extent::Spilled(len)))) =
-            (&extent, self.0.range_mut(..offset).next_back())
-            && start + *len == offset
-        {
-            *len += more;
-        } else {
-            self.0.insert(offset, extent);
-        }
+        self.0.insert(offset, extent);
     }
 
     pub fn remove(&mut self, range: Range<u64>) {

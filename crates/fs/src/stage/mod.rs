@@ -6,21 +6,22 @@
 mod extents;
 mod space;
 
-use std::fs::File;
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_content::{Patch, Purpose, Result, Saved};
+use hawser_model::Content;
 
 use self::extents::{Extent, Extents};
 use self::space::Allowance;
 pub(crate) use self::space::StagingSpace;
-use crate::Result;
-use crate::error::Cause;
 
 /// A stage with more separate ranges than this must be saved before it takes another.
 const MAX_EXTENTS: usize = 1 << 18;
+
+/// Joining two stored pieces makes the chunks around the seam again, which takes at most about this.
+const SEAM_BYTES: u64 = 512 << 10;
 
 /// One change to a file's bytes.
 #[derive(Clone, Debug)]
@@ -72,8 +73,8 @@ pub(crate) struct Stage {
     cut: Option<u64>,
     /// The file reaches at least this offset.
     end: u64,
-    /// Holds every staged byte, at its own offset, once they have outgrown their allowance.
-    spill: Option<File>,
+    /// The room that saving will need in order to join the pieces that are in the store.
+    seam_bytes: u64,
     allowance: Allowance,
 }
 
@@ -82,7 +83,7 @@ impl Stage {
     pub fn new(space: &StagingSpace, first: &Edit) -> Self {
         let appending = matches!(first, Edit::Append(_));
         let extents = Extents::default();
-        Self { extents, appending, cut: None, end: 0, spill: None, allowance: space.allowance() }
+        Self { extents, appending, cut: None, end: 0, seam_bytes: 0, allowance: space.allowance() }
     }
 
     /// Whether `edit` can join this stage. If not, the stage must be saved first: an append has no
@@ -96,13 +97,13 @@ impl Stage {
         fits && self.extents.count() < MAX_EXTENTS
     }
 
-    /// `admit` is asked before that many bytes go to the disk.
-    pub fn apply(&mut self, edit: &Edit, admit: impl FnOnce(u64) -> Result<()>) -> Result<()> {
+    /// A write is refused, and changes nothing, if the disk would have no room to save it.
+    pub fn apply(&mut self, edit: &Edit) -> Result<()> {
         debug_assert!(self.takes(edit));
         match *edit {
             Edit::Append(ref data) if data.is_empty() => {}
-            Edit::Write { offset, ref data } => self.write(offset, data, admit)?,
-            Edit::Append(ref data) => self.write(self.end, data, admit)?,
+            Edit::Write { offset, ref data } => self.write(offset, data)?,
+            Edit::Append(ref data) => self.write(self.end, data)?,
             Edit::Zero(Range { start, end }) => {
                 self.extents.insert(start, Extent::Zeros(end - start));
                 self.end = self.end.max(end);
@@ -113,7 +114,7 @@ impl Stage {
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 (self.end, self.appending) = (size, false);
                 if size == 0 {
-                    self.spill = None;
+                    self.seam_bytes = 0;
                     self.allowance.give_back();
                 }
             }
@@ -121,38 +122,70 @@ impl Stage {
         Ok(())
     }
 
-    fn write(&mut self, offset: u64, data: &Bytes, admit: impl FnOnce(u64) -> Result<()>) -> Result<()> {
-        let extent = if self.spill.is_none() && self.allowance.take(data.len()) {
-            Extent::Memory(data.clone())
-        } else {
-            admit((self.allowance.taken_bytes() + data.len()) as u64)?;
-            let spill = match self.spill.take() {
-                Some(spill) => spill,
-                None => self.move_to_disk().map_err(Cause::errno)?,
-            };
-            self.spill.insert(spill).write_all_at(data, offset).map_err(Cause::errno)?;
-            Extent::Spilled(data.len() as u64)
+    fn write(&mut self, offset: u64, data: &Bytes) -> Result<()> {
+        let has_room = |stage: &Self| {
+            let bytes = stage.seam_bytes + (stage.allowance.taken_bytes() + data.len()) as u64;
+            stage.allowance.store().admit(bytes, Purpose::Save)
         };
+        let mut fits = has_room(self).is_ok() && self.allowance.take(data.len());
+        if !fits {
+            // This frees memory, and once compressed it may all need less of the disk.
+            tokio::task::block_in_place(|| self.move_to_store())?;
+            has_room(self)?;
+            fits = self.allowance.take(data.len());
+        }
+        let extent = if fits { Extent::Memory(data.clone()) } else { self.store([data])? };
         self.extents.insert(offset, extent);
         self.end = self.end.max(offset + data.len() as u64);
         Ok(())
     }
 
-    /// Changes nothing unless all of it succeeds.
-    fn move_to_disk(&mut self) -> io::Result<File> {
-        let spill = self.allowance.spill_file()?;
-        let mut moved = Extents::default();
-        for (range, extent) in self.extents.within(0..u64::MAX) {
-            if let Extent::Memory(data) = &extent {
-                spill.write_all_at(data, range.start)?;
-                moved.insert(range.start, Extent::Spilled(extent.len()));
-            } else {
-                moved.insert(range.start, extent);
+    /// Stores each run of bytes that is in memory as if it were a file. Saving then copies from
+    /// those, which takes their chunks as they are: a large file is written once, and needs its room once.
+    fn move_to_store(&mut self) -> Result<()> {
+        let in_memory = self.extents.within(0..u64::MAX).filter_map(|(range, extent)| match extent {
+            Extent::Memory(data) => Some((range, data)),
+            _ => None,
+        });
+        for run in Vec::from_iter(in_memory).chunk_by(|(first, _), (next, _)| first.end == next.start) {
+            let stored = self.store(run.iter().map(|(_, data)| data))?;
+            self.extents.insert(run[0].0.start, stored);
+        }
+        self.allowance.give_back();
+        Ok(())
+    }
+
+    fn store<'a>(&mut self, run: impl IntoIterator<Item = &'a Bytes>) -> Result<Extent> {
+        let mut writer = self.allowance.store().writer(Purpose::Save);
+        run.into_iter().try_for_each(|data| writer.write(data))?;
+        let piece = Saved { fresh: Vec::new(), ..writer.finish()? };
+        let size = piece.content.size;
+        self.seam_bytes += size.min(SEAM_BYTES);
+        Ok(Extent::Stored(Arc::new(piece), 0..size))
+    }
+
+    /// Stores the file that this stage makes of `base`.
+    pub fn build(&self, base: Content) -> Result<Saved> {
+        let origin = self.origin(base.size);
+        let mut patches = Vec::new();
+        for piece in self.pieces(base.size, 0..u64::MAX) {
+            match piece {
+                Piece::Base(_) => {}
+                Piece::Zeros(range) => patches.push(Patch::Zeroed(range)),
+                Piece::Staged(range) => {
+                    for (at, extent) in self.extents.within(range.start - origin..range.end - origin) {
+                        let at = at.start + origin..at.end + origin;
+                        patches.push(match extent {
+                            Extent::Stored(piece, from) => Patch::Copied(at, piece.content, from.start),
+                            _ => Patch::Written(at),
+                        });
+                    }
+                }
             }
         }
-        self.extents = moved;
-        self.allowance.give_back();
-        Ok(spill)
+        let read =
+            |offset, buffer: &mut [u8]| self.read(base.size, offset, buffer).map_err(std::io::Error::other);
+        self.allowance.store().edit(base, self.size(base.size), &patches, read)
     }
 
     /// Whether the result is the same on any base.
@@ -199,14 +232,17 @@ impl Stage {
     }
 
     /// Fills `buffer` from `offset`, all within a [`Piece::Staged`] for the same base.
-    pub fn read(&self, base_size: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    pub fn read(&self, base_size: u64, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let offset = offset - self.origin(base_size);
-        if let Some(spill) = &self.spill {
-            return spill.read_exact_at(buffer, offset);
-        }
         for (range, extent) in self.extents.within(offset..offset + buffer.len() as u64) {
-            let Extent::Memory(data) = extent else { unreachable!("a staged piece has bytes throughout") };
-            buffer[(range.start - offset) as usize..][..data.len()].copy_from_slice(&data);
+            let part = &mut buffer[(range.start - offset) as usize..(range.end - offset) as usize];
+            match extent {
+                Extent::Memory(data) => part.copy_from_slice(&data),
+                Extent::Stored(piece, from) => {
+                    self.allowance.store().read_at(piece.content, from.start, part)?;
+                }
+                Extent::Zeros(_) => part.fill(0),
+            }
         }
         Ok(())
     }

@@ -1,10 +1,9 @@
-//! Where staged bytes are kept: in memory up to a limit, and beyond it in nameless files.
+//! Where staged bytes are kept: in memory up to a limit, and beyond it in the content store.
 
-use std::fs::File;
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+use hawser_content::Store;
 
 /// The most memory that all of a node's stages hold together.
 const NODE_BYTES: usize = 256 << 20;
@@ -13,23 +12,23 @@ const FILE_BYTES: usize = 16 << 20;
 /// Charged for each write beside its bytes, so that tiny writes cannot get round the limits.
 const WRITE_OVERHEAD_BYTES: usize = 128;
 
-/// The memory and the directory that a node's stages share.
+/// The memory and the store that a node's stages share.
 #[derive(Clone)]
 pub(crate) struct StagingSpace(Arc<Shared>);
 
 struct Shared {
-    directory: PathBuf,
+    store: Store,
     file_bytes: usize,
     free_bytes: AtomicUsize,
 }
 
 impl StagingSpace {
-    pub fn new(directory: PathBuf) -> Self {
-        Self::with_limits(directory, NODE_BYTES, FILE_BYTES)
+    pub fn new(store: Store) -> Self {
+        Self::with_limits(store, NODE_BYTES, FILE_BYTES)
     }
 
-    pub(super) fn with_limits(directory: PathBuf, node_bytes: usize, file_bytes: usize) -> Self {
-        Self(Arc::new(Shared { directory, file_bytes, free_bytes: node_bytes.into() }))
+    pub(super) fn with_limits(store: Store, node_bytes: usize, file_bytes: usize) -> Self {
+        Self(Arc::new(Shared { store, file_bytes, free_bytes: node_bytes.into() }))
     }
 
     pub(super) fn allowance(&self) -> Allowance {
@@ -64,9 +63,8 @@ impl Allowance {
         self.space.free_bytes.fetch_add(std::mem::take(&mut self.taken_bytes), Ordering::Relaxed);
     }
 
-    /// It has no name, so a crash leaves nothing to clean up.
-    pub fn spill_file(&self) -> io::Result<File> {
-        tempfile::tempfile_in(&self.space.directory)
+    pub fn store(&self) -> &Store {
+        &self.space.store
     }
 }
 

@@ -1,7 +1,13 @@
+use hawser_content::{Error, Options, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+
+fn open(directory: &tempfile::TempDir, reserve_bytes: u64) -> Store {
+    Store::open(directory.path(), Options { reserve_bytes: Some(reserve_bytes), ..Options::default() })
+        .unwrap()
+}
 
 fn read(stage: &Stage, base: &[u8], range: Range<u64>) -> Vec<u8> {
     let base_size = base.len() as u64;
@@ -33,7 +39,8 @@ fn apply_plainly(file: &mut Vec<u8>, edit: &Edit) {
 #[test]
 fn a_stage_has_the_effect_of_its_edits_on_any_base() {
     let directory = tempfile::tempdir().unwrap();
-    let space = StagingSpace::with_limits(directory.path().into(), 1 << 20, 1000);
+    let store = open(&directory, 0);
+    let space = StagingSpace::with_limits(store.clone(), 1 << 20, 1000);
     let mut spilled = 0;
     for seed in 0..2000 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -56,7 +63,7 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
             if !stage.takes(&edit) {
                 continue;
             }
-            stage.apply(&edit, |_| Ok(())).unwrap();
+            stage.apply(&edit).unwrap();
             for (base, file) in bases.iter().zip(&mut files) {
                 apply_plainly(file, &edit);
                 assert_eq!(stage.size(base.len() as u64), file.len() as u64, "seed {seed}");
@@ -66,7 +73,12 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
                 assert_eq!(read(stage, base, from as u64..from as u64 + 40), part, "seed {seed}");
             }
         }
-        spilled += usize::from(stage.unwrap().spill.is_some());
+        let stage = stage.unwrap();
+        for (base, file) in bases.iter().zip(&files) {
+            let built = stage.build(store.save(base).unwrap().content).unwrap();
+            assert_eq!(built.content, store.save(file).unwrap().content, "seed {seed}");
+        }
+        spilled += usize::from(stage.seam_bytes > 0);
     }
     assert!((100..1900).contains(&spilled), "both memory and disk must be tried, and {spilled} spilled");
 }
@@ -74,24 +86,25 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
 #[test]
 fn stages_share_the_memory_of_the_node_and_give_it_back() {
     let directory = tempfile::tempdir().unwrap();
-    let space = StagingSpace::with_limits(directory.path().into(), 1500, 1500);
+    let space = StagingSpace::with_limits(open(&directory, 0), 1500, 1500);
     let edit = Edit::Append(vec![7; 1000].into());
     let staged = || {
         let mut stage = Stage::new(&space, &edit);
-        stage.apply(&edit, |_| Ok(())).map(|()| stage).unwrap()
+        stage.apply(&edit).map(|()| stage).unwrap()
     };
     let (first, second) = (staged(), staged());
-    assert!(first.spill.is_none() && second.spill.is_some());
+    assert!(first.seam_bytes == 0 && second.seam_bytes > 0);
     drop(first);
-    assert!(staged().spill.is_none());
+    assert_eq!(staged().seam_bytes, 0);
 }
 
 #[test]
-fn a_write_that_cannot_spill_fails_and_spoils_nothing() {
-    let space = StagingSpace::with_limits("/no/such/directory".into(), 500, 500);
+fn a_write_that_the_disk_has_no_room_for_fails_and_spoils_nothing() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let first = Edit::Write { offset: 0, data: "kept".into() };
-    let mut stage = Stage::new(&space, &first);
-    stage.apply(&first, |_| Ok(())).unwrap();
-    stage.apply(&Edit::Write { offset: 2, data: vec![1; 600].into() }, |_| Ok(())).unwrap_err();
+    let mut stage = Stage::new(&StagingSpace::new(open(&directories[0], 0)), &first);
+    stage.apply(&first).unwrap();
+    stage.allowance = StagingSpace::new(open(&directories[1], u64::MAX)).allowance();
+    assert!(matches!(stage.apply(&Edit::Write { offset: 2, data: vec![1; 600].into() }), Err(Error::Full)));
     assert_eq!(read(&stage, b"", 0..1000), b"kept");
 }

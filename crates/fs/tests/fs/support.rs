@@ -1,10 +1,8 @@
 use std::ops::Deref;
-use std::sync::Arc;
 
 use hawser_fs::{Access, Caller, Edit, FileSystem, HandleId, Metadata};
 use hawser_site::testing::Group;
 use hawser_tree::Ino;
-use tempfile::TempDir;
 
 pub const USER: Caller = Caller { uid: 1000, gid: 100, thread: 0 };
 pub const READ: Access =
@@ -19,15 +17,11 @@ pub const NOBODY: u64 = 0;
 #[derive(Clone)]
 pub struct Node {
     fs: FileSystem,
-    _staging: Arc<TempDir>,
 }
 
 pub async fn site<const NODES: usize>() -> (Group, [Node; NODES]) {
     let group = Group::start(NODES).await;
-    let nodes = std::array::from_fn(|index| {
-        let staging = tempfile::tempdir().unwrap();
-        Node { fs: FileSystem::new(group.site(index), staging.path().into()), _staging: staging.into() }
-    });
+    let nodes = std::array::from_fn(|index| Node { fs: FileSystem::new(group.site(index)) });
     for node in &nodes {
         node.metadata(Ino::ROOT).await.unwrap();
     }

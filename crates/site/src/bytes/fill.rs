@@ -33,9 +33,6 @@ const OBJECTS_PER_PAGE: usize = 512;
 /// The wait before another sweep, which doubles while sweeps leave something lacking.
 const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
 
-/// Bytes that a neighbour sent are kept for this many seconds of a working site, named or not.
-const SECONDS_AWAITING_NAMES: usize = 120;
-
 const SHARE_DEADLINE: Duration = Duration::from_secs(2);
 
 impl Site {
@@ -45,6 +42,8 @@ impl Site {
             self.follow(changes, &sweep_needed),
             self.sweep_when_needed(&sweep_needed),
             self.age_pins(),
+            self.keep_room(),
+            self.scrub(),
             self.forward_shares()
         );
     }
@@ -167,15 +166,11 @@ impl Site {
     async fn age_pins(&self) {
         loop {
             sleep(Duration::from_secs(1)).await;
-            if self.0.keeper.awaiting_names.lock().iter().all(Vec::is_empty) {
+            if self.0.keeper.awaiting_names.lock().is_empty() {
                 continue;
             }
             self.confirmed().await;
-            let mut pins = self.0.keeper.awaiting_names.lock();
-            pins.push_back(Vec::new());
-            if pins.len() > SECONDS_AWAITING_NAMES {
-                pins.pop_front();
-            }
+            self.0.keeper.awaiting_names.lock().age_one_second();
         }
     }
 

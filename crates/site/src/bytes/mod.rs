@@ -4,16 +4,18 @@
 //! lacks from whichever neighbour has them. A save [asks](secure) its neighbours to do so, and a node
 //! that was not asked [finds out](fill) by itself.
 
+mod awaiting;
 mod fill;
 mod pull;
+mod room;
 mod secure;
 mod serve;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_content::{self as content, BlobId, Pin, Purpose, Store};
+use hawser_content::{self as content, BlobId, Purpose, Store};
 use hawser_model::Content;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -57,8 +59,8 @@ impl From<content::Error> for BytesError {
 /// This node's bytes, and what is on its way in and out.
 pub(crate) struct Keeper {
     store: Store,
-    /// Keeps what neighbours sent until the tree has had time to name it. Newest last; see [`fill`].
-    awaiting_names: Mutex<VecDeque<Vec<Pin>>>,
+    awaiting_names: Mutex<awaiting::AwaitingNames>,
+    room: room::Room,
     /// How many pulls of each content are under way.
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
@@ -70,15 +72,12 @@ impl Keeper {
     pub fn new(store: Store) -> Self {
         Self {
             store,
-            awaiting_names: Mutex::new([Vec::new()].into()),
+            awaiting_names: Mutex::default(),
+            room: Default::default(),
             pulling: Mutex::default(),
             missed: Mutex::default(),
             shares: broadcast::Sender::new(QUEUED_SHARES),
         }
-    }
-
-    fn await_names(&self, pins: Vec<Pin>) {
-        self.awaiting_names.lock().back_mut().expect("there is always a newest").extend(pins);
     }
 }
 

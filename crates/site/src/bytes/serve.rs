@@ -9,8 +9,8 @@ use hawser_model::{Content, NodeId, codec};
 use hawser_net::Service;
 use serde::{Deserialize, Serialize};
 
-use super::MESSAGE_BYTES;
 use super::pull::{Goal, Trouble};
+use super::{BytesError, MESSAGE_BYTES, room};
 use crate::Site;
 
 /// Asks a node to store something. The reply is `Result<(), Trouble>`.
@@ -29,6 +29,10 @@ pub(super) enum Give {
     Blobs(Vec<BlobId>),
     /// The reply is `Option<Bytes>`.
     Range { content: Content, offset: u64, length: usize },
+    /// The reply is `Vec<BlobId>`: those on which it has no pin.
+    Unpinned(Vec<BlobId>),
+    /// The reply is `bool`: whether it has room for other sites' work.
+    Room,
 }
 
 impl Site {
@@ -42,8 +46,14 @@ impl Site {
     async fn keep(self, from: NodeId, request: Bytes) -> Bytes {
         let pins = match codec::decode(&request) {
             Ok(Keep::Whole { contents, purpose, offered }) => {
-                let goals = contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
-                self.pull_durably(goals, offered, Some(from)).await
+                let goals: Vec<_> =
+                    contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
+                let mut pulled = self.pull_durably(goals.clone(), offered, Some(from)).await;
+                if let (Err(Trouble::Certain(BytesError::Full)), Purpose::Save) = (&pulled, purpose) {
+                    self.make_room().await;
+                    pulled = self.pull_durably(goals, Vec::new(), Some(from)).await;
+                }
+                pulled
             }
             Ok(Keep::Parts(blobs)) => {
                 let put = move |store: &Store| {
@@ -53,7 +63,8 @@ impl Site {
             }
             Err(_) => return Bytes::new(),
         };
-        let reply: Result<(), Trouble> = pins.map(|pins| self.0.keeper.await_names(pins));
+        let reply: Result<(), Trouble> =
+            pins.map(|pins| self.0.keeper.awaiting_names.lock().keep(from, pins));
         codec::encode(&reply).into()
     }
 
@@ -63,6 +74,11 @@ impl Site {
             Ok(Give::Range { content, offset, length }) => {
                 codec::encode(&store.read(content, offset, length.min(MESSAGE_BYTES)).ok().map(Bytes::from))
             }
+            Ok(Give::Unpinned(mut ids)) => {
+                ids.retain(|&id| !store.is_pinned(id));
+                codec::encode(&ids)
+            }
+            Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Err(_) => Vec::new(),
         };
         self.with_store(answer).await.into()

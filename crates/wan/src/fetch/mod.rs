@@ -172,6 +172,9 @@ impl Driver {
         for arrival in actions.arrivals {
             let _ = self.arrivals[arrival.wanted.class()].send(arrival);
         }
+        if !actions.to_share.is_empty() {
+            self.site.share(actions.to_share);
+        }
         if actions.poll_again { Duration::ZERO } else { TICK }
     }
 

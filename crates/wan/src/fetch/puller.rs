@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use hawser_content::{Assembly, Blob, BlobId, Error, Pin, Purpose, Store};
+use hawser_content::{Assembly, Blob, BlobId, Error, MAX_BLOB_BYTES, Pin, Purpose, Store};
 use hawser_model::{ObjectId, SiteId};
 
 use super::job::{Job, Key, Wanted};
@@ -55,6 +55,8 @@ pub struct Arrival {
 pub struct Actions {
     pub requests: Vec<(SiteId, Request)>,
     pub arrivals: Vec<Arrival>,
+    /// Blobs of large files, for the other nodes of this site, so that the next gateway can resume.
+    pub to_share: Vec<BlobId>,
     /// There is more to do without waiting for anything.
     pub poll_again: bool,
 }
@@ -161,7 +163,12 @@ impl Puller {
                 continue;
             };
             match job.assembly.accept(blob) {
-                Ok(()) => job.tried.clear(),
+                Ok(()) => {
+                    job.tried.clear();
+                    if job.class == Class::Large {
+                        self.actions.to_share.push(id);
+                    }
+                }
                 Err(error @ Error::Invalid { .. }) => {
                     tracing::warn!(peer = %from, %error, "a peer sent bad content");
                     self.pass_over(key, from);
@@ -368,8 +375,8 @@ impl Puller {
             Ok(space) => space,
             Err(error) => return self.pause(now, &error),
         };
-        let asked_bytes = self.peers.values().map(Peer::asked_bytes).sum();
-        let mut disk_bytes = space.incoming_bytes.saturating_sub(asked_bytes);
+        let asked_bytes: u64 = self.peers.values().map(Peer::asked_bytes).sum();
+        let mut disk_bytes = space.incoming_bytes.saturating_sub(asked_bytes + MAX_BLOB_BYTES as u64);
         let sites: Vec<SiteId> = self.peers.keys().copied().collect();
         for class in Class::ALL {
             for &site in &sites {

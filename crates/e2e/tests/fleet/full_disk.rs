@@ -1,0 +1,238 @@
+//! Disks that fill up: real ext4 file systems, small enough to fill in a moment.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, sh};
+
+const MIB: usize = 1 << 20;
+const DISK_MIB: u64 = 192;
+/// What saves may use of such a disk, at the least, after the file system's and Hawser's own needs.
+const USABLE_MIB: usize = 120;
+const FILE_MIB: usize = 4;
+
+fn small(name: &str) -> Site {
+    Site::new(name).disk_mib(DISK_MIB)
+}
+
+fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+fn numbered(number: usize) -> Vec<u8> {
+    noise(number as u64, FILE_MIB * MIB)
+}
+
+#[track_caller]
+fn assert_full(result: io::Result<()>) {
+    assert_eq!(result.expect_err("there should be no room").kind(), io::ErrorKind::StorageFull);
+}
+
+/// Saves numbered files from `first` on until one is refused, and returns the number of that one.
+fn fill(mount: &Path, first: usize) -> usize {
+    for number in first..first + DISK_MIB as usize {
+        if let Err(error) = save(&mount.join(number.to_string()), &numbered(number)) {
+            assert_full(Err(error));
+            let _ = fs::remove_file(mount.join(number.to_string()));
+            return number;
+        }
+    }
+    panic!("the disk took more than it can hold");
+}
+
+#[track_caller]
+fn assert_intact(mount: &Path, numbers: std::ops::Range<usize>) {
+    for number in numbers {
+        assert!(fs::read(mount.join(number.to_string())).unwrap() == numbered(number), "file {number}");
+    }
+}
+
+fn remove(mount: &Path, numbers: std::ops::Range<usize>) {
+    numbers.for_each(|number| fs::remove_file(mount.join(number.to_string())).unwrap());
+}
+
+fn free_mib(mount: &Path) -> usize {
+    sh("/", &format!("df --output=avail -BM {} | tr -dc 0-9", mount.display())).parse().unwrap()
+}
+
+/// Takes every last block of the node's disk, as another program might.
+fn fill_from_outside(lab: &Lab, node: &str) {
+    let mut filler = File::create(lab.disk_dir(node).join("filler")).unwrap();
+    for piece in [MIB, 4096] {
+        while filler.write_all(&vec![1; piece]).is_ok() {}
+    }
+}
+
+#[test]
+fn deleting_frees_a_full_primary_while_a_vessel_is_away() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen"), Site::new("skarv")]));
+    let (mount, pid) = (lab.mount("bergen"), lab.pid("bergen-1"));
+    lab.cut("skarv").unwrap();
+    let mut first = 0;
+    for _ in 0..3 {
+        let refused = fill(&mount, first);
+        assert!((refused - first) * FILE_MIB >= USABLE_MIB, "only {} files fitted", refused - first);
+        assert!(free_mib(&mount) <= 2 * FILE_MIB);
+        assert_intact(&mount, first..refused);
+        remove(&mount, first..refused);
+        first = refused;
+    }
+    eventually("df to show the space", || free_mib(&mount) >= USABLE_MIB);
+    save(&mount.join("last"), b"hull").unwrap();
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    assert_eq!(lab.pid("bergen-1"), pid);
+}
+
+#[test]
+fn a_vessel_frees_space_by_deleting_or_overwriting_what_never_went_ashore() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), small("skarv").nodes(3)]));
+    let mount = lab.mount("skarv-2");
+    lab.cut("skarv").unwrap();
+    for version in 0..12 {
+        save(&mount.join("model"), &noise(1000 + version, 30 * MIB)).unwrap();
+    }
+    let refused = fill(&mount, 0);
+    remove(&lab.mount("skarv-3"), 0..10);
+    for number in refused..refused + 8 {
+        save(&mount.join(number.to_string()), &numbered(number)).unwrap();
+    }
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    assert_intact(&lab.mount("bergen"), 10..refused + 8);
+    assert!(fs::read(lab.mount("bergen").join("model")).unwrap() == noise(1011, 30 * MIB));
+}
+
+#[test]
+fn one_file_can_use_nearly_the_whole_disk_and_keeps_what_was_written() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let (path, bytes) = (lab.mount("bergen").join("model"), noise(1, DISK_MIB as usize * MIB));
+    let mut file = File::create(&path).unwrap();
+    assert_full(file.write_all(&bytes));
+    file.sync_all().unwrap();
+    drop(file);
+    lab.restart("bergen").unwrap();
+    let kept = fs::read(&path).unwrap();
+    assert!(kept.len() >= (USABLE_MIB - 5) * MIB && bytes.starts_with(&kept), "{} bytes", kept.len());
+}
+
+#[test]
+fn an_open_file_keeps_its_bytes_until_it_is_closed() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let (mount, bytes) = (lab.mount("bergen"), noise(1000, 80 * MIB));
+    save(&mount.join("open"), &bytes).unwrap();
+    lab.restart("bergen").unwrap();
+    let mut open = File::open(mount.join("open")).unwrap();
+    fs::remove_file(mount.join("open")).unwrap();
+    let refused = fill(&mount, 0);
+    let mut read = Vec::new();
+    io::Read::read_to_end(&mut open, &mut read).unwrap();
+    assert!(read == bytes);
+    drop(open);
+    eventually("the space of the closed file", || free_mib(&mount) >= 78);
+    assert_intact(&mount, 0..refused);
+}
+
+#[test]
+fn incoming_work_leaves_room_for_local_saves_and_resumes() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), small("skarv")]));
+    let (shore, vessel) = (lab.mount("bergen"), lab.mount("skarv"));
+    for number in 0..50 {
+        save(&shore.join(number.to_string()), &numbered(number)).unwrap();
+    }
+    eventually("the vessel's disk to fill", || free_mib(&vessel) < 22);
+    save(&vessel.join("survey"), &noise(1000, 10 * MIB)).unwrap();
+    lab.wait("bergen", &["--site", "skarv"], PATIENCE).unwrap();
+    assert!(lab.status("skarv").unwrap().incoming_bytes > 0);
+
+    remove(&shore, 0..30);
+    converge(&lab);
+    assert_intact(&vessel, 30..50);
+}
+
+#[test]
+fn a_disk_filled_by_another_program_still_reads_and_deletes() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let (mount, pid) = (lab.mount("bergen"), lab.pid("bergen-1"));
+    (0..20).for_each(|number| save(&mount.join(number.to_string()), &numbered(number)).unwrap());
+    fill_from_outside(&lab, "bergen-1");
+    assert_full(save(&mount.join("refused"), b"hull"));
+    assert_intact(&mount, 0..20);
+    remove(&mount, 0..15);
+    save(&mount.join("20"), &numbered(20)).unwrap();
+    assert_eq!(lab.pid("bergen-1"), pid);
+
+    // It also starts on a disk without a single free block.
+    lab.kill("bergen").unwrap();
+    fs::rename(lab.disk_dir("bergen").join("filler"), lab.disk_dir("bergen").join("older")).unwrap();
+    fill_from_outside(&lab, "bergen-1");
+    lab.start("bergen").unwrap();
+    assert_intact(&mount, 15..21);
+    fs::remove_file(lab.disk_dir("bergen").join("older")).unwrap();
+    save(&mount.join("21"), &numbered(21)).unwrap();
+}
+
+#[test]
+fn one_full_node_stops_neither_saves_nor_incoming_work() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), small("skarv").nodes(3)]));
+    let full = lab.leader("skarv").unwrap();
+    let other = lab.nodes("skarv").into_iter().find(|node| *node != full).unwrap();
+    fill_from_outside(&lab, &full);
+    for number in 0..6 {
+        let at = if number % 2 == 0 { other.as_str() } else { "bergen" };
+        save(&lab.mount(at).join(number.to_string()), &numbered(number)).unwrap();
+    }
+    lab.wait(&other, &[], PATIENCE).unwrap();
+    lab.wait("bergen", &[], PATIENCE).unwrap();
+    assert_intact(&lab.mount(&full), 0..6);
+
+    fs::remove_file(lab.disk_dir(&full).join("filler")).unwrap();
+    save(&lab.mount(&full).join("6"), &numbered(6)).unwrap();
+    converge(&lab);
+    assert_eq!(lab.crashed(), Vec::<String>::new());
+}
+
+#[test]
+fn a_file_given_up_for_space_comes_back_from_the_vessel_that_moved_it() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen"), Site::new("skarv")]));
+    let (shore, vessel) = (lab.mount("bergen"), lab.mount("skarv"));
+    save(&shore.join("same"), &numbered(1000)).unwrap();
+    save(&shore.join("edited"), &numbered(1001)).unwrap();
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(&vessel, "mv same same-moved && mv edited edited-moved");
+    save(&shore.join("edited"), &numbered(1002)).unwrap();
+    sh(&shore, "rm same edited");
+    remove(&shore, 0..fill(&shore, 0));
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    assert!(fs::read(shore.join("same-moved")).unwrap() == numbered(1000));
+    assert!(fs::read(shore.join("edited-moved")).unwrap() == numbered(1001));
+}

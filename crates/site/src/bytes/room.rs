@@ -1,0 +1,290 @@
+//! Keeping room on the disk: reclaiming, and what else a node does as its disk fills.
+//!
+//! While there is plenty, nothing is reclaimed, since an old version is what a peer that has been
+//! away gets a delta against. Once the disk is *pressed*, everything goes that the tree does not
+//! need, and then the deleted files that were being kept in case another site revives them.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_content::{BlobId, Effort, Purpose, Scrub, Space, Store};
+use hawser_model::{Content, ObjectId, codec};
+use hawser_net::Service;
+use hawser_replica::Command;
+use hawser_tree::{DraftInfo, Need};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::BytesError;
+use super::serve::Give;
+use crate::{Role, Site, address_of};
+
+const TEND_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Closing a file can free space without changing the tree, so a pressed disk is looked at this often
+/// even when nothing happens.
+const IDLE_ROUND_EVERY: Duration = Duration::from_secs(10);
+
+/// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
+const PRESSED_FOR: Duration = Duration::from_secs(600);
+
+/// The longest that a save waits for space to be reclaimed before it is refused.
+const MAX_WAIT: Duration = Duration::from_secs(60);
+
+/// Whoever finds a content in a view has this long to pin it, even if it has left the tree meanwhile.
+const TIME_TO_PIN: Duration = Duration::from_millis(100);
+
+const LONGEST_DRAFT: Duration = Duration::from_secs(3);
+const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
+const DISCARDS_PER_COMMAND: usize = 256;
+const DISCARDS_PER_ROUND: usize = 1 << 18;
+const MAX_PINS_ASKED_ABOUT: usize = 1 << 18;
+
+/// About how many bytes of disk a byte of log entries becomes, in the site log and the rows.
+const ENTRY_GROWTH: u64 = 16;
+
+const SCRUB_BYTES_PER_SECOND: u64 = 16 << 20;
+const SCRUB_FIRST_AFTER: Duration = Duration::from_secs(3600);
+const SCRUB_REST: Duration = Duration::from_secs(7 * 86_400);
+
+#[derive(Default)]
+pub(super) struct Room {
+    wanted: Notify,
+    /// How many rounds of reclaiming have begun, and how many have ended.
+    begun: AtomicU64,
+    ended: watch::Sender<u64>,
+    /// What other sites' entries have taken since the disk last had room for them.
+    overdraft_bytes: AtomicU64,
+}
+
+/// Whether other sites' work is about to stop for lack of space.
+fn is_pressed(space: &Space) -> bool {
+    space.incoming_bytes < space.headroom_bytes / 4
+}
+
+impl Site {
+    /// Reclaims what can be. Call it after a [`BytesError::Full`], and then try once more.
+    pub async fn make_room(&self) {
+        let room = &self.0.keeper.room;
+        let (begun, mut ended) = (room.begun.load(Relaxed), room.ended.subscribe());
+        room.wanted.notify_one();
+        let _ = timeout(MAX_WAIT, ended.wait_for(|&ended| ended > begun)).await;
+    }
+
+    /// Fails unless this node has, or can reclaim, room for a save of `bytes`.
+    pub async fn admit(&self, bytes: u64) -> Result<(), BytesError> {
+        let space = self.content().space()?;
+        if (space.free_bytes + 1..=space.total_bytes).contains(&bytes) {
+            self.make_room().await;
+        }
+        Ok(self.content().admit(bytes, Purpose::Save)?)
+    }
+
+    /// Holds other sites' entries back before they take the room that is kept for saves. A few may
+    /// pass even then, since they may be the deletes that free the disk.
+    pub(crate) async fn wait_for_room_for(&self, entries: &Command) {
+        let overdraft = &self.0.keeper.room.overdraft_bytes;
+        while let Ok(space) = self.content().space() {
+            if space.free_bytes > space.headroom_bytes / 2 {
+                return overdraft.store(0, Relaxed);
+            }
+            if overdraft.load(Relaxed) < space.reserve_bytes / 8 {
+                overdraft.fetch_add(codec::encode(entries).len() as u64 * ENTRY_GROWTH, Relaxed);
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Runs from the start, because the site log needs the reserve in order to get going.
+    pub(crate) async fn tend_reserve(self) {
+        loop {
+            if let Err(error) = self.with_store(Store::tend_reserve).await {
+                tracing::warn!(%error, "cannot look after the disk's reserve");
+                sleep(IDLE_ROUND_EVERY).await;
+            }
+            sleep(TEND_EVERY).await;
+        }
+    }
+
+    pub(super) async fn keep_room(&self) {
+        let room = &self.0.keeper.room;
+        let activity = || (self.view().position(), self.content().written_bytes());
+        let (mut last_activity, mut ended_at, mut took) = (activity(), Instant::now(), Duration::ZERO);
+        let mut pressed_at = None;
+        loop {
+            let is_wanted = timeout(LOOK_EVERY, room.wanted.notified()).await.is_ok();
+            let Ok(space) = self.content().space() else { continue };
+            if is_wanted || is_pressed(&space) {
+                pressed_at = Some(Instant::now());
+            }
+            let pressed = pressed_at.is_some_and(|at| at.elapsed() < PRESSED_FOR);
+            let is_due = if pressed {
+                // Unless a save is waiting, it takes no more than a fifth of the time.
+                let rest =
+                    if activity() == last_activity { IDLE_ROUND_EVERY.max(took * 50) } else { took * 4 };
+                is_wanted || ended_at.elapsed() >= rest
+            } else {
+                space.free_bytes < space.total_bytes / 4
+                    && activity().1 - last_activity.1 > space.total_bytes / 50
+            };
+            if !is_due {
+                continue;
+            }
+            let (round, started) = (room.begun.fetch_add(1, Relaxed) + 1, Instant::now());
+            last_activity = activity();
+            if pressed {
+                let drafts = self.view().tree().drafts();
+                self.relieve().await;
+                if is_wanted
+                    && self.content().space().is_ok_and(|space| is_pressed(&space))
+                    && self.outlast(drafts).await
+                {
+                    self.relieve().await;
+                }
+            } else {
+                self.confirmed().await;
+                self.reclaim(Effort::Routine).await;
+            }
+            room.ended.send_replace(round);
+            (ended_at, took) = (Instant::now(), started.elapsed());
+            self.hand_over_if_pressed().await;
+        }
+    }
+
+    /// A file that has just been deleted keeps its bytes while the delete is a draft. Sealing that
+    /// early could split somebody's save by replacement, so this waits. Returns whether any ended.
+    async fn outlast(&self, drafts: Vec<DraftInfo>) -> bool {
+        let left = || {
+            let view = self.view();
+            let now: BTreeSet<_> = view.tree().drafts().iter().map(|draft| draft.id).collect();
+            (drafts.iter().filter(|draft| now.contains(&draft.id)).count(), view.tree().totals().timed_drafts)
+        };
+        let until = Instant::now() + LONGEST_DRAFT;
+        while matches!(left(), (1.., 1..)) && Instant::now() < until {
+            sleep(TEND_EVERY).await;
+        }
+        left().0 < drafts.len()
+    }
+
+    async fn relieve(&self) {
+        self.release_named_pins().await;
+        let revivable = self.reclaim(Effort::Thorough).await;
+        if revivable.is_empty() {
+            return;
+        }
+        tracing::info!(
+            files = revivable.len(),
+            "the disk is nearly full; giving up the bytes of deleted files"
+        );
+        for objects in revivable.chunks(DISCARDS_PER_COMMAND) {
+            if let Err(refusal) = self.execute_remote(Command::Discard(objects.to_vec())).await {
+                return tracing::warn!(%refusal, "cannot give up deleted files");
+            }
+        }
+        self.reclaim(Effort::Thorough).await;
+    }
+
+    /// Returns objects whose deleted versions were kept.
+    async fn reclaim(&self, effort: Effort) -> Vec<ObjectId> {
+        let site = self.clone();
+        let (outcome, revivable) = self
+            .with_store(move |store| {
+                let mut revivable = Vec::new();
+                let outcome = store.reclaim(effort, |keep| {
+                    site.name_roots(keep, &mut revivable);
+                    Ok(())
+                });
+                (outcome, revivable)
+            })
+            .await;
+        match outcome {
+            Ok(reclaimed) if reclaimed.freed_bytes > 0 => {
+                tracing::info!(bytes = reclaimed.freed_bytes, "reclaimed disk space");
+                let repay = |overdraft: u64| Some(overdraft.saturating_sub(reclaimed.freed_bytes));
+                let _ = self.0.keeper.room.overdraft_bytes.fetch_update(Relaxed, Relaxed, repay);
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, "cannot reclaim disk space just now"),
+        }
+        revivable
+    }
+
+    /// From one view, since a rename can hand a content from one object to another at any time.
+    fn name_roots(&self, keep: &mut dyn FnMut(Content), revivable: &mut Vec<ObjectId>) {
+        let (view, started) = (self.view(), std::time::Instant::now());
+        for (object, needs) in view.tree().retained(None) {
+            needs.iter().for_each(|&(content, _)| keep(content));
+            if revivable.len() < DISCARDS_PER_ROUND && needs.iter().any(|&(_, need)| need == Need::Revivable)
+            {
+                revivable.push(object);
+            }
+        }
+        std::thread::sleep(TIME_TO_PIN.saturating_sub(started.elapsed()));
+    }
+
+    /// Lets go early of what neighbours sent. A sender keeps its own pin until its call has been
+    /// applied or has failed, so once that is gone, a fresh view says all there is to say.
+    async fn release_named_pins(&self) {
+        let awaiting = &self.0.keeper.awaiting_names;
+        let mut released = Vec::new();
+        for node in self
+            .nodes()
+            .iter()
+            .filter(|node| node.role != Role::Down && node.member.id != self.node())
+            .map(address_of)
+        {
+            let (ids, as_of) = awaiting.lock().sent_by(node.id, MAX_PINS_ASKED_ABOUT);
+            if ids.is_empty() {
+                continue;
+            }
+            let reply = self.ask(&node, Service::Content, codec::encode(&Give::Unpinned(ids)).into());
+            if let Ok(Some(unpinned)) = timeout(NEIGHBOUR_DEADLINE, reply).await {
+                released.push((node.id, as_of, unpinned));
+            }
+        }
+        self.confirmed().await;
+        for (node, as_of, unpinned) in released {
+            awaiting.lock().release(node, as_of, &unpinned);
+        }
+    }
+
+    /// The leader is the one that takes in other sites' work, so it should be a node with room.
+    async fn hand_over_if_pressed(&self) {
+        if !*self.0.leading.borrow() || !self.content().space().is_ok_and(|space| is_pressed(&space)) {
+            return;
+        }
+        let request = Bytes::from(codec::encode(&Give::Room));
+        for node in self.nodes().iter().filter(|node| node.role == Role::Follower) {
+            let address = address_of(node);
+            let has_room = timeout(NEIGHBOUR_DEADLINE, self.ask(&address, Service::Content, request.clone()));
+            if has_room.await == Ok(Some(true)) && self.0.log.hand_over_to(address.id).await {
+                return tracing::warn!(
+                    to = address.address,
+                    "this disk is nearly full; handing the lead over"
+                );
+            }
+        }
+    }
+
+    /// Looks for rot. What it finds is mended like any other damage.
+    pub(super) async fn scrub(&self) {
+        sleep(SCRUB_FIRST_AFTER).await;
+        let mut scrub = Scrub::after(BlobId(rand::random()));
+        loop {
+            let step = move |store: &Store| (scrub.step(store, SCRUB_BYTES_PER_SECOND), scrub);
+            let more;
+            (more, scrub) = self.with_store(step).await;
+            sleep(if more.unwrap_or(false) { Duration::from_secs(1) } else { SCRUB_REST }).await;
+        }
+    }
+}
+
+/// The answer to [`Give::Room`]. It asks for more than not being pressed, so that the lead does not
+/// pass to and fro between disks that are about as full.
+pub(super) fn has_room(store: &Store) -> bool {
+    store.space().is_ok_and(|space| space.incoming_bytes > space.headroom_bytes / 2)
+}

@@ -1,0 +1,28 @@
+# A full disk
+
+## The problem
+
+Saves may be refused only when the disk is full, and deleting must make room. But a delete is itself a write to the site log
+and the metadata, and a deleted file's bytes are kept in case a vessel revives it. `docs/content.md` says what a node does;
+`crates/e2e/tests/fleet/full_disk.rs` tries it on ext4 file systems of 192 MiB.
+
+## Decisions
+
+- **Reclaim on demand, not eagerly.** A refused save first waits for a round of reclaiming, and tries again. With room to spare
+  nothing is reclaimed, because a peer that has been away can get a delta only against a version that the sender still has.
+- **Hold part of the reserve in a file.** A threshold keeps the reserve from Hawser's own saves, not from a backup script.
+  The file is released only after the disk has been full for a tenth of a second: at once, and the program that is filling
+  the disk would take that too.
+- **Unsaved writes overflow into the content store.** They used to go to a spill file and be copied from there, so a file
+  needed twice its size, and one that filled the disk was lost whole at `close`. Now each 16 MiB is chunked as it comes, and the
+  save joins the pieces. One file can take at least 115 MiB of a 192 MiB disk, and keeps what was written before `ENOSPC`.
+- **A follower asks before it lets go.** It pins what a neighbour sent until the call that names it has surely been applied.
+  Waiting out the two minutes would make a delete free nothing for that long, so a full follower asks the sender whether it
+  still has its own pin.
+
+## What the tests found
+
+- `rm big; cp new .` failed with `ENOSPC`. A delete is a draft for two seconds, in case it is half of a save by replacement,
+  and a draft keeps its bytes. A save that is short of room now waits for the drafts that were there when it asked.
+- We stopped giving up deleted files once half the disk was free. That looked thrifty, but whoever had deleted everything
+  saw half the space come back. Now all go, for ten minutes after the disk was last full.
