@@ -6,6 +6,7 @@ setup:
 	scripts/setup
 
 test: setup
+	scripts/install-test-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo build --workspace --bin hawser
