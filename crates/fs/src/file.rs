@@ -174,6 +174,10 @@ impl State {
     pub fn metadata(&self, ino: Ino) -> Metadata {
         let mut metadata = Metadata { ino, size: self.size(), ..Metadata::of(&self.item, self.shown) };
         if let Some(unsaved) = &self.unsaved {
+            if metadata.atime == metadata.mtime {
+                // Until it is set, the access time follows the modification time.
+                metadata.atime = unsaved.mtime;
+            }
             metadata.mtime = unsaved.mtime;
             metadata.ctime = metadata.ctime.max(unsaved.ctime);
         }

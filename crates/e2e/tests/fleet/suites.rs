@@ -42,6 +42,11 @@ fn pjdfstest_passes_but_for_the_documented_exceptions() {
         return;
     }
     let (tools, lab) = (with_tools(), fleet_of(&["bergen", "skarv"]));
-    sh(lab.mount("skarv"), &format!(r#"{tools}; pjdfstest -c "$settings/pjdfstest.toml" -p "$PWD""#));
+    let elsewhere = tempfile::tempdir().unwrap();
+    let other = elsewhere.path().display();
+    sh(
+        lab.mount("skarv"),
+        &format!(r#"{tools}; pjdfstest -c "$settings/pjdfstest.toml" -s '{other}' -p "$PWD""#),
+    );
     converge(&lab);
 }

@@ -1,5 +1,6 @@
 use hawser_fs::{Caller, Edit, Errno, STATE_XATTR, SetMetadata};
 use hawser_model::{Body, Time};
+use hawser_site::testing::until;
 use hawser_tree::Ino;
 
 use crate::support::*;
@@ -15,6 +16,17 @@ async fn a_time_and_mode_set_before_the_close_outlast_it() {
     node.finish(opened.handle).await;
     let saved = node.stat("f").await;
     assert_eq!((saved.mtime, saved.mode, saved.size), (then, 0o444, 6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closing_and_sealing_a_file_change_nothing_that_stat_shows() {
+    let (group, [node]) = site().await;
+    let opened = node.create(USER, Ino::ROOT, b"f", 0o644, REWRITE).await.unwrap();
+    node.write(opened.handle, 0, "checked out").await;
+    let written = node.stat("f").await;
+    node.finish(opened.handle).await;
+    until("it is sealed", async || group.site(0).view().tree().drafts().is_empty()).await;
+    assert_eq!(node.stat("f").await, written);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@ use hawser_model::{AttrChange, Attrs, Body, NodeId, ObjectId, Seen, Time};
 use super::Local;
 use super::edit::{Edit, Inode};
 use super::namespace::require;
+use crate::record::Record;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
@@ -30,6 +31,7 @@ impl Local<'_, '_> {
         }
         let dir = self.directory_of(&file);
         let usurper = if save.reclaim { self.usurper(&dir, &file) } else { None };
+        let last_changed = self.tree.view().record(file.leader().seen.object).ctime;
         self.edit(|edit| {
             let slots = edit.pin_around(&dir, &file);
             let inode = saved(Inode { ino: save.ino, ..edit.inode(&slots) }, save);
@@ -39,6 +41,14 @@ impl Local<'_, '_> {
             edit.move_to(&slots, &dir, &place.name);
             edit.put(&slots, &inode);
         });
+        // The file changed when it was written. Git records the change time just before it closes a
+        // file, and would read every one again if closing moved it.
+        if last_changed < save.mtime
+            && save.mtime < self.tree.now
+            && let Some(id) = self.tree.view().owner_of(save.ino)
+        {
+            self.tree.store(id, Record { ctime: save.mtime, ..self.tree.view().record(id) });
+        }
         Ok(())
     }
 
