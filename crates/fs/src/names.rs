@@ -1,7 +1,7 @@
 //! Looking up, making, moving and removing names.
 
 use bytes::Bytes;
-use hawser_model::{Attrs, Body, Content, Name};
+use hawser_model::{Attrs, Body, Content, Kind, Name};
 use hawser_tree::{At, Call, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
@@ -16,6 +16,17 @@ fn at(dir: Ino, name: &[u8]) -> Result<At> {
 
 /// About what a new name adds to the metadata.
 const NAME_BYTES: u64 = 4096;
+/// The caller's other groups are not known here, so a stranger needs both the group's and others' bits.
+fn surely_may_open(caller: Caller, file: &Metadata, access: Access) -> bool {
+    let granted = match caller {
+        Caller { uid: 0, .. } => 0o7,
+        Caller { uid, .. } if uid == file.uid => file.mode >> 6,
+        Caller { gid, .. } if gid == file.gid => file.mode >> 3,
+        _ => file.mode >> 3 & file.mode,
+    };
+    let wanted = (u16::from(access.read) * 0o4) | (u16::from(access.write || access.truncate) * 0o2);
+    file.kind == Kind::File && granted & wanted == wanted
+}
 
 impl FileSystem {
     /// What `name` is in `dir`, counting every call that has returned on any node of the site.
@@ -70,6 +81,34 @@ impl FileSystem {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
         }
         Ok(Opened { handle: handle.id, metadata: state.metadata(file.ino), unchanged: false })
+    }
+
+    /// `O_CREAT` without `O_EXCL`, for a name that was free when the kernel looked it up.
+    ///
+    /// If another node has taken it since, the kernel has not checked the caller's right to that file.
+    /// `ESTALE` makes it start again, but only once, so that is kept for when the right is in doubt.
+    pub async fn create_or_open(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
+        loop {
+            match self.create(caller, dir, name, mode, access).await {
+                Err(Errno::EXIST) => {}
+                result => return result,
+            }
+            match self.lookup(dir, name).await {
+                Ok(file) if surely_may_open(caller, &file, access) => {
+                    return self.open(caller, file.ino, access).await;
+                }
+                Ok(_) => return Err(Errno::STALE),
+                Err(Errno::NOENT) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     async fn make_item(

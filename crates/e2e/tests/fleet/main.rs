@@ -18,8 +18,6 @@ mod one_site;
 mod programs;
 mod reference;
 mod relaying;
-mod relaying;
-mod restores;
 mod restores;
 mod save_patterns;
 mod signals;

@@ -323,11 +323,9 @@ impl fuser::Filesystem for Adapter {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let access = convert::access(flags, drop_set_id);
         let work = async move {
-            match fs.create(caller, Ino(parent.0), &name, mode.bits(), access).await {
-                // Another node took the name since the kernel looked. On this error it looks again,
-                // and so checks the permissions of the file that it then opens.
-                Err(Errno::EXIST) if flags.0 & libc::O_EXCL == 0 => Err(Errno::STALE),
-                result => result,
+            match flags.0 & libc::O_EXCL {
+                0 => fs.create_or_open(caller, Ino(parent.0), &name, mode.bits(), access).await,
+                _ => fs.create(caller, Ino(parent.0), &name, mode.bits(), access).await,
             }
         };
         let answer = move |result: Result<Opened>| match result {

@@ -1,6 +1,6 @@
 //! Programs on different nodes of one site.
 
-use hawser_fs::{Errno, HandleId, LockRequest};
+use hawser_fs::{Caller, Errno, HandleId, LockRequest};
 use hawser_site::{Family, Mode};
 use hawser_tree::Ino;
 use tokio::task::JoinSet;
@@ -125,4 +125,24 @@ async fn exactly_one_node_creates_a_name() {
     }
     let failures: Vec<Errno> = creating.join_all().await.into_iter().flatten().collect();
     assert_eq!(failures, [Errno::EXIST; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_race_to_create_a_log_all_get_their_lines_into_it() {
+    let (_group, nodes) = site::<3>().await;
+    let mut opened = Vec::new();
+    for node in &nodes {
+        opened.push(node.create_or_open(USER, Ino::ROOT, b"log", 0o644, APPEND).await.unwrap().handle);
+    }
+    // The creator writes nothing, and closes last.
+    for index in [2, 1] {
+        nodes[index].append(opened[index], &index.to_string()).await;
+        nodes[index].finish(opened[index]).await;
+    }
+    nodes[0].finish(opened[0]).await;
+    assert_eq!(nodes[1].get("log").await, "21");
+
+    let stranger = Caller { uid: 1001, ..USER };
+    let refused = nodes[1].create_or_open(stranger, Ino::ROOT, b"log", 0o644, APPEND).await;
+    assert_eq!(refused.err(), Some(Errno::STALE), "the kernel must check this one");
 }
