@@ -32,3 +32,21 @@ For the same reason a node that is told to stop does not save open files. Nobody
 Names and attributes are not cached, so each call asks the site. Pages are kept across opens while the content is the same. The
 kernel drops them only after our answer to an `open` has reached it, so a second `open` in that moment, told to keep them, could read
 old bytes. We therefore count a drop only when the handle that asked for it comes back to us.
+
+## What went wrong
+
+- **A save could starve.** I had reasoned that a refused save means that another succeeded, so the site makes progress. True, and no
+  comfort: against a node that synced in a loop, a 12 MiB edit had not got in after 60 s. Now a save that is overtaken twice takes a
+  site lock of its own kind, and saves that see that lock queue for it. Saves that meet nobody pay one local read.
+- **`flock -n` failed against a program that had exited.** Its lock ends at the release, which `close` does not wait for. A refused
+  lock now waits for this node's releases, and briefly for others'.
+- **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The save now keeps the time of the write.
+- **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
+  files. Found by reading, never seen; it now asks with signal 0.
+
+## A risk that remains
+
+After a lock is granted we tell the kernel to drop the file's pages, which waits for any read of them that is in progress. A node that
+is sent `SIGKILL` at that instant can neither answer the read nor leave the call, and does not finish dying until `umount -f` on its
+mount. It needs a second reader on the same node, a change from another node, and the kill, all at once; I have not seen it. Without
+that call, a mapping would stay old under a lock, which is a wrong answer rather than a wait.

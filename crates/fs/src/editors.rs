@@ -87,7 +87,7 @@ impl Editors {
 
     fn sweep(&mut self) {
         self.until_sweep = SWEEP_EVERY;
-        self.processes.retain(|process, _| process.is_running());
+        self.processes.retain(|process, _| process.may_be_running());
         while self.processes.values().map(Recent::len).sum::<usize>() > MAX_NAMES {
             let largest = self.processes.iter().max_by_key(|(_, names)| names.len());
             let largest = *largest.expect("some process has those names").0;

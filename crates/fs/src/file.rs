@@ -8,7 +8,7 @@ use hawser_content::Pin;
 use hawser_model::{Body, Content, Seen, Time};
 use hawser_site::{Family, Position, Site, View};
 use hawser_tree::{Ino, Item};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, RwLock};
 
 use crate::open_files::OpenFiles;
 use crate::process::Process;
@@ -23,6 +23,8 @@ pub(crate) struct OpenFile {
     pub state: Mutex<State>,
     /// Who may hold locks on the file, and through which handle they last asked.
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
+    /// Shared by the releases in progress, so that they can be waited for.
+    pub releasing: RwLock<()>,
     unlinked: AtomicBool,
     table: OpenFiles,
 }
@@ -104,6 +106,7 @@ impl OpenFile {
             turn: Mutex::new(()),
             state: state.into(),
             lock_owners: Default::default(),
+            releasing: RwLock::new(()),
             unlinked: false.into(),
             table,
         }

@@ -341,6 +341,7 @@ impl FileSystem {
     pub async fn release(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.remove(handle)?;
         let file = &handle.file;
+        let _releasing = file.releasing.read().await;
         let saved = self.save_writes_of(&handle).await;
         if let Err(error) = saved {
             tracing::warn!(

@@ -5,13 +5,18 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use hawser_site::{Family, Lock, Mode};
+use tokio::time::timeout;
 
 use crate::file::OpenFile;
 use crate::handles::Handle;
 use crate::save::Occasion;
 use crate::{Errno, FileSystem, HandleId, Result};
+
+/// How long a release may take to arrive from the kernel, or from another node.
+const RELEASE_GRACE: Duration = Duration::from_millis(100);
 
 /// Who wants which bytes of a file.
 #[derive(Clone, Debug)]
@@ -53,8 +58,16 @@ impl FileSystem {
         let lock = request.on(&file, mode);
         if wait {
             site.lock(lock).await;
-        } else {
-            site.try_lock(lock).await.map_err(|_| Errno::AGAIN)?;
+        } else if site.try_lock(lock.clone()).await.is_err() {
+            // A handle's locks end at its release, and `close` returns without waiting for that. So
+            // the holder may have gone already, as in `flock -n f one; flock -n f two`.
+            if lock.family == Family::Flock {
+                let _ = timeout(RELEASE_GRACE, site.until_free(&lock)).await;
+            }
+            drop(file.releasing.write().await);
+            if !site.seems_free(&lock) || site.try_lock(lock).await.is_err() {
+                return Err(Errno::AGAIN);
+            }
         }
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);

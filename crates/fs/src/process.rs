@@ -3,6 +3,9 @@
 use std::fs::File;
 use std::io::Read;
 
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+
 /// One life of one process, whichever of its threads is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Process {
@@ -18,8 +21,10 @@ impl Process {
         Some(Self { pid, started_ticks: started_ticks(pid)? })
     }
 
-    pub fn is_running(self) -> bool {
-        started_ticks(self.pid) == Some(self.started_ticks)
+    /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
+    /// that is in `exec`, while that process waits for us to close its files.
+    pub fn may_be_running(self) -> bool {
+        Pid::from_raw(self.pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
     }
 }
 
@@ -49,9 +54,9 @@ mod tests {
 
         let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
         let process = Process::of_thread(child.id()).unwrap();
-        assert!(process != this_thread() && process.is_running());
+        assert!(process != this_thread() && process.may_be_running());
         child.kill().unwrap();
         child.wait().unwrap();
-        assert!(!process.is_running());
+        assert!(!process.may_be_running());
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hawser_content::Saved;
 use hawser_model::{Attrs, Body, Content, Name};
-use hawser_site::LockLost;
+use hawser_site::{Family, Lock, LockLost, Mode};
 use hawser_tree::{At, Call, CallError, Ino, Item, Save};
 use tokio::sync::MutexGuard;
 
@@ -18,6 +18,9 @@ use crate::{Errno, FileSystem, Result};
 /// The directory, in the root, for saves to files that the site has forgotten.
 const RECOVERED: &str = "Recovered";
 
+/// The right of way costs two rounds of the site log, which a chance collision is not worth.
+const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
+
 /// Why a file is being saved.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Occasion {
@@ -29,6 +32,13 @@ pub(crate) enum Occasion {
     StageFull,
 }
 
+#[derive(PartialEq, Eq)]
+enum Attempt {
+    Done,
+    /// Another node saved first, so the stage must be applied to what it saved.
+    Overtaken,
+}
+
 /// Proof that the caller has [`OpenFile::turn`].
 type Turn<'a> = MutexGuard<'a, ()>;
 
@@ -36,61 +46,79 @@ impl FileSystem {
     /// If it fails, the writes stay staged.
     pub(crate) async fn save(&self, file: &OpenFile, _: &Turn<'_>, occasion: Occasion) -> Result<()> {
         let site = &self.0.site;
-        // Round again only when another node's save got in first, so the site always makes progress.
-        loop {
-            let mut state = file.state.lock().await;
-            if file.is_unlinked() && occasion != Occasion::StageFull {
+        let (family, mode) = (Family::RightOfWay, Mode::Exclusive);
+        let right_of_way = Lock { file: file.ino, family, owner: 0, pid: 0, range: 0..=0, mode };
+        for _ in 0..TRIES_WITHOUT_RIGHT_OF_WAY {
+            if !site.seems_free(&right_of_way) {
+                break;
+            }
+            if self.try_save(file, occasion).await? == Attempt::Done {
                 return Ok(());
             }
-            state.observe(site, &site.view());
-            let Some(unsaved) = &state.unsaved else {
-                if occasion == Occasion::Sync && !state.holders.is_empty() {
-                    state.holders.clear();
-                    let (uid, ino) = (state.item.attrs.uid, state.item.ino);
-                    drop(state);
-                    self.end_hold(uid, ino).await;
-                }
-                return Ok(());
-            };
-            let stage = unsaved.stage.clone();
-            let built_on = (!stage.replaces_all()).then(|| state.base());
-            let _base_pin = built_on.map(|base| site.content().pin(base));
-            drop(state);
-
-            let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
-            let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
-            if let Some(built) = built.as_ref().filter(|_| !file.is_unlinked()) {
-                site.secure(built).await.map_err(Cause::errno)?;
-            }
-
-            // Held until the answer is in: a reader must not find the new base with the old stage on top.
-            let mut state = file.state.lock().await;
-            if built_on.is_some_and(|base| base != state.base()) {
-                continue;
-            }
-            let saved = match file.is_unlinked() {
-                true => Err(CallError::Unlinked),
-                false => self.submit(&state, content, built_on, occasion).await.map_err(|LockLost| {
-                    state.abandon_writes(Errno::IO);
-                    broken("this node was taken for dead, and lost the lock under which a file was written")
-                })?,
-            };
-            let item = match saved {
-                Ok(item) => item,
-                Err(CallError::Changed) => continue,
-                Err(CallError::Unlinked) => {
-                    file.mark_unlinked();
-                    None
-                }
-                Err(error) => return Err(error.errno()),
-            };
-            // If the site does not show the result, only the handles have it.
-            let mtime = state.metadata(file.ino).mtime;
-            let item =
-                item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
-            self.finish_save(&mut state, item, occasion);
-            return Ok(());
         }
+        // Other nodes now queue behind this one, so only the saves that they have begun can overtake it.
+        site.lock(right_of_way).await;
+        let mut attempt = Ok(Attempt::Overtaken);
+        while attempt == Ok(Attempt::Overtaken) {
+            attempt = self.try_save(file, occasion).await;
+        }
+        site.unlock(file.ino, family, 0, 0..=0).await;
+        attempt.map(drop)
+    }
+
+    async fn try_save(&self, file: &OpenFile, occasion: Occasion) -> Result<Attempt> {
+        let site = &self.0.site;
+        let mut state = file.state.lock().await;
+        if file.is_unlinked() && occasion != Occasion::StageFull {
+            return Ok(Attempt::Done);
+        }
+        state.observe(site, &site.view());
+        let Some(unsaved) = &state.unsaved else {
+            if occasion == Occasion::Sync && !state.holders.is_empty() {
+                state.holders.clear();
+                let (uid, ino) = (state.item.attrs.uid, state.item.ino);
+                drop(state);
+                self.end_hold(uid, ino).await;
+            }
+            return Ok(Attempt::Done);
+        };
+        let stage = unsaved.stage.clone();
+        let built_on = (!stage.replaces_all()).then(|| state.base());
+        let _base_pin = built_on.map(|base| site.content().pin(base));
+        drop(state);
+
+        let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
+        let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
+        if let Some(built) = built.as_ref().filter(|_| !file.is_unlinked()) {
+            site.secure(built).await.map_err(Cause::errno)?;
+        }
+
+        // Held until the answer is in: a reader must not find the new base with the old stage on top.
+        let mut state = file.state.lock().await;
+        if built_on.is_some_and(|base| base != state.base()) {
+            return Ok(Attempt::Overtaken);
+        }
+        let saved = match file.is_unlinked() {
+            true => Err(CallError::Unlinked),
+            false => self.submit(&state, content, built_on, occasion).await.map_err(|LockLost| {
+                state.abandon_writes(Errno::IO);
+                broken("this node was taken for dead, and lost the lock under which a file was written")
+            })?,
+        };
+        let item = match saved {
+            Ok(item) => item,
+            Err(CallError::Changed) => return Ok(Attempt::Overtaken),
+            Err(CallError::Unlinked) => {
+                file.mark_unlinked();
+                None
+            }
+            Err(error) => return Err(error.errno()),
+        };
+        // If the site does not show the result, only the handles have it.
+        let mtime = state.metadata(file.ino).mtime;
+        let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
+        self.finish_save(&mut state, item, occasion);
+        Ok(Attempt::Done)
     }
 
     /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room

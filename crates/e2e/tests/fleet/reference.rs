@@ -65,7 +65,7 @@ impl Subject {
             24 => ("write", done(handle.and_then(|mut file| file.write_all(&data)))),
             25 => ("ftruncate", done(handle.and_then(|file| file.set_len(offset)))),
             26 => ("fsync", done(handle.and_then(File::sync_all))),
-            27 => ("close", done(Ok(drop(self.handles[slot].take())))),
+            27 => ("close", Ok(vec![self.handles[slot].take().is_some().into()])),
             28 => (
                 "pread",
                 handle.and_then(|file| file.read_at(&mut data, offset)).map(|len| data[..len].to_vec()),

@@ -1,9 +1,11 @@
 //! Programs on different nodes of one site.
 
 use hawser_fs::{Caller, Errno, HandleId, LockRequest};
+use hawser_site::testing::PATIENCE;
 use hawser_site::{Family, Mode};
 use hawser_tree::Ino;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -145,4 +147,40 @@ async fn nodes_that_race_to_create_a_log_all_get_their_lines_into_it() {
     let stranger = Caller { uid: 1001, ..USER };
     let refused = nodes[1].create_or_open(stranger, Ino::ROOT, b"log", 0o644, APPEND).await;
     assert_eq!(refused.err(), Some(Errno::STALE), "the kernel must check this one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_save_gets_in_though_another_node_never_stops_saving() {
+    let (_group, [quick, slow, _]) = site().await;
+    quick.put("f", "").await;
+    let (busy, large) = (quick.open_name("f", UPDATE).await, slow.open_name("f", UPDATE).await);
+    let mut bytes = vec![0; 12 << 20];
+    rand::fill(&mut bytes[..]);
+    slow.write(large, 8, &bytes).await;
+
+    let never_stopping = tokio::spawn(async move {
+        for count in 0u64.. {
+            quick.write(busy, 0, count.to_le_bytes()).await;
+            quick.sync(busy).await.unwrap();
+        }
+    });
+    timeout(PATIENCE, slow.sync(large)).await.expect("it is starved").unwrap();
+    never_stopping.abort();
+    assert!(slow.read(large, 8, bytes.len()).await.unwrap() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_is_free_once_its_close_has_returned_though_the_release_comes_later() {
+    let (_group, [node]) = site().await;
+    node.put("f", "").await;
+    for family in [Family::Flock, Family::Posix] {
+        let (first, second) = (node.open_name("f", READ).await, node.open_name("f", UPDATE).await);
+        node.lock(whole(first, family, 1), Mode::Shared, false).await.unwrap();
+        node.close(first, NOBODY).await.unwrap();
+        // The lock's order reaches the site log first.
+        let relock = node.lock(whole(second, family, 2), Mode::Exclusive, false);
+        let (locked, released) = tokio::join!(relock, node.release(first));
+        assert_eq!((locked.map(drop), released), (Ok(()), Ok(())));
+        node.finish(second).await;
+    }
 }

@@ -21,13 +21,15 @@ use crate::order::{Answer, Life, Order};
 use crate::{Site, item_of, or_wait};
 pub(crate) use table::{Holding, release_all, replace};
 
-/// The two kinds of lock. As on Linux, neither sees the other.
+/// The kinds of lock. As on Linux, none sees another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Family {
     /// From `fcntl`, on a range of bytes.
     Posix,
     /// From `flock`, on the whole file.
     Flock,
+    /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it.
+    RightOfWay,
 }
 
 /// Whom a lock keeps out.
@@ -107,13 +109,23 @@ impl Site {
     /// Takes `lock` once nothing is in its way. Waiters are in no order, and deadlocks are not detected.
     pub async fn lock(&self, lock: Lock) {
         while self.try_lock(lock.clone()).await.is_err() {
-            loop {
-                let changed = pin!(self.0.published.locks_changed.notified());
-                if table::in_the_way(&self.view(), lock.file, &self.only(&lock)).is_none() {
-                    break;
-                }
-                changed.await;
+            self.until_free(&lock).await;
+        }
+    }
+
+    /// Whether nothing is in the way of `lock`, as far as this node knows. It asks nobody.
+    pub fn seems_free(&self, lock: &Lock) -> bool {
+        table::in_the_way(&self.view(), lock.file, &self.only(lock)).is_none()
+    }
+
+    /// Waits until `lock` [seems free](Self::seems_free).
+    pub async fn until_free(&self, lock: &Lock) {
+        loop {
+            let changed = pin!(self.0.published.locks_changed.notified());
+            if self.seems_free(lock) {
+                return;
             }
+            changed.await;
         }
     }
 
