@@ -3,7 +3,9 @@
 use std::fs;
 use std::sync::LazyLock;
 
-use hawser_e2e::{Lab, PATIENCE, converge, eventually, fleet_of, listing, privileged, seal, sh};
+use hawser_e2e::{
+    Lab, PATIENCE, Site, Topology, converge, eventually, fleet, fleet_of, listing, privileged, seal, sh,
+};
 
 use crate::offline::{Case, Verdicts, play};
 
@@ -250,4 +252,28 @@ fn a_conflict_settled_while_tentative_stays_settled_in_the_other_commit_order() 
     if privileged() {
         settle_while_tentative(true);
     }
+}
+
+#[test]
+fn in_a_case_insensitive_fleet_names_clash_across_case_and_unicode_form() {
+    if !privileged() {
+        return;
+    }
+    let sites = [Site::new("shore"), Site::new("vessel")];
+    let lab = fleet(Topology { case_insensitive: true, ..Topology::new(sites) });
+    lab.cut("vessel").unwrap();
+    sh(lab.mount("shore"), "mkdir Dir; echo shore | tee Dir/a Hull.dwg \u{e9}");
+    sh(lab.mount("vessel"), "mkdir dir; echo vessel | tee dir/b hull.DWG e\u{301}");
+    seal(&lab, "shore");
+    lab.heal("vessel").unwrap();
+    converge(&lab);
+    let tree = [
+        "Dir/a = shore",
+        "Dir/b = vessel",
+        "Hull.dwg = shore",
+        "e\u{301} (conflict from vessel) = vessel",
+        "hull (conflict from vessel).DWG = vessel",
+        "\u{e9} = shore",
+    ];
+    assert_eq!(listing(lab.mount("vessel")), tree);
 }
