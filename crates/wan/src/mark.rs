@@ -4,15 +4,16 @@
 //! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
 //! answer is signed so that they cannot make it smaller.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use hawser_model::{SiteId, codec};
 use hawser_net::Lane;
-use hawser_replica::{Command, Vector};
+use hawser_replica::Vector;
 use hawser_site::Site;
+use hawser_tree::DraftInfo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -49,24 +50,22 @@ pub(crate) struct Marks {
 
 /// Names all that this site had saved when this was called.
 pub(crate) async fn take(site: &Site) -> Vector {
-    let mut positions = site.positions();
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
-    let unsealed = |rows: &hawser_site::View| -> HashSet<_> {
-        let drafts = rows.tree().drafts().into_iter();
-        drafts.filter(|draft| !draft.held_saves.is_empty()).map(|draft| draft.id).collect()
-    };
-    let at_first = unsealed(&site.fresh().await);
-    while !unsealed(&site.view()).is_disjoint(&at_first) {
-        crate::wait::next_change(&mut positions).await;
-    }
-    seal(site).await;
+    await_sealed(site, |draft| draft.timed || !draft.held_saves.is_empty()).await;
     let rows = site.view();
     rows.log().held().of_site(rows.tree().site())
 }
 
-pub(crate) async fn seal(site: &Site) {
-    if !site.view().tree().drafts().is_empty() {
-        site.execute(Command::Seal).await.expect("a site that has drafts has started");
+/// Waits for the drafts that `matter` now to be sealed in their own time. Sealing them early could
+/// cut a save by replacement in two, and other sites would see the file vanish for a while.
+pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> bool) {
+    let mut positions = site.positions();
+    let ids =
+        |rows: hawser_site::View| rows.tree().drafts().into_iter().filter(&matter).map(|draft| draft.id);
+    let Some(newest) = ids(site.fresh().await).max() else { return };
+    // Drafts that join go on under the oldest one's id.
+    while ids(site.view()).any(|id| id <= newest) {
+        crate::wait::next_change(&mut positions).await;
     }
 }
 

@@ -98,9 +98,7 @@ impl Wan {
         self.await_bytes(&sites, goal, progress).await;
 
         // A draft here can hide another site's change, such as a version of a file that it renames.
-        if self.0.site.view().tree().drafts().iter().any(|draft| draft.masking) {
-            mark::seal(&self.0.site).await;
-        }
+        mark::await_sealed(&self.0.site, |draft| draft.masking).await;
         self.0.site.settle().await;
         Ok(())
     }

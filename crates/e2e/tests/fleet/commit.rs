@@ -72,3 +72,31 @@ fn nothing_is_committed_while_the_primary_is_away_though_other_sites_have_it() {
     eventually("the commits", || changed.iter().all(|path| is_committed(&lab, "terne", path)));
     assert_eq!(fs::read(lab.mount("shore").join("new")).unwrap(), b"4\n");
 }
+
+#[test]
+fn a_wait_in_the_middle_of_a_save_by_replacement_does_not_cut_it_in_two() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["shore", "skarv"]);
+    // The two steps are one save only if they are within 2 s, which a busy machine can miss.
+    for attempt in 0.. {
+        let (old, new) = (format!("old{attempt}"), format!("new{attempt}"));
+        fs::write(lab.mount("skarv").join(&old), "first").unwrap();
+        converge(&lab);
+        lab.cut("skarv").unwrap();
+        fs::rename(lab.mount("shore").join(&old), lab.mount("shore").join(&new)).unwrap();
+        let start = std::time::Instant::now();
+        fs::remove_file(lab.mount("skarv").join(&old)).unwrap();
+        lab.hawser("skarv", &["wait", "--site", "skarv", "--timeout", "0.3"]).unwrap();
+        fs::write(lab.mount("skarv").join(&old), "second").unwrap();
+        let in_time = start.elapsed().as_millis() < 1500;
+        lab.heal("skarv").unwrap();
+        converge(&lab);
+        if in_time {
+            assert_eq!(fs::read(lab.mount("shore").join(&new)).unwrap(), b"second");
+            assert!(!lab.mount("shore").join(&old).exists());
+            return;
+        }
+    }
+}

@@ -45,6 +45,8 @@ pub enum Need {
 pub struct DraftInfo {
     /// Its id.
     pub id: DraftId,
+    /// It has something for the log, and a tick will seal it.
+    pub timed: bool,
     /// Files that have been saved by a close, and are still open.
     pub held_saves: Vec<(Ino, Content)>,
     /// It hides a change from another site until it is sealed.
@@ -156,7 +158,8 @@ impl View<'_> {
     /// All drafts, oldest first.
     pub fn drafts(&self) -> Vec<DraftInfo> {
         let describe = |(id, draft): (DraftId, Draft)| {
-            let mut info = DraftInfo { id, held_saves: Vec::new(), masking: false };
+            let mut info =
+                DraftInfo { id, timed: draft.timer.is_some(), held_saves: Vec::new(), masking: false };
             for object in draft.objects {
                 let record = self.record(object);
                 info.masking |= record.is_masking(object);
