@@ -2,6 +2,7 @@
 //! its command line, counts bytes outside it, and checks every answer.
 
 mod catch_up;
+mod failover;
 mod floor;
 mod fresh_reads;
 mod measure;
@@ -30,6 +31,8 @@ enum Benchmark {
     CatchUp(catch_up::Arguments),
     /// Opens and saves of popular files on all nodes of one site, also as a node fails.
     FreshReads(fresh_reads::Arguments),
+    /// One node of three fails at peak load, and an empty one is rebuilt.
+    Failover(failover::Arguments),
 }
 
 /// What every benchmark is given.
@@ -48,5 +51,6 @@ fn main() -> anyhow::Result<()> {
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
+        Benchmark::Failover(arguments) => failover::run(&run, &arguments),
     }
 }

@@ -130,6 +130,32 @@ fn a_vessel_survives_old_damaged_and_empty_disks() {
     leader_and_follower_endure("vessel", &OF_DISKS);
 }
 
+/// After some seconds the others give a node up, and seal the saves that it had under way.
+#[test]
+fn a_node_that_was_given_up_for_dead_finishes_its_calls() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_with("vessel", 3);
+    let times_given_up = |nodes: &[String]| -> usize {
+        nodes
+            .iter()
+            .map(|node| fs::read_to_string(lab.log(node)).unwrap().matches("a node is down").count())
+            .sum()
+    };
+    Office::run(&lab, "vessel", |office| {
+        for fault in [Fault::Pause, Fault::CutOff] {
+            let leader = lab.leader("vessel").unwrap();
+            let others = others(&lab, &leader);
+            let before = times_given_up(&others);
+            fault.strike(&lab, &leader);
+            eventually("the node to be given up", || times_given_up(&others) > before);
+            lab.resume(&leader).and_then(|()| lab.heal(&leader)).unwrap();
+            office.await_work(&lab.nodes("vessel"));
+        }
+    });
+}
+
 fn whole_site_comes_back(site: &str) {
     if !privileged() {
         return;
