@@ -43,6 +43,8 @@ pub(crate) struct Report {
     pub incomplete: bool,
     /// It answers calls.
     pub ready: bool,
+    /// Its owner has said that it holds all that it should, outside the log too.
+    pub serves: bool,
     /// It is the leader that `vote` names.
     pub leading: bool,
     pub vote: Option<Vote>,
@@ -125,6 +127,7 @@ mod tests {
             standing: if matches!(state, 'L' | 'T') { Standing::Trusted } else { Standing::Asking },
             incomplete: state == 'I',
             ready: false,
+            serves: false,
             leading: state == 'L',
             vote: Some(Vote::new_committed(if id == 1 { 1 } else { 5 }, 2)),
             last: if id == 1 { at(1, 10) } else { at(5, 90) },

@@ -54,6 +54,8 @@ pub(crate) struct Session {
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
     pub applied: Option<LogId>,
+    /// The machine was further on before it failed and was opened again.
+    pub behind: bool,
     pub members: Arc<Members>,
     /// This node's own.
     pub session: Option<Arc<Session>>,
@@ -102,6 +104,8 @@ struct Applier {
     state: State,
     /// Between an error and the next `open`, `state` may be ahead of the machine.
     failed: bool,
+    /// The furthest that it has been in this run.
+    reached: Index,
     progress: watch::Sender<Progress>,
     index: watch::Sender<Index>,
 }
@@ -168,10 +172,12 @@ impl Applier {
         Index(self.state.position.applied.index().unwrap_or(0))
     }
 
-    fn publish(&self) {
+    fn publish(&mut self) {
+        self.reached = self.reached.max(self.index());
         self.index.send_replace(self.index());
         self.progress.send_replace(Progress {
             applied: self.state.position.applied,
+            behind: self.index() < self.reached,
             members: self.state.members.clone(),
             session: self.state.sessions.get(&self.me).cloned(),
         });
@@ -211,7 +217,15 @@ impl Machine {
     pub fn new(me: u64, machine: Box<dyn StateMachine>) -> Self {
         let (progress, index) = (watch::Sender::default(), watch::Sender::default());
         let (progress_watch, index_watch) = (progress.subscribe(), index.subscribe());
-        let applier = Applier { me, machine, state: State::default(), failed: true, progress, index };
+        let applier = Applier {
+            me,
+            machine,
+            state: State::default(),
+            failed: true,
+            reached: Index(0),
+            progress,
+            index,
+        };
         Self { applier: Arc::new(Mutex::new(Some(applier))), progress: progress_watch, index: index_watch }
     }
 

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hawser_model::NodeId;
 use openraft::{BasicNode, ChangeMembers};
-use tokio::sync::watch;
 
 use crate::admission::Standing;
 use crate::error::RemoveError;
@@ -24,9 +24,9 @@ pub(crate) fn is_voter(roster: &Roster, id: u64) -> bool {
     roster.get_joint_config().last().is_some_and(|voters| voters.contains(&id))
 }
 
-/// Keeps this node a member at its present address and, once it `serves`, a voter. That is not
+/// Keeps this node a member at its present address and, once it serves, a voter. That is not
 /// done just once, because a recovery turns the other survivors back into learners.
-pub(crate) async fn enlist(node: Arc<Node>, serves: watch::Receiver<bool>) {
+pub(crate) async fn enlist(node: Arc<Node>) {
     loop {
         tokio::time::sleep(PERIOD).await;
         if node.standing() == Standing::Asking {
@@ -35,7 +35,8 @@ pub(crate) async fn enlist(node: Arc<Node>, serves: watch::Receiver<bool>) {
         let (roster, address) = (node.roster(), node.config.me.address.clone());
         let change = if roster.get_node(&node.id()).is_none_or(|known| known.addr != address) {
             Change::Admit { address }
-        } else if !is_voter(&roster, node.id()) && *serves.borrow() && *node.ready.borrow() {
+        } else if !is_voter(&roster, node.id()) && node.serves.load(Ordering::Relaxed) && *node.ready.borrow()
+        {
             Change::Promote
         } else {
             continue;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hawser_model::NodeId;
@@ -43,6 +43,10 @@ pub(crate) struct Node {
     pub leader: watch::Sender<Option<LeaderId>>,
     /// Whether the state machine holds all that this run has acknowledged, and all before that.
     pub ready: watch::Sender<bool>,
+    /// Whether it has been ready at any time in this run.
+    pub was_ready: AtomicBool,
+    /// Set by [`SiteLog::promote`](crate::SiteLog::promote).
+    pub serves: AtomicBool,
     pub group: watch::Sender<Group>,
     pub stopped: watch::Sender<Option<Stopped>>,
 
@@ -100,6 +104,7 @@ impl Node {
             standing,
             incomplete: log.head.incomplete,
             ready: ready && !self.store.writer().is_stalled(),
+            serves: self.serves.load(Ordering::Relaxed),
             leading: log.head.vote.is_some_and(|vote| {
                 vote.committed && Some(vote.leader_id) == leader && vote.leader_id.node_id == self.id()
             }),

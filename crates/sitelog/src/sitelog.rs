@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Standing;
-use crate::applier::Machine;
+use crate::applier::{Machine, Progress};
 use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
@@ -77,7 +78,7 @@ struct Handle {
     node: Arc<Node>,
     submissions: mpsc::Sender<Submission>,
     readers: mpsc::Sender<oneshot::Sender<Index>>,
-    serves: watch::Sender<bool>,
+
     /// Closed once the files are.
     closed: watch::Receiver<()>,
 }
@@ -152,6 +153,8 @@ impl SiteLog {
             raft: Mutex::default(),
             leader: watch::Sender::default(),
             ready: watch::Sender::default(),
+            was_ready: false.into(),
+            serves: false.into(),
             group: watch::Sender::default(),
             stopped: watch::Sender::default(),
             ticket: Ticket::new().into(),
@@ -163,16 +166,16 @@ impl SiteLog {
 
         let (submissions, submission_queue) = mpsc::channel(submit::QUEUE_COMMANDS);
         let (readers, reader_queue) = mpsc::channel(barrier::QUEUE_READERS);
-        let serves = watch::Sender::new(false);
+
         let mut tasks = JoinSet::new();
         tasks.spawn(supervisor::run(node.clone(), orders));
         tasks.spawn(upkeep::watch_peers(node.clone()));
-        tasks.spawn(membership::enlist(node.clone(), serves.subscribe()));
+        tasks.spawn(membership::enlist(node.clone()));
         tasks.spawn(submit::run(node.clone(), submission_queue));
         tasks.spawn(barrier::run(node.clone(), reader_queue));
         let (closing, closed) = watch::channel(());
         tokio::spawn(close_when_stopped(node.clone(), tasks, closing));
-        Ok(Self(Arc::new(Handle { node, submissions, readers, serves, closed })))
+        Ok(Self(Arc::new(Handle { node, submissions, readers, closed })))
     }
 
     fn node(&self) -> &Arc<Node> {
@@ -200,9 +203,10 @@ impl SiteLog {
         self.node().unless_stopped(async { drop(ready.wait_for(|ready| *ready).await) }).await
     }
 
-    /// Says that this node serves, and waits until it counts toward the majority.
+    /// Says that this node serves and holds all that it should, and waits until it counts toward
+    /// the majority. Until this is called, in each run, the node is shown as catching up.
     pub async fn promote(&self) -> Result<(), Stopped> {
-        self.0.serves.send_replace(true);
+        self.node().serves.store(true, Ordering::Relaxed);
         self.ready().await?;
         let node = self.node();
         node.unless_stopped(node.until_applied(|progress| {
@@ -229,8 +233,13 @@ impl SiteLog {
     /// returns an index that covers it.
     pub async fn barrier(&self) -> Result<Index, Stopped> {
         let node = self.node();
-        if *node.ready.borrow() && node.is_alone() {
-            return Ok(*node.machine.index.borrow());
+        // This holds while the machine is failing too, so a full disk does not stop reads.
+        if node.was_ready.load(Ordering::Acquire)
+            && node.is_alone()
+            && node.stopped.borrow().is_none()
+            && let Progress { applied: Some(applied), behind: false, .. } = *node.machine.progress.borrow()
+        {
+            return Ok(Index(applied.index));
         }
         self.ready().await?;
         let index = self.ask(&self.0.readers, |done| done).await?;

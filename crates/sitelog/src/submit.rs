@@ -4,6 +4,7 @@
 //! until this node has applied it; the applier drops the copies.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
@@ -42,6 +43,7 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Submission>) 
         if !*ready.borrow_and_update() {
             // Once this is applied, so is all that came before, and nothing of an earlier run can be.
             submitter.submit(Vec::new()).await;
+            node.was_ready.store(true, Ordering::Release);
             node.ready.send_replace(true);
         }
         let first = tokio::select! {

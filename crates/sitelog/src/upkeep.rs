@@ -126,7 +126,7 @@ impl Node {
             let role = match if id == self.id() { Some(&own) } else { peers.report(id) } {
                 None => Role::Down,
                 Some(_) if leader == Some(id) => Role::Leader,
-                Some(report) if voter && serves(report) => Role::Follower,
+                Some(report) if voter && is_fit(report) && report.serves => Role::Follower,
                 Some(_) => Role::CatchingUp,
             };
             member.address = peers.address(id).unwrap_or(member.address);
@@ -146,7 +146,7 @@ impl Node {
         let (roster, reports) = (self.roster(), self.link.peers.lock().reports());
         let fit = reports
             .into_iter()
-            .filter(|(id, report)| eligible(*id) && is_voter(&roster, *id) && serves(report));
+            .filter(|(id, report)| eligible(*id) && is_voter(&roster, *id) && is_fit(report));
         match fit.max_by_key(|(_, report)| report.last) {
             Some((heir, _)) if self.is_leading() => raft.trigger().transfer_leader(heir).await.is_ok(),
             _ => false,
@@ -181,6 +181,6 @@ impl Node {
     }
 }
 
-fn serves(report: &Report) -> bool {
+fn is_fit(report: &Report) -> bool {
     report.ready && report.standing == Standing::Trusted
 }

@@ -107,13 +107,14 @@ impl Site {
     }
 
     async fn sweep_when_needed(&self, needed: &Notify) {
-        // A new node sweeps before it votes, so that every majority goes on including a holder of
-        // every byte. One that has only restarted still has all that it was counted on for.
-        let votes = self.nodes().iter().any(|node| node.member.id == self.node() && node.voter);
-        let mut whole = !votes && self.sweep().await;
-        let _ = self.0.log.promote().await;
-        let mut pause = SWEEP_PAUSE.start;
+        let (mut whole, mut pause) = (self.sweep().await, SWEEP_PAUSE.start);
         loop {
+            // A new node must be whole before it votes, so that every majority goes on including a
+            // holder of every byte. One that has restarted, perhaps from an old disk, is shown as
+            // catching up until it has looked: only then is it safe to take the next node down.
+            if whole || self.nodes().iter().any(|node| node.member.id == self.node() && node.voter) {
+                let _ = self.0.log.promote().await;
+            }
             if whole {
                 needed.notified().await;
                 pause = SWEEP_PAUSE.start;

@@ -213,6 +213,7 @@ fn a_disk_from_when_the_site_had_one_node_rejoins_or_stops() {
 fn a_machine_that_fails_stops_only_its_node_and_only_for_a_time() {
     let site = Site::of(3);
     let [leader, follower, _] = site.settle()[..] else { panic!() };
+    site.disks[&leader].lock().forgets_on_open = true;
     site.disks[&leader].lock().full = true;
     let write = site.write(leader);
     site.fill(follower, 10, 0);
@@ -220,6 +221,30 @@ fn a_machine_that_fails_stops_only_its_node_and_only_for_a_time() {
     site.fill(follower, 10, 0);
     site.disks[&leader].lock().full = false;
     write.wait();
+    site.check();
+}
+
+#[test]
+fn a_lone_node_whose_machine_fails_answers_reads_unless_it_has_fallen_back() {
+    let site = Site::of(1);
+    let place = site.write(1).wait();
+    site.disks[&1].lock().full = true;
+    let write = site.write(1).stays_waiting();
+    assert!(site.read(1).wait() > place);
+
+    site.disks[&1].lock().full = false;
+    write.wait();
+
+    site.write(1).wait();
+    let applied = *site.log(1).applied().borrow();
+    site.disks[&1].lock().forgets_on_open = true;
+    site.disks[&1].lock().full = true;
+    let write = site.write(1);
+    until("it has been opened again", || *site.log(1).applied().borrow() < applied);
+    let read = site.read(1).stays_waiting();
+    site.disks[&1].lock().full = false;
+    write.wait();
+    read.wait();
     site.check();
 }
 

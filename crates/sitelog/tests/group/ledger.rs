@@ -18,6 +18,7 @@ pub struct Disk {
     pub committed: Image,
     synced: Image,
     pub full: bool,
+    pub forgets_on_open: bool,
     pub imports: usize,
 }
 
@@ -41,7 +42,11 @@ pub struct Ledger {
 impl StateMachine for Ledger {
     fn open(&mut self) -> io::Result<Notes> {
         self.pending.clear();
-        Ok(self.disk.lock().committed.notes.clone())
+        let mut disk = self.disk.lock();
+        if disk.forgets_on_open {
+            disk.lose_power();
+        }
+        Ok(disk.committed.notes.clone())
     }
 
     fn begin(&mut self, era: Era) -> io::Result<()> {
@@ -58,7 +63,6 @@ impl StateMachine for Ledger {
     fn commit(&mut self, _: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         let mut disk = self.disk.lock();
         if disk.full {
-            disk.lose_power();
             return Err(io::ErrorKind::StorageFull.into());
         }
         disk.committed.rows.append(&mut self.pending);

@@ -42,6 +42,19 @@ fn a_newcomer_counts_only_once_it_serves() {
 }
 
 #[test]
+fn a_restarted_voter_is_shown_as_catching_up_until_it_serves() {
+    let mut site = Site::of(3);
+    site.kill(3);
+    site.open(3).unwrap();
+    site.write(3).wait();
+    site.kill(1);
+    site.write(3).wait();
+    assert_ne!(site.roles(3)[&3], Role::Follower);
+    site.start(1);
+    site.settle();
+}
+
+#[test]
 fn a_site_shrinks_to_one_node_and_the_removed_stay_out() {
     let mut site = Site::of(3);
     let [leader, dead, last] = site.settle()[..] else { panic!() };
