@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use hawser_content::Pin;
 use hawser_model::{Body, Content, Seen, Time};
 use hawser_site::{Family, Position, Site, View};
-use hawser_tree::{Ino, Item};
+use hawser_tree::{At, Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
 use crate::open_files::OpenFiles;
@@ -38,6 +38,9 @@ pub(crate) struct State {
     position: Position,
     /// Keeps the bytes of `item` on the disk.
     _pin: Pin,
+    /// Where this node made the file, until its first save. Till then the site drops the file if it
+    /// takes this node for dead.
+    pub made_at: Option<At>,
     pub unsaved: Option<Unsaved>,
     /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
     pub holders: Vec<HandleId>,
@@ -96,6 +99,7 @@ impl OpenFile {
             shown: true,
             position,
             _pin,
+            made_at: None,
             unsaved: None,
             holders: Vec::new(),
             abandoned: HashMap::new(),
@@ -162,6 +166,7 @@ impl State {
     pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
         self._pin = site.content().pin(content_of(&item));
         self.item = item;
+        self.made_at = None;
         self.observe(site, &site.view());
         self.unsaved.take()
     }

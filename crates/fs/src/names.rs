@@ -74,6 +74,7 @@ impl FileSystem {
         let handle =
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, None);
         state.holders.push(handle.id);
+        state.made_at = Some(at(dir, name)?);
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };

@@ -165,17 +165,23 @@ impl FileSystem {
             reclaim: state.item.is_copy && unsaved.by_real_name,
         };
         Ok(match self.0.site.call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone())).await? {
-            Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save).await,
+            Err(CallError::Forgotten) => self.recover(unsaved.uid, state, save).await,
             result => result,
         })
     }
 
     /// Makes a new file of a save to one that stayed open until the site had forgotten it.
-    async fn recover(&self, uid: u32, lost: &Item, save: Save) -> Result<Option<Item>, CallError> {
+    async fn recover(&self, uid: u32, state: &State, save: Save) -> Result<Option<Item>, CallError> {
+        let lost = &state.item;
         let name = |text: String| Name::new(text).expect("it is short, and has no slash");
         let create = |at, body, attrs, held_by| {
             self.0.site.call(uid, Call::Create { at, body, attrs, held_by, basis: None })
         };
+        if let Some(at) = state.made_at.clone()
+            && let made @ Ok(_) = create(at, Body::File(save.content), lost.attrs.clone(), save.held_by).await
+        {
+            return made;
+        }
         let at = At { dir: Ino::ROOT, name: name(RECOVERED.to_owned()) };
         let dir = match create(at.clone(), Body::Directory, Attrs::new(0o1777, 0, 0), None).await {
             Err(CallError::Exists) => self.0.site.view().tree().lookup(at.dir, &at.name).map(Some),

@@ -127,13 +127,15 @@ impl<'a> Office<'a> {
         let person = &self.people[me];
         for round in (1..).take_while(|_| !self.closing.load(SeqCst)) {
             let outages = person.outages.load(SeqCst);
-            let outcome = self.save_round(me, round).and_then(|()| {
+            let outcome = self.save_round(me, round).map_err(|error| ("saving", error)).and_then(|()| {
                 person.rounds.lock().unwrap().push(round);
-                self.look_at(me, round as usize % self.people.len())
+                self.look_at(me, round as usize % self.people.len()).map_err(|error| ("reading", error))
             });
             match outcome {
-                Err(error) if outages.is_multiple_of(2) && outages == person.outages.load(SeqCst) => {
-                    return self.complain(me, format!("a call failed in round {round}: {error}"));
+                Err((doing, error))
+                    if outages.is_multiple_of(2) && outages == person.outages.load(SeqCst) =>
+                {
+                    return self.complain(me, format!("{doing} failed in round {round}: {error}"));
                 }
                 _ => sleep(Duration::from_millis(20)),
             }

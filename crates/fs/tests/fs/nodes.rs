@@ -184,3 +184,25 @@ async fn a_lock_is_free_once_its_close_has_returned_though_the_release_comes_lat
         node.finish(second).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_file_keeps_its_name_though_its_node_was_taken_for_dead() {
+    let (group, [a, b, _]) = site().await;
+    let mut handles = Vec::new();
+    for name in ["kept", "taken"] {
+        let handle = a.create(USER, Ino::ROOT, name.as_bytes(), 0o640, UPDATE).await.unwrap().handle;
+        a.write(handle, 0, "mine").await;
+        handles.push(handle);
+    }
+    group.site(1).execute(hawser_replica::Command::NodeGone(group.site(0).node())).await.unwrap();
+    b.put("taken", "theirs").await;
+
+    a.close(handles[0], NOBODY).await.unwrap();
+    a.write(handles[0], 4, " too").await;
+    for handle in handles {
+        a.finish(handle).await;
+    }
+    assert_eq!((b.get("kept").await.as_str(), b.stat("kept").await.mode), ("mine too", 0o640));
+    assert_eq!(b.get("taken").await, "theirs");
+    b.stat("Recovered").await;
+}
