@@ -90,7 +90,8 @@ pub struct Conflict {
 }
 
 impl Status {
-    pub(crate) fn role_of(&self, address: SocketAddr) -> Option<&str> {
+    /// The role of the node at `address`, if it is listed.
+    pub fn role_of(&self, address: SocketAddr) -> Option<&str> {
         let listed = self.nodes.iter().filter(|node| node.address == address.to_string());
         // A node that was replaced may still be listed at the same address.
         listed.map(|node| node.role.as_str()).min_by_key(|role| *role == "down")

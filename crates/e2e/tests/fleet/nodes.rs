@@ -1,6 +1,7 @@
 //! A site of several nodes loses any of them, in every way, while people work on all of them.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged};
@@ -152,6 +153,36 @@ fn a_node_that_was_given_up_for_dead_finishes_its_calls() {
             eventually("the node to be given up", || times_given_up(&others) > before);
             lab.resume(&leader).and_then(|()| lab.heal(&leader)).unwrap();
             office.await_work(&lab.nodes("vessel"));
+        }
+    });
+}
+
+/// Another program takes every block, the node's reserve too as soon as that is let go.
+#[test]
+fn a_node_whose_disk_is_kept_full_stops_only_itself_and_needs_no_restart() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel").nodes(3).disk_mib(256)]));
+    Office::run(&lab, "vessel", |office| {
+        for leader in [true, false] {
+            let node = &leader_or_follower(&lab, "vessel", leader);
+            let (others, path) = (others(&lab, node), lab.disk_dir(node).join("filler"));
+            office.excusing(node, || {
+                let mut filler = fs::File::create(&path).unwrap();
+                eventually("the node to stall", || {
+                    for piece in [1 << 20, 4096] {
+                        while filler.write_all(&vec![1; piece]).is_ok() {}
+                    }
+                    lab.status(&others[0])
+                        .is_ok_and(|status| status.role_of(lab.address(node)) == Some("catching-up"))
+                });
+                office.await_work(&others);
+                lab.wait(&others[0], &[], PATIENCE).unwrap();
+                // Others may have inherited the descriptor, so unlinking might free nothing.
+                filler.set_len(0).unwrap();
+                office.await_work(&lab.nodes("vessel"));
+            });
         }
     });
 }
