@@ -24,7 +24,6 @@ use crate::measure::{Latencies, stage};
 const SITE: &str = "office";
 const FILES: usize = 1000;
 const FILE_BYTES: usize = 16 << 10;
-const CLIENTS_PER_NODE: usize = 4;
 const THINKING: Duration = Duration::from_millis(5);
 const RECOVERY: Duration = Duration::from_secs(120);
 
@@ -33,6 +32,9 @@ pub struct Arguments {
     /// How long each phase lasts.
     #[arg(long, default_value_t = 5)]
     seconds: u64,
+    /// Clients on each node.
+    #[arg(long, default_value_t = 4)]
+    clients: usize,
     /// The share of calls that are saves, in percent.
     #[arg(long, default_value_t = 5)]
     saves: u32,
@@ -96,7 +98,7 @@ impl Office<'_> {
         let (done, half) = (&AtomicBool::new(false), Duration::from_secs(self.arguments.seconds) / 2);
         let (mut opens, mut saves) = (Latencies::default(), Latencies::default());
         thread::scope(|scope| {
-            let mounts = nodes.iter().flat_map(|node| vec![self.lab.mount(node); CLIENTS_PER_NODE]);
+            let mounts = nodes.iter().flat_map(|node| vec![self.lab.mount(node); self.arguments.clients]);
             let clients: Vec<_> =
                 mounts.map(|mount| scope.spawn(move || self.client(&mount, thinking, done))).collect();
             sleep(half);

@@ -20,10 +20,10 @@ const LONGEST_TICK: Duration = Duration::from_millis(250);
 
 const ROLL_CALL: Duration = Duration::from_millis(250);
 
-/// A node is given up after missing this many roll calls in a row, which is 10 s. That costs its
-/// programs their locks, so it is far longer than an election. Counting rather than timing means
-/// that a leader which was itself paused does not find everyone dead on waking.
-const MISSED_ROLL_CALLS: u32 = 40;
+/// A node is given up after missing this many roll calls in a row: with the time that it takes to count
+/// as down, about 10 s. That costs its programs their locks, so it is far longer than an election.
+/// Counting rather than timing means that a leader which was itself paused does not find everyone dead.
+const MISSED_ROLL_CALLS: u32 = 32;
 
 impl Site {
     pub(crate) async fn lead_when_elected(&self) {

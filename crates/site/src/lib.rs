@@ -20,7 +20,7 @@ pub mod testing;
 mod view;
 
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use ::bytes::Bytes;
 use hawser_model::{NodeId, codec};
@@ -144,8 +144,11 @@ impl Site {
     }
 
     async fn submit_and_show(&self, order: Order) -> Answer {
+        let term = || self.0.log.group().borrow().term;
+        let (began, first_term) = (Instant::now(), term());
         let answer = self.submit(order).await;
-        self.wait_for_tenants().await;
+        // An election says nothing of how busy the site is.
+        self.wait_for_tenants(if term() == first_term { began.elapsed() } else { Duration::ZERO }).await;
         answer
     }
 

@@ -122,9 +122,7 @@ impl Site {
         let listed = |group: &sitelog::Group| group.nodes.iter().any(|node| node.member.id == self.node());
         or_wait(self.0.log.group().wait_for(listed).await.map(drop)).await;
         self.0.ready.send_replace(true);
-        if std::env::var("HAWSER_FRESHNESS").as_deref() != Ok("ask") {
-            self.spawn(self.clone().keep_lease());
-        }
+        self.spawn(self.clone().keep_lease());
         self.spawn(self.clone().keep_bytes());
         self.lead_when_elected().await;
     }

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Barrier;
 use std::thread;
 
-use hawser_e2e::{Lab, Site, Topology, converge, eventually, fleet, noise, privileged, with_own_descriptors};
+use hawser_e2e::{
+    Lab, Link, Site, Topology, converge, eventually, fleet, noise, privileged, with_own_descriptors,
+};
 use rustix::fs::{FlockOperation, fcntl_lock, flock};
 
 fn office() -> (Lab, Vec<PathBuf>) {
@@ -171,7 +173,14 @@ fn change_and_look_everywhere(round: usize, writer: &Path, readers: &[PathBuf]) 
     let everywhere = |check: &dyn Fn(&Path)| readers.iter().for_each(|mount| check(mount));
 
     everywhere(&|mount| drop(fs::read(mount.join(&old).join("lines")).unwrap()));
+    // Calls on an open file look no name up, so only its attributes tell the kernel to ask.
+    let kept_open = Vec::from_iter(readers.iter().map(|mount| open_to_edit(mount.join(&old).join("lines"))));
+    kept_open.iter().for_each(|file| assert!(file.metadata().unwrap().is_file()));
     fs::write(writer.join(&old).join("lines"), &text).unwrap();
+    for file in kept_open {
+        assert_eq!(file.metadata().unwrap().len(), text.len() as u64);
+        assert_eq!(std::io::read_to_string(file).unwrap(), text);
+    }
     everywhere(&|mount| {
         assert_eq!(fs::metadata(mount.join(&old).join("lines")).unwrap().len(), text.len() as u64);
         assert_eq!(fs::read_to_string(mount.join(&old).join("lines")).unwrap(), text);
@@ -296,4 +305,30 @@ fn a_node_that_was_away_or_is_damaged_gets_bytes_from_its_neighbours() {
         assert!(fs::read(mount.join("model")).unwrap() == model);
     }
     converge(&lab);
+}
+
+#[test]
+fn each_byte_crosses_the_link_once_though_the_gateway_dies_half_way() {
+    if !privileged() {
+        return;
+    }
+    const SIZE: u64 = 24 << 20;
+    let vessel = Site::new("skarv").nodes(3).link(Link::new(20.0, 50, 0.0));
+    let lab = fleet(Topology::new([Site::new("bergen"), vessel]));
+    let before = lab.wire("skarv").received_bytes;
+    let received = || lab.wire("skarv").received_bytes - before;
+
+    let model = noise(2, SIZE as usize);
+    fs::write(lab.mount("bergen").join("model"), &model).unwrap();
+    let gateway = lab.leader("skarv").unwrap();
+    eventually("half of it to cross", || received() > SIZE / 2);
+    lab.kill(&gateway).unwrap();
+    assert!(received() < SIZE, "the transfer was over before the gateway died");
+    converge(&lab);
+
+    lab.start(&gateway).unwrap();
+    converge(&lab);
+    assert!(fs::read(lab.mount(&gateway).join("model")).unwrap() == model);
+    // Headers cost 4%, and what was in flight is lost with the gateway.
+    assert!(received() < SIZE / 100 * 115, "{} bytes crossed for {SIZE}", received());
 }

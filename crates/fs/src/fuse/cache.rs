@@ -48,7 +48,7 @@ impl KernelCache {
     /// while the answer is on its way, the kernel itself discards it.
     pub fn lend(&self, ino: Ino, reading: Reading) -> Duration {
         let lease = self.site.lease_left();
-        if lease.is_zero() || std::env::var_os("HAWSER_FRESHNESS").is_some() {
+        if lease.is_zero() {
             return Duration::ZERO;
         }
         let (now, mut loans) = (Instant::now(), self.loans.lock());

@@ -11,12 +11,15 @@
 
 mod table;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_model::codec;
+use hawser_model::{NodeId, codec};
 use hawser_net::Service;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -35,12 +38,13 @@ const MARGIN: Duration = Duration::from_millis(30);
 
 const RENEWAL: Duration = Duration::from_millis(75);
 
-/// A tenant that keeps a writer waiting this long is given notice.
+/// A tenant that keeps a writer waiting this long is given notice, unless the writer's own call was
+/// as slow: when the whole site is overloaded, taking leases away only adds to the load.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-/// It comes back after this many barriers in a row have each taken less than [`QUICK`].
-const PROBATION: u32 = 10;
-const QUICK: Duration = Duration::from_millis(25);
+/// It comes back after this many barriers in a row within [`PATIENCE`]. The number doubles each time
+/// that it loses its place again before it has renewed as often as the most.
+const PROBATION: Range<u32> = 8..128;
 
 #[derive(Default)]
 pub(crate) struct Leases {
@@ -48,6 +52,8 @@ pub(crate) struct Leases {
     expiry: Mutex<Duration>,
     /// The tenancies that this node is ending.
     evicting: Mutex<HashSet<Tenancy>>,
+    /// How far each tenant is known to have come. Locked while it is asked, so that writers share questions.
+    confirmed: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<Position>>>>,
 }
 
 /// Unlike `Instant`, this clock also runs while the machine is suspended.
@@ -80,7 +86,7 @@ impl Site {
     pub async fn settle(&self) {
         let position = self.view().position();
         self.reach(position).await;
-        self.wait_for_tenants().await;
+        self.wait_for_tenants(Duration::ZERO).await;
     }
 
     /// Waits until this node's views and its cache have both come to `position`.
@@ -88,31 +94,49 @@ impl Site {
         or_wait(self.positions().wait_for(|&reached| reached >= position).await.map(drop)).await
     }
 
-    pub(crate) async fn wait_for_tenants(&self) {
+    /// Waits until every tenant shows what this node does, after a call that took `call_time` so far.
+    pub(crate) async fn wait_for_tenants(&self, call_time: Duration) {
         let (position, tenants) = {
             let view = self.view();
             (view.position(), tenants(&view))
         };
         let others = tenants.into_values().filter(|(tenancy, _)| tenancy.node != self.node());
-        let _ = timeout(LEASE, join_all(others.map(|(tenancy, _)| self.wait_for(tenancy, position)))).await;
+        let _ = timeout(
+            LEASE,
+            join_all(
+                others.map(|(tenancy, _)| self.wait_for(tenancy, position, PATIENCE.max(call_time * 2))),
+            ),
+        )
+        .await;
     }
 
-    async fn wait_for(&self, tenancy: Tenancy, position: Position) {
+    async fn wait_for(&self, tenancy: Tenancy, position: Position, patience: Duration) {
         let confirmed = async {
-            let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
-            self.ask::<()>(&node, Service::Lease, codec::encode(&position).into()).await
+            let confirmed = self.0.leases.confirmed.lock().entry(tenancy.node).or_default().clone();
+            let mut confirmed = confirmed.lock().await;
+            if *confirmed < position {
+                let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
+                let latest = self.view().position();
+                self.ask::<()>(&node, Service::Lease, codec::encode(&latest).into()).await?;
+                *confirmed = latest;
+            }
+            Some(())
         };
-        let evicted = async {
-            sleep(PATIENCE).await;
-            self.evict(tenancy);
+        let mut confirmed = pin!(confirmed);
+        let refused = match timeout(patience.min(LEASE - MARGIN), &mut confirmed).await {
+            Ok(Some(())) => return,
+            outcome => outcome.is_ok(),
+        };
+        self.evict(tenancy);
+        let struck_off = async {
             let mut positions = self.positions();
             while tenants(&self.view()).values().any(|(current, _)| *current == tenancy) {
                 or_wait(positions.changed().await).await;
             }
         };
         tokio::select! {
-            Some(()) = confirmed => {}
-            () = evicted => {}
+            Some(()) = confirmed, if !refused => {}
+            () = struck_off => {}
         }
     }
 
@@ -131,23 +155,30 @@ impl Site {
     }
 
     pub(crate) async fn keep_lease(self) {
-        let mut quick_barriers = PROBATION;
+        let (mut probation, mut quick_barriers, mut renewals) = (0, 0, 0u32);
         loop {
             let began = now();
             let tenant = tenants(&self.confirmed().await).remove(&self.node());
             match tenant {
-                Some((_, Standing::Renewable)) => *self.0.leases.expiry.lock() = began + LEASE - MARGIN,
+                Some((_, Standing::Renewable)) => {
+                    *self.0.leases.expiry.lock() = began + LEASE - MARGIN;
+                    renewals = renewals.saturating_add(1);
+                    if renewals == PROBATION.end {
+                        probation = PROBATION.start;
+                    }
+                }
                 // Whoever gave the notice may have died since.
                 Some((tenancy, Standing::UnderNotice)) => self.evict(tenancy),
-                None if quick_barriers >= PROBATION => {
+                None if quick_barriers >= probation => {
                     self.submit(Order::Lease(Step::Enter)).await;
-                    quick_barriers = 0;
+                    probation = (probation * 2).clamp(PROBATION.start, PROBATION.end);
+                    (quick_barriers, renewals) = (0, 0);
                     continue;
                 }
-                None if now() - began < QUICK => quick_barriers += 1,
+                None if now() - began < PATIENCE => quick_barriers += 1,
                 None => quick_barriers = 0,
             }
-            sleep(RENEWAL).await;
+            sleep(RENEWAL.saturating_sub(now() - began)).await;
         }
     }
 

@@ -1,0 +1,62 @@
+# Fresh reads across a site's nodes
+
+Once a save returns on one node, an open on any other must see it. We built this three ways. All three are in commit
+`2989b76`, chosen by `HAWSER_FRESHNESS`; the next commit on the subject keeps only the last.
+
+- **Ask** (`ask`). Each request from the kernel waits for a read barrier: the leader confirms its majority and names a
+  log position. Concurrent requests share one.
+- **Lease** (`lease`). A node repeats the barrier every 75 ms, and each lets it answer by itself for 270 ms. A call returns
+  once every such node has applied it, or after 300 ms.
+- **Lease and kernel** (unset). The same, and the kernel keeps attributes while the lease runs. They are taken back before
+  the node confirms a change.
+
+## Figures
+
+`hawser-bench fresh-reads --seconds 4`: three nodes, four clients on each, 1,000 files of 16 KB three directories deep, Zipf
+popularity, 5% saves with `fsync`. An *open* is open, read and close. Every read is checked, and none was stale.
+
+Median of three interleaved runs, with the range in brackets, in milliseconds. The build was `opt-level = 2`, on a shared
+32-core machine whose load average was between 57 and 188, so compare the columns and trust no absolute figure.
+
+| | Ask | Lease | Lease and kernel |
+|---|---|---|---|
+| Open, p50 | 20.5 (14.7–40.3) | 0.90 (0.68–1.10) | 0.51 (0.43–0.67) |
+| Open, p99 | 40.0 (29.7–230) | 4.4 (2.7–5.5) | 5.1 (2.6–6.1) |
+| Save, p50 | 26.4 (18.4–56.4) | 5.4 (4.8–8.5) | 9.6 (4.4–11.2) |
+| Calls a second, flat out | 718 (323–827) | 5,901 (5,329–10,049) | 7,083 (6,156–12,877) |
+| Worst call, follower killed | 139 (35–200) | 321 (305–330) | 313 (306–342) |
+| Worst call, follower paused | 47 (34–93) | 318 (317–321) | 312 (306–319) |
+| Worst call, leader killed | 852 (833–973) | 1,186 (1,169–1,290) | 1,161 (1,104–1,204) |
+| Worst call, leader paused | 969 (860–992) | 1,130 (1,109–1,237) | 1,191 (1,121–1,309) |
+
+We expected asking to cost one round trip for each open. It costs about a dozen, one after another, because the kernel looks
+up and checks each part of the path separately. For the same reason it makes *saves* slower, though leases add a round to
+those. Caching attributes spares the permission checks; the two lease columns differ in saves only by noise.
+
+## What leases cost
+
+- Losing any node stops saves for 300 ms, where asking does not notice a lost follower. With a first choice of 500 ms the worst
+  call was 1,449 ms, too near the limit of 2 s.
+- A slow node delays each save by up to 100 ms before it loses its lease.
+- They are weaker. A change that has not returned yet, or that came from another site, can show on one node a moment before
+  another. Closing that gap would make readers wait whenever anything is being written. So `status`, `user.hawser.state` and
+  lock tests still ask, and `wait` waits for all nodes. Asking is also what a node without a lease does.
+- They assume that monotonic clocks run within 10% of each other. Wall clocks play no part.
+
+No node grants a lease. The argument is only this: a barrier begun after a call was applied includes it, so 300 ms later every
+lease has either ended or includes it. That is why an election needs no special case.
+
+## Why the kernel never keeps names
+
+It would spare most of the remaining requests. We worked through three ways, built none, and each fails:
+
+- **Invalidate the name.** That needs the directory's lock, which a waiting call holds, so two nodes can deadlock. A timeout would
+  cure that, but the wait is also uninterruptible. A node killed during it would keep `/dev/fuse` open, the call would never
+  be aborted, and the process would never finish dying.
+- **Let a short timeout run out.** The kernel starts the timer when the caller wakes, not when we answer, so on a busy machine it
+  has no bound that we know.
+- **Drop all names at once** (Linux 6.16). It takes no lock, but it detaches each directory until it is looked up again, and
+  `getcwd` may fail meanwhile.
+
+The late timer affects attributes too, but less: any call that names a path comes to the node first. Only an `fstat` on a node
+that has just been cut off, with the kernel more than 30 ms late, could be answered after its lease.

@@ -1,0 +1,20 @@
+# File locks across a site's nodes
+
+Locks go through the site log, like any change. A table in the leader's memory would spare a disk round, but every election would
+then need a grace period in which nodes reclaim their locks, as NFS has. We did not measure that option.
+
+**The log only swaps.** An owner lives on one node, so that node works out the ranges that the owner should hold, and the log
+replaces the old set if nothing is in the way. Unlocking, and undoing a lock whose caller was interrupted, are the same order.
+Undoing with a plain unlock would have been wrong: an interrupted upgrade must leave the shared lock that was there before.
+
+**Waiters are not in the log.** A waiter watches its own node's rows, and tries again when the way looks clear. So cancelling needs
+no message, and a dead node leaves no queue. The price is that waiters are in no order, and deadlocks are not detected.
+
+**A silent node loses its locks after about 10 s**, and a restarted one at once. The leader counts missed roll calls instead of
+reading a clock, or it would find everyone dead after its own pause. Its verdict names its era, so one that was queued on a leader
+that had been cut off is void.
+
+**A node that was only paused must not then write as if it had the lock.** Each save to a locked file carries the *life* in which
+the lock was taken, and the log refuses it if that life has ended; the program gets `EIO`. This is the one case in which a save is
+refused with room on the disk. The alternatives were to hold a dead node's locks for ever, or to let SQLite corrupt a database.
+Taking further locks does not clear the fault, since the program still trusts what it read under the first.
