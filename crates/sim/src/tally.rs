@@ -34,6 +34,7 @@ impl Tally {
         "names: directory shown as a copy",
         "names: equal files merged",
         "names: file shown as a copy",
+        "shown: a name as it was, until its fork lands",
         "shown: an older version, until bytes land",
         "seeds without concurrency",
     ];

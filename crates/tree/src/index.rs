@@ -107,6 +107,17 @@ impl Tree<'_> {
             was.iter().filter(|face| !is.contains(face)).chain(is.iter().filter(|face| !was.contains(face)));
         let rows: BTreeMap<Key, &Face> = changed.map(|face| (key_of(face), face)).collect();
 
+        if let [was] = was
+            && was.is_directory()
+            && is.iter().all(|is| is.place != was.place)
+        {
+            self.touched.depart(
+                rules.key(was.place.name.as_bytes()).into(),
+                id,
+                self.header.shared_places > 0,
+            );
+        }
+
         let mut parents = Vec::new();
         for (key, changed) in rows {
             let old: Vec<Tenant> = load(&self.txn, Table::Names, &key).unwrap_or_default();
@@ -180,6 +191,8 @@ fn share(record: &Record, faces: &[Face]) -> Totals {
 pub(crate) struct Touched {
     events: Vec<Event>,
     places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
+    /// Directories that have left a name which they may have shared, by the key of that name.
+    departed: BTreeMap<Vec<u8>, ObjectId>,
 }
 
 #[derive(Default)]
@@ -192,6 +205,15 @@ struct PlaceChange {
 impl Touched {
     pub fn add(&mut self, event: Event) {
         self.events.push(event);
+    }
+
+    /// If all members of a merged directory leave at once, no place shows afterwards that they parted.
+    fn depart(&mut self, name: Vec<u8>, directory: ObjectId, any_merged: bool) {
+        if self.departed.get(&name).is_some_and(|other| *other != directory) {
+            self.add(Event::Reshuffled);
+        } else if any_merged {
+            self.departed.insert(name, directory);
+        }
     }
 
     fn place(&mut self, face: &Face, tenants_changed: bool, contested: bool) {

@@ -169,6 +169,11 @@ impl Object {
         &self.branches[0]
     }
 
+    /// Whether it has been saved at two sites at once.
+    pub fn has_forked(&self) -> bool {
+        self.branches.len() > 1
+    }
+
     /// Whether this is a directory.
     pub fn is_directory(&self) -> bool {
         self.trunk().head.body.is_directory()

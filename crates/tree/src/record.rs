@@ -3,7 +3,7 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{ObjectId, Time, VersionId};
+use hawser_model::{ObjectId, Place, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
@@ -20,7 +20,7 @@ pub(crate) struct Record {
     pub landed: Vec<Landed>,
     /// This is a removed directory, and something in it is shown.
     pub occupied: bool,
-    /// While a draft holds the object, its faces come from here.
+    /// While a draft holds the object, or it is held back for a fork, its faces come from here.
     pub sketch: Option<Sketch>,
     pub ctime: Time,
     pub atime: Option<Time>,
@@ -105,6 +105,35 @@ impl Record {
 
     pub fn is_removed_directory(&self) -> bool {
         self.object.as_ref().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
+    }
+
+    /// Whether showing what the log says, in place of `shown`, would leave a name empty or give it to an
+    /// older version, only because the fork that is to have that name is still incoming. That is how
+    /// a stale editor's save looks from elsewhere: the version that it displaces moves aside at once.
+    pub fn awaits_fork(&self, shown: &[Face]) -> bool {
+        let Some(object) = self.object.as_ref().filter(|object| object.has_forked()) else {
+            return false;
+        };
+        let is_filled = |place: &Place| {
+            self.landed_versions().any(|(here, _)| {
+                let (branch, version) = (&object.branches[here.branch], &here.version);
+                let belongs = version.id == branch.head.id
+                    || version.lamport >= branch.arrival.lamport
+                    || shown.iter().any(|face| (face.seen.version, &face.place) == (version.id, place));
+                branch.place == *place && belongs && !object.is_dismissed(here.position())
+            })
+        };
+        shown
+            .iter()
+            .any(|face| self.incoming().any(|branch| branch.place == face.place) && !is_filled(&face.place))
+    }
+
+    /// Goes on showing `shown` if [`Self::awaits_fork`], and otherwise lets the log decide. A draft
+    /// shows what it has in any case, and asks this when it is sealed.
+    pub fn hold_back(&mut self, shown: Vec<Face>) {
+        if self.draft().is_none() {
+            self.sketch = self.awaits_fork(&shown).then(|| Sketch::frozen(shown));
+        }
     }
 
     /// Whether another site has changed the object behind its draft.

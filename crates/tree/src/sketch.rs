@@ -17,7 +17,7 @@ pub struct DraftId(pub u64);
 /// The faces of an object that is in a draft.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sketch {
-    /// `None` only during the call that begins the sketch.
+    /// `None` during the call that begins the sketch, and while it only holds the object back.
     pub draft: Option<DraftId>,
     pub slots: Vec<Slot>,
 }
@@ -61,6 +61,14 @@ pub(crate) struct Vacancy {
     pub uid: u32,
     /// The file as it was under that name.
     pub face: Face,
+}
+
+impl Sketch {
+    /// Keeps `faces` as they are.
+    pub fn frozen(faces: Vec<Face>) -> Self {
+        let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
+        Self { draft: None, slots: faces.into_iter().map(unchanged).collect() }
+    }
 }
 
 impl Vacancy {

@@ -87,6 +87,7 @@ impl<'a> Tree<'a> {
     pub fn replace(&mut self, id: ObjectId, object: Object) {
         let view = self.view();
         let mut record = view.record(id);
+        let shown = if object.has_forked() { record.faces(id) } else { Vec::new() };
         for landed in &mut record.landed {
             let is_head = object.branches.iter().any(|branch| branch.head.id == landed.version);
             let seen = Seen { object: id, version: landed.version };
@@ -94,6 +95,7 @@ impl<'a> Tree<'a> {
         }
         record.object = Some(object);
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
+        record.hold_back(shown);
         refresh_arrivals(id, &mut record);
         self.store(id, record);
     }
@@ -102,7 +104,9 @@ impl<'a> Tree<'a> {
     pub fn land(&mut self, seen: Seen) -> Option<OldVersion> {
         let mut record = self.view().record(seen.object);
         let found = self.view().find(record.object.as_ref()?, seen)?;
+        let shown = if record.object.as_ref()?.has_forked() { record.faces(seen.object) } else { Vec::new() };
         record.land(found.clone(), self.header.next_ino());
+        record.hold_back(shown);
         self.store(seen.object, record);
         Some(found)
     }

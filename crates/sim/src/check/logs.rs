@@ -98,13 +98,14 @@ impl Archive {
         self.entries.retain(|id, _| held(*id));
     }
 
-    /// Whether any entry makes a version with `body`.
-    pub fn publishes(&self, body: &Body) -> bool {
+    /// How many versions hold `body`.
+    pub fn versions_with(&self, body: &Body) -> usize {
         self.entries
             .values()
             .flat_map(|entry| &entry.ops)
             .filter_map(version_made)
-            .any(|(_, made)| made == body)
+            .filter(|(_, made)| *made == body)
+            .count()
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod events;
 pub mod holds;
+pub mod late;
 pub mod logs;
 pub mod posix;
 pub mod replacement;
@@ -23,6 +24,8 @@ pub enum Promise {
     Posix,
     /// A save by replacement makes a new version of the same file.
     SameFile,
+    /// A name does not vanish only because bytes are late.
+    LateBytes,
     /// A replica shows what the naive reference does.
     Reference,
     /// Whatever was not applied as asked has a conflict record, and nothing else has.

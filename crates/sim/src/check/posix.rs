@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use hawser_model::{AttrChange, Attrs, Body, Kind, Seen, SiteId, Time};
+use hawser_model::{AttrChange, Attrs, Body, Content, Kind, Seen, SiteId, Time};
 use hawser_tree::{At, Call, CallError, Ino, RenameMode, Save};
 
 use super::{Checked, Promise::Posix, ensure};
@@ -27,6 +27,8 @@ type Inodes = BTreeMap<Ino, Inode>;
 pub struct Past {
     /// The inodes that they unlinked or renamed over.
     unlinked: HashSet<Ino>,
+    /// Files that were created and never saved, and went with their node.
+    abandoned: HashSet<Ino>,
     /// The files that they took from a name, as they were then.
     left: Vec<Node>,
     /// What could have been read as each version. A draft's content changes under one version.
@@ -37,6 +39,12 @@ impl Past {
     /// Notes what the site shows.
     pub fn show(&mut self, tree: &Tree) {
         self.read.extend(tree.nodes().map(|node| (node.item.seen, node.item.body.clone())));
+    }
+
+    /// Notes what the death of a node took with it.
+    pub fn node_died(&mut self, before: &Tree, after: &Tree) {
+        let empty = before.nodes().filter(|node| node.item.body == Body::File(Content::EMPTY));
+        self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
     }
 
     /// Notes a call that succeeded, made on the tree `before`.
@@ -239,6 +247,8 @@ impl Called<'_> {
     fn revive(&self, inodes: &mut Inodes, ino: Ino) -> Result<(), CallError> {
         if self.past.unlinked.contains(&ino) {
             return Err(CallError::Unlinked);
+        } else if self.past.abandoned.contains(&ino) && self.result == Err(CallError::Forgotten) {
+            return Err(CallError::Forgotten);
         }
         let line = std::iter::successors(self.after.node(ino), |node| self.after.node(node.at.as_ref()?.dir));
         for node in line.filter(|node| self.before.node(node.item.ino).is_none()) {

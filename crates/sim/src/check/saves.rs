@@ -131,13 +131,15 @@ impl Ledger {
     }
 
     /// In a settled tree every save is visible unless it was replaced, and none that was overwritten is.
-    pub fn check_settled(&self, tree: &Tree, published: impl Fn(&Body) -> bool) -> Checked {
+    pub fn check_settled(&self, tree: &Tree, versions: impl Fn(&Body) -> usize) -> Checked {
         for Saved { site, body, replaced, .. } in &self.saves {
             let (text, shown) = (describe(body), tree.holds(body));
             ensure!(shown || *replaced, Promise::NoLostSave, "site {site} saved {text}, and all show {tree}");
             // A save that was deleted before it left its draft has overwritten nothing at other sites.
-            let is_final = |heir: &Body| is_work(heir) && !self.spread.contains(heir) && published(heir);
-            let superseded = !self.spread.contains(body) && self.overwritten.get(body).is_some_and(is_final);
+            let is_final = |heir: &Body| is_work(heir) && !self.spread.contains(heir) && versions(heir) > 0;
+            let superseded = !self.spread.contains(body)
+                && self.overwritten.get(body).is_some_and(is_final)
+                && versions(body) == 1;
             ensure!(
                 !(shown && superseded),
                 Promise::NoSupersededSave,

@@ -35,7 +35,10 @@ impl World {
         };
         self.tally
             .count_if(versions.iter().any(superseded), "fault: bytes landed after they were superseded");
-        self.order(site, Command::Land(versions)).map(|()| true)
+        self.order(site, Command::Land(versions.clone()))?;
+        let want = self.view(site).wants(None).find(|want| versions.contains(&want.seen));
+        ensure!(want.is_none(), Bytes, "site {site} has landed {want:?}, and still wants it");
+        Ok(true)
     }
 
     pub(super) fn reclaim(&mut self, index: SiteIndex) -> Checked {
@@ -45,6 +48,7 @@ impl World {
         let site = &mut self.sites[index];
         keep.extend(site.fetched.iter().map(|(_, content)| *content));
         self.ashore.extend(site.bytes.iter().filter(|_| index == PRIMARY));
+        site.backup.iter_mut().for_each(|backup| backup.bytes.extend(&site.bytes));
         if !site.restored {
             self.tally.count_if(!site.bytes.is_subset(&keep), "bytes: reclaimed");
             site.bytes.retain(|content| keep.contains(content));

@@ -193,7 +193,7 @@ impl World {
 
         let sites = &self.sites;
         self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
-        self.ledger.restore(index, mark, |body| self.archive.publishes(body));
+        self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
         self.restart(index)
     }
 

@@ -41,7 +41,8 @@ impl World {
         }
         self.lanes.values_mut().for_each(|lane| lane.muted = false);
         let lanes: Vec<_> = self.lanes.keys().copied().collect();
-        loop {
+        for round in 0.. {
+            ensure!(round < 100, Convergence, "the fleet never falls quiet");
             let commands = self.commands;
             self.talk(&lanes)?;
             for site in sites.clone() {
@@ -57,7 +58,7 @@ impl World {
         self.sites.iter_mut().for_each(|site| site.restored = false);
         self.writer = None;
 
-        self.ledger.check_settled(self.shown(PRIMARY), |body| self.archive.publishes(body))?;
+        self.ledger.check_settled(self.shown(PRIMARY), |body| self.archive.versions_with(body))?;
         let conflicts = self.view(PRIMARY).conflicts();
         let copies = self.shown(PRIMARY).nodes().any(|node| node.item.is_copy);
         ensure!(self.concurrent || conflicts.is_empty() && !copies, NoNeedlessConflict, "{conflicts:?}");

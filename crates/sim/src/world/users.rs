@@ -99,7 +99,9 @@ impl World {
     }
 
     fn save(&mut self, site: SiteIndex, user: User, content: Content, held_by: Option<NodeId>) -> Checked {
-        let Some((opened, path)) = self.process(site, user).open.clone() else { return Ok(()) };
+        let Some((mut opened, path)) = self.process(site, user).open.clone() else { return Ok(()) };
+        // A file that has merged with an equal one is shown under that one's number.
+        opened.ino = self.view(site).stat(opened.ino).map_or(opened.ino, |item| item.ino);
         let loaded = self.process(site, user).loaded.get(&path).copied();
         let shown = self.sites[site].shown.node(opened.ino);
         let save = Save {

@@ -1,5 +1,6 @@
 //! Executes one command at one site, and sets every checker on the result.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_model::{Body, Seen, Time};
@@ -10,7 +11,7 @@ use hawser_tree::{Call, Event, View};
 use super::World;
 use crate::check::logs::{Held, version_made};
 use crate::check::posix::{self, Called};
-use crate::check::{Checked, Promise, ensure, events, replica};
+use crate::check::{Checked, Promise, ensure, events, late, replica};
 use crate::history::{PRIMARY, SiteIndex, User};
 use crate::metered::Metered;
 use crate::reference::{Naming, Reference, Thing};
@@ -22,7 +23,8 @@ impl World {
         self.commands += 1;
         let started = !matches!(command, Command::Start { .. });
         let drafts = if started { self.view(index).drafts() } else { Vec::new() };
-        let masking = drafts.iter().any(|draft| draft.masking);
+        let masking =
+            started && (drafts.iter().any(|draft| draft.masking) || !held_back(&self.view(index)).is_empty());
         let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
 
         let Executed { reply, changes, events, log_grew } =
@@ -48,7 +50,11 @@ impl World {
             Command::Call { uid, call } => {
                 self.watch_call(index, (*uid, call, now), &reply, &before, unmasked)?
             }
-            Command::NodeGone(gone) => self.sites[index].disk.holds.let_go(|_, node| node == *gone),
+            Command::NodeGone(gone) => {
+                let site = &mut self.sites[index];
+                site.disk.holds.let_go(|_, node| node == *gone);
+                site.disk.past.node_died(&before, &site.shown);
+            }
             Command::Tick { .. } | Command::Seal => self.sites[index].disk.vacated.expire(),
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
             Command::Discard(_) => {
@@ -71,6 +77,9 @@ impl World {
                 Promise::Events,
                 "no event for {want:?}"
             );
+        }
+        if !matches!(command, Command::Call { .. } | Command::NodeGone(_)) {
+            late::names_stay(&before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
         self.watch_replica(index, now)?;
@@ -134,7 +143,8 @@ impl World {
     }
 
     /// The reference knows nothing of drafts, so it is compared with what sealing them all would give.
-    /// That in turn must be what is shown now, unless a draft hides what another site did.
+    /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
+    /// know of names that wait for a fork, so on the copy those forks land.
     fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
@@ -143,6 +153,13 @@ impl World {
         for command in releases.chain([Command::Seal]).filter(|_| !drafts.is_empty()) {
             rows.absorb(execute(&rows, now, &command).changes);
         }
+        let forks = held_back(&View::new(&rows));
+        let mut here = Cow::Borrowed(&site.disk.here);
+        if !forks.is_empty() {
+            self.tally.count("shown: a name as it was, until its fork lands");
+            here.to_mut().extend(&forks);
+            rows.absorb(execute(&rows, now, &Command::Land(forks.clone())).changes);
+        }
         let view = View::new(&rows);
         ensure!(
             view.drafts().is_empty(),
@@ -150,13 +167,13 @@ impl World {
             "a draft cannot be sealed: {:?}",
             view.drafts()
         );
-        let resealed = (!drafts.is_empty()).then(|| Tree::read(&view)).transpose()?;
+        let resealed = (!drafts.is_empty() || !forks.is_empty()).then(|| Tree::read(&view)).transpose()?;
         let tree = resealed.as_ref().unwrap_or(&site.shown);
-        let (reference, expected) = self.reference(&rows, &site.disk.held, &site.disk.here);
+        let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
         replica::equals_reference(&view, tree, &expected)?;
         self.digests.check(view.totals().digest, tree)?;
         let own_saves = self.ledger.check_own_saves(index, &site.shown);
-        if drafts.iter().any(|draft| draft.masking) {
+        if !forks.is_empty() || drafts.iter().any(|draft| draft.masking) {
             // Another site may have renamed a save over the very file that the draft has frozen.
             own_saves.or_else(|_| self.ledger.check_own_saves(index, tree))?;
         } else {
@@ -227,4 +244,9 @@ impl World {
             }
         }
     }
+}
+
+/// The incoming versions of objects that are shown as they were.
+fn held_back(view: &View) -> Vec<Seen> {
+    view.wants(None).map(|want| want.seen).filter(|seen| view.is_held_back(seen.object)).collect()
 }

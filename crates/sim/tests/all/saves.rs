@@ -107,6 +107,21 @@ fn two_editors_that_keep_saving_make_one_copy_between_them() {
 }
 
 #[test]
+fn a_name_shows_what_it_did_until_a_stale_editors_bytes_arrive() {
+    let load = [Act::Load("f".into())];
+    let story = Story::after(&[write("f", "old")]).at(SKARV, &load).at(TERNE, &load);
+    let story = story.at(TERNE, &[write("f", "terne 1")]).settle().at(SKARV, &[write("f", "skarv 1")]);
+    let story = story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["f=terne 1"]).settle();
+
+    // Now the two trade places, and the name must not fall back to Terne's first save.
+    let before = ["f=skarv 1", "f (conflict from Terne)=terne 1"];
+    let story =
+        story.at(TERNE, &[write("f", "terne 2")]).step(Step::Talk(SKARV, TERNE)).shows(SKARV, &before);
+    let story = story.at(SKARV, &[write("f", "skarv 2")]).shows(SKARV, &["f=skarv 2", before[1]]);
+    story.settle().shows(SKARV, &["f=terne 2", "f (conflict from Skarv)=skarv 2"]);
+}
+
+#[test]
 fn an_open_file_is_published_by_fsync_release_or_the_death_of_its_node() {
     let closed = || {
         let story = Story::after(&[]).at(SKARV, &[Act::Open("f".into()), Act::Close("half".into())]);

@@ -57,11 +57,7 @@ impl<'t, 'a> Edit<'t, 'a> {
         let record = self.records.iter().position(|(open, _)| *open == id).unwrap_or_else(|| {
             let mut record = self.tree.view().record(id);
             if record.sketch.is_none() {
-                let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
-                record.sketch = Some(Sketch {
-                    draft: None,
-                    slots: record.faces(id).into_iter().map(unchanged).collect(),
-                });
+                record.sketch = Some(Sketch::frozen(record.faces(id)));
             }
             self.records.push((id, record));
             self.records.len() - 1
@@ -119,10 +115,22 @@ impl<'t, 'a> Edit<'t, 'a> {
         let keys = view.original_of(dir, &key).into_iter().chain([key]);
         let copies: Vec<Thing> = keys.flat_map(|key| view.things(dir, &key).into_iter().skip(1)).collect();
         for copy in copies {
-            let slots = self.slots_of(&copy);
-            self.pin(&slots, &copy.name);
+            if self.still_shows(&copy) {
+                let slots = self.slots_of(&copy);
+                self.pin(&slots, &copy.name);
+            }
         }
         self.slots_of(thing)
+    }
+
+    /// Whether a thing has not been removed or replaced by this very call.
+    pub fn still_shows(&mut self, thing: &Thing) -> bool {
+        thing.faces.iter().all(|face| {
+            let is_it = |now: &Face| (now.ino, now.seen) == (face.ino, face.seen);
+            self.open(face.seen.object)
+                .into_iter()
+                .any(|slot| self.slot(slot).now.as_ref().is_some_and(is_it))
+        })
     }
 
     pub fn pin(&mut self, slots: &[SlotRef], name: &Name) {

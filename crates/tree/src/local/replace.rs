@@ -116,14 +116,8 @@ impl Edit<'_, '_> {
         let face =
             view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
         let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
-        // This very call may be moving the copy, or replacing it.
-        let untouched = copy.faces.iter().all(|face| {
-            let slots = self.open(face.seen.object);
-            slots.iter().any(|slot| {
-                self.slot(*slot).now.as_ref().is_some_and(|now| now.ino == face.ino && now.seen == face.seen)
-            })
-        });
-        (untouched && dir.members.contains(&face.place.parent)).then(|| self.slots_of(&copy))
+        (self.still_shows(&copy) && dir.members.contains(&face.place.parent))
+            .then(|| self.pin_around(dir, &copy))
     }
 
     /// Whether a write on top of `basis` leaves all that is shown as it is: it forks, or revives.

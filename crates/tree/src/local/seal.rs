@@ -157,7 +157,9 @@ impl Tree<'_> {
             slot.vacancies.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }
+        let shown = sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect();
         record.sketch = held.then_some(sketch);
+        record.hold_back(shown);
         refresh_arrivals(id, &mut record);
         self.store(id, record);
         held

@@ -145,7 +145,7 @@ impl View<'_> {
     }
 
     fn copy(&self, copy: &Thing, original: &Name, by: Stamp) -> Conflict {
-        let forked = self.object(copy.leader().seen.object).is_some_and(|object| object.branches.len() > 1);
+        let forked = self.object(copy.leader().seen.object).is_some_and(|object| object.has_forked());
         let mut conflict =
             self.conflict(if forked { ConflictKind::EditEdit } else { ConflictKind::SameName }, copy, by);
         conflict.copy_path = Some(conflict.path.clone());

@@ -76,6 +76,12 @@ impl View<'_> {
         wants.collect()
     }
 
+    /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
+    pub fn is_held_back(&self, id: ObjectId) -> bool {
+        let record = self.record(id);
+        record.sketch.is_some() && (record.draft().is_none() || record.awaits_fork(&record.faces(id)))
+    }
+
     /// Whether a newer version of a shown file is on its way.
     pub fn is_incoming(&self, ino: Ino) -> bool {
         let faces = self.thing(ino).map(|thing| thing.faces).unwrap_or_default();

@@ -1,0 +1,26 @@
+//! A name does not vanish only because bytes are late.
+
+use hawser_tree::View;
+
+use super::{Checked, Promise::LateBytes, ensure};
+use crate::shown::Tree;
+
+/// Checks a command that was not a call: a file that has left its name, when a version of the same
+/// file is on its way to that name, has left too early. A conflict name is not its file's own, and may go.
+pub fn names_stay(before: &Tree, after: &Tree, view: &View) -> Checked {
+    for node in before.nodes().filter(|node| !node.item.is_copy) {
+        let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
+        let Some(dir) = after.node(at.dir) else { continue };
+        let mut places = view.wants_of(node.item.seen.object).into_iter().map(|want| want.place);
+        let awaited = places.any(|place| place.parent == dir.item.seen.object && place.name == at.name);
+        // Somebody who deletes a file need not wait for an edit that revives it.
+        let forked = view.object(node.item.seen.object).is_some_and(|object| object.has_forked());
+        ensure!(
+            !(awaited && forked),
+            LateBytes,
+            "{} is missing from {after} until its bytes land",
+            node.path
+        );
+    }
+    Ok(())
+}
