@@ -129,7 +129,7 @@ impl Links {
     /// The sites that have a link which answers.
     pub fn connected(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();
-        peers.iter().filter(|(_, peer)| peer.health() < Health::Missing).map(|(site, _)| *site).collect()
+        peers.iter().filter(|(_, peer)| peer.health() < Health::Dead).map(|(site, _)| *site).collect()
     }
 }
 

@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 const ANSWER_AFTER: Duration = Duration::from_millis(500);
 /// Without an answer for this long, a replacement is dialled. The link stays until one is ready.
 const SUSPECT_AFTER: Duration = Duration::from_secs(3);
-/// Without an answer for this long, people are told that the site is not connected.
-const MISSING_AFTER: Duration = Duration::from_secs(5);
-const DEAD_AFTER: Duration = Duration::from_secs(20);
+/// Soon after, it is closed, so that its users turn to other sites. Reopening it costs only a handshake.
+const DEAD_AFTER: Duration = Duration::from_secs(5);
 
 /// A gateway that hears from nobody for this long pings one site, to learn whether it is cut off.
 const ALL_QUIET_AFTER: Duration = Duration::from_secs(3);
@@ -25,7 +24,6 @@ const SILENCE_PER_LINK: Duration = Duration::from_secs(3);
 pub(super) enum Health {
     Well,
     Suspect,
-    Missing,
     Dead,
 }
 
@@ -63,7 +61,6 @@ impl Pulse {
     pub(super) fn health(&self, now: Instant) -> Health {
         match self.expecting_since.map(|since| now - since) {
             Some(waited) if waited >= DEAD_AFTER => Health::Dead,
-            Some(waited) if waited >= MISSING_AFTER => Health::Missing,
             Some(waited) if waited >= SUSPECT_AFTER => Health::Suspect,
             _ => Health::Well,
         }
