@@ -12,7 +12,7 @@ pub struct SiteReport {
     pub primary: String,
     /// The last commit that it has applied.
     pub committed_csn: u64,
-    /// Entries that it holds, its own and others', which have no commit yet.
+    /// Entries that it holds, its own and others', which have no commit yet. Drafts count.
     pub tentative_entries: u64,
     /// The size of the files whose bytes it is waiting for.
     pub incoming_bytes: u64,

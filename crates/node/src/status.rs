@@ -35,7 +35,7 @@ impl Node {
             site: self.identity.credentials.site_name().to_string(),
             primary: view.genesis().primary.name.to_string(),
             committed_csn: log.csn().0,
-            tentative_entries: log.tentative_entries(),
+            tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
             incoming_bytes: totals.incoming_bytes,
             incoming_files: totals.incoming_files,
             outgoing_bytes: totals.outgoing_bytes,

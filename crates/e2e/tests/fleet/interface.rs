@@ -121,6 +121,19 @@ fn a_file_is_incoming_until_its_bytes_arrive_and_tentative_until_the_primary_has
 }
 
 #[test]
+fn a_save_that_is_still_a_draft_counts_as_tentative() {
+    if !privileged() {
+        return;
+    }
+    let bergen = Machine::primary("bergen");
+    let status = format!("'{}' status --json", hawser_binary().display());
+    let while_open = sh(&bergen.mount, &format!("exec 3> log; echo calm >&3; {status}"));
+    assert_eq!(serde_json::from_str::<Value>(&while_open).unwrap()["tentative_entries"], 1);
+    bergen.ok(&["wait"]);
+    assert_eq!(bergen.json(&["status"])["tentative_entries"], 0);
+}
+
+#[test]
 fn a_node_is_found_by_flag_by_environment_or_from_inside_its_mount() {
     if !privileged() {
         return;
