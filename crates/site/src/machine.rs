@@ -23,11 +23,14 @@ pub(crate) struct Machine {
     /// The rows have changed in a way that no events describe. Until the next commit, readers keep
     /// the view that they had.
     replaced: bool,
+    /// Where the latest commit, made or tried, ends.
+    position: Index,
 }
 
 impl Machine {
     pub fn new(store: Store, published: Arc<Published>) -> Self {
-        Self { store, published, changes: Changes::default(), effects: Effects::default(), replaced: true }
+        let (changes, effects, position) = Default::default();
+        Self { store, published, changes, effects, replaced: true, position }
     }
 
     fn with_executor<T>(&mut self, work: impl FnOnce(&mut Executor) -> T) -> T {
@@ -38,6 +41,20 @@ impl Machine {
         result
     }
 
+    fn publish(&mut self) {
+        let position = self.position;
+        let (Effects { events, locks_changed }, replaced) =
+            (take(&mut self.effects), take(&mut self.replaced));
+        let change = match replaced {
+            true => Some(Change::Missed),
+            false => (!events.is_empty()).then(|| Change::Applied(Arc::new(Applied { position, events }))),
+        };
+        self.published.publish(View { rows: self.store.snapshot().clone(), position }, change);
+        if locks_changed || replaced {
+            self.published.locks_changed.notify_waiters();
+        }
+    }
+
     fn discard(&mut self) {
         (self.changes, self.effects) = Default::default();
     }
@@ -46,7 +63,15 @@ impl Machine {
 impl StateMachine for Machine {
     fn open(&mut self) -> io::Result<Notes> {
         self.discard();
-        Ok(self.store.notes())
+        let before = self.store.notes();
+        self.store.recover()?;
+        let notes = self.store.notes();
+        // The commit that failed has been made after all, and the log will not repeat it.
+        if notes != before {
+            self.replaced = true;
+            self.publish();
+        }
+        Ok(notes)
     }
 
     fn begin(&mut self, era: Era) -> io::Result<()> {
@@ -62,23 +87,14 @@ impl StateMachine for Machine {
     }
 
     fn commit(&mut self, position: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
+        self.position = position;
         self.store.commit(take(&mut self.changes), notes)?;
-        let (Effects { events, locks_changed }, replaced) =
-            (take(&mut self.effects), take(&mut self.replaced));
-        let change = match replaced {
-            true => Some(Change::Missed),
-            false => (!events.is_empty()).then(|| Change::Applied(Arc::new(Applied { position, events }))),
-        };
-        self.published.publish(View { rows: self.store.snapshot().clone(), position }, change);
-        if locks_changed || replaced {
-            self.published.locks_changed.notify_waiters();
-        }
+        self.publish();
         Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.store.sync();
-        Ok(())
+        self.store.sync()
     }
 
     fn export(&mut self) -> io::Result<Pieces> {

@@ -3,8 +3,9 @@
 //! Starting afresh makes a new one rather than deleting 30 million rows, and lets readers finish
 //! on the old.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -46,11 +47,24 @@ impl Generation {
     /// Makes an empty generation, under a number that is not in use.
     pub fn create(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let number = numbers(dir).max().map_or(1, |last| last + 1);
-        Self::attach(dir, number, false).map_err(|error| {
-            let _ = fs::remove_dir_all(dir.join(number.to_string()));
-            io::Error::other(error)
+        Self::next(dir, |number| Self::attach(dir, number, false).map_err(io::Error::other))
+    }
+
+    /// Makes a generation with the same rows as this one, which has failed a write.
+    ///
+    /// Fjall works again only once reopened, and cannot be while anyone reads it. So this opens a copy,
+    /// which shares the tables and costs little more than the journal.
+    pub fn successor(&self) -> io::Result<Self> {
+        let Home { dir, path, .. } = &self.home;
+        Self::next(dir, |number| {
+            copy_files(path, &dir.join(number.to_string()))?;
+            Self::attach(dir, number, true).map_err(io::Error::other)
         })
+    }
+
+    fn next(dir: &Path, make: impl FnOnce(u64) -> io::Result<Self>) -> io::Result<Self> {
+        let number = numbers(dir).max().map_or(1, |last| last + 1);
+        make(number).inspect_err(|_| remove(&dir.join(number.to_string())))
     }
 
     /// Opens a generation that must exist.
@@ -90,12 +104,18 @@ impl Generation {
         Ok(Self { number, rows, database, home })
     }
 
+    /// The disk space that the journals take.
+    pub fn journal_bytes(&self) -> io::Result<u64> {
+        let files = fs::read_dir(&self.home.path)?.map(|entry| entry?.metadata());
+        files.map(|file| file.map(|file| if file.is_file() { file.blocks() * 512 } else { 0 })).sum()
+    }
+
     /// Has the files removed once the last reader is done.
     pub fn retire(&self) {
         self.home.retired.store(true, Ordering::Relaxed);
     }
 
-    /// Ends the process: a node that cannot read or write its rows must not answer.
+    /// Ends the process: a node that cannot read its rows must not answer.
     pub fn stop(&self, error: fjall::Error) -> ! {
         let error = explain(&self.home.dir, error);
         let next = match &error {
@@ -132,12 +152,42 @@ pub(crate) fn explain(dir: &Path, error: fjall::Error) -> OpenError {
         });
     match (&error, cause) {
         (fjall::Error::Locked, _) => OpenError::InUse(dir),
-        (fjall::Error::Poisoned, _) => {
-            OpenError::Io(dir, io::Error::other("a write in the background failed"))
-        }
         (_, Some(cause)) => OpenError::Io(dir, io::Error::new(cause.kind(), cause.to_string())),
         (_, None) => OpenError::Damaged { dir, reason: format!("{error:?}") },
     }
+}
+
+/// Compaction may go on meanwhile, so journals are copied before the lists of tables that make them
+/// needless, and those before the tables. A table that has gone by then fails the copy or its opening.
+fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    let mut entries = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(|entry| (entry.path().is_dir(), entry.file_name()));
+    for entry in entries {
+        let (source, copy) = (entry.path(), to.join(entry.file_name()));
+        if source.is_dir() {
+            copy_files(&source, &copy)?;
+        } else if from.ends_with("tables") {
+            fs::hard_link(source, copy)?;
+        } else {
+            copy_sparsely(&source, &copy)?;
+        }
+    }
+    File::open(to)?.sync_all()
+}
+
+/// A journal is mostly a hole, which a disk that has just been full has no room to fill.
+fn copy_sparsely(from: &Path, to: &Path) -> io::Result<()> {
+    let (source, copy) = (File::open(from)?, File::create(to)?);
+    let (mut block, mut offset) = (vec![0; 64 << 10], 0);
+    while let length @ 1.. = source.read_at(&mut block, offset)? {
+        if block[..length].iter().any(|&byte| byte != 0) {
+            copy.write_all_at(&block[..length], offset)?;
+        }
+        offset += length as u64;
+    }
+    copy.set_len(offset)?;
+    copy.sync_all()
 }
 
 /// Removes what a crash or a repair left behind.

@@ -27,8 +27,11 @@ pub use snapshot::{Export, Snapshot};
 /// Every key starts with its table's number. Notes take one that no table has, after them all.
 const NOTES: u8 = u8::MAX;
 
-/// Fjall refuses all further work after one failed write, so a commit is not tried with less room.
+/// Recovering from a failed write is slow, so a commit is not tried with less room than this.
 const MIN_FREE_BYTES: u64 = 1 << 20;
+
+/// If a write fails with this much room, the cause may be damage that a compaction has met.
+const AMPLE_FREE_BYTES: u64 = 256 << 20;
 
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +67,8 @@ pub struct Store {
     dir: PathBuf,
     /// Snapshots are only ever taken here, between commits, and then shared.
     latest: Snapshot,
+    /// The room that there was when a write failed, until the store has recovered.
+    failed_with_free_bytes: Option<u64>,
 }
 
 impl Store {
@@ -75,12 +80,12 @@ impl Store {
         let generation = Arc::new(Generation::open(dir, number)?);
         let resident = Resident::load(&generation).map_err(|error| generation::explain(dir, error))?;
         generation::remove_all_but(dir, number);
-        Ok(Self { dir: dir.to_owned(), latest: Snapshot::take(generation, resident) })
+        Ok(Self { latest: Snapshot::take(generation, resident), ..Self::blank(dir) })
     }
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), latest: Snapshot::default() }
+        Self { dir: dir.to_owned(), latest: Snapshot::default(), failed_with_free_bytes: None }
     }
 
     /// The rows as of the last commit.
@@ -96,7 +101,7 @@ impl Store {
 
     /// Atomically makes `changes`, and writes `notes`; `None` deletes one.
     ///
-    /// Fails, with nothing changed, only if the disk is full.
+    /// After any error, which is as a rule a full disk, call [`Self::recover`].
     pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
         let notes = notes.iter().map(|(number, note)| {
@@ -111,22 +116,54 @@ impl Store {
     }
 
     /// Makes every commit so far durable.
-    pub fn sync(&self) {
-        if let Some((generation, _)) = self.latest.parts() {
-            generation.database.persist(PersistMode::SyncAll).unwrap_or_else(|error| generation.stop(error));
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some((generation, _)) = self.latest.parts() else { return Ok(()) };
+        generation.database.persist(PersistMode::SyncAll).map_err(|error| self.fail(error))
+    }
+
+    /// Makes the store writable again after an error, or fails if it is too soon. Snapshots go on
+    /// working throughout. The commit that failed may or may not have been made: the notes say which.
+    pub fn recover(&mut self) -> io::Result<()> {
+        let (Some(free_bytes), Some((old, _))) = (self.failed_with_free_bytes, self.latest.parts()) else {
+            return Ok(());
+        };
+        // Room for a copy of the journals, and as much again for the tables that they become.
+        self.require_room(2 * old.journal_bytes()?)?;
+        let generation = old.successor()?;
+        if free_bytes >= AMPLE_FREE_BYTES {
+            generation.rows.len().unwrap_or_else(|error| generation.stop(error));
         }
+        let resident = Resident::load(&generation).unwrap_or_else(|error| generation.stop(error));
+        self.switch_to(generation, resident)
     }
 
     /// Atomically and durably removes all rows and notes. Older snapshots keep reading the old ones.
     pub fn clear(&mut self) -> io::Result<()> {
-        let generation = Generation::create(&self.dir)?;
+        self.switch_to(Generation::create(&self.dir)?, Resident::default())
+    }
+
+    fn switch_to(&mut self, generation: Generation, resident: Resident) -> io::Result<()> {
         marker::write_current(&self.dir, generation.number)?;
         match self.latest.parts() {
             Some((old, _)) => old.retire(),
             None => generation::remove_all_but(&self.dir, generation.number),
         }
-        self.latest = Snapshot::take(Arc::new(generation), Resident::default());
+        self.latest = Snapshot::take(Arc::new(generation), resident);
+        self.failed_with_free_bytes = None;
         Ok(())
+    }
+
+    fn fail(&mut self, error: fjall::Error) -> io::Error {
+        self.failed_with_free_bytes.get_or_insert(free_bytes(&self.dir).unwrap_or(0));
+        io::Error::other(format!("cannot write the metadata in {}: {error:?}", self.dir.display()))
+    }
+
+    fn require_room(&self, bytes: u64) -> io::Result<()> {
+        if free_bytes(&self.dir)? < MIN_FREE_BYTES + bytes {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn write(&mut self, rows: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> io::Result<()> {
@@ -135,10 +172,7 @@ impl Store {
         }
         let bytes: usize =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum();
-        let disk = rustix::fs::statvfs(&self.dir)?;
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES + 2 * bytes as u64 {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        self.require_room(2 * bytes as u64)?;
 
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
@@ -150,10 +184,15 @@ impl Store {
                 None => batch.remove(&generation.rows, key),
             }
         }
-        batch.commit().unwrap_or_else(|error| generation.stop(error));
+        batch.commit().map_err(|error| self.fail(error))?;
         self.latest = Snapshot::take(generation, resident);
         Ok(())
     }
+}
+
+fn free_bytes(dir: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(dir)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn full_key(table: u8, key: &[u8]) -> Vec<u8> {

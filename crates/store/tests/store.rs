@@ -1,6 +1,7 @@
 //! The store against rows in memory, and against damage.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use hawser_store::{OpenError, Store};
 use hawser_tree::storage::{Changes, MemoryRows, Rows, Table, Txn};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::mount::{MountFlags, UnmountFlags};
 
 /// On disk only and resident, with neighbours on both sides, and the last one before the notes.
 const TABLES: [Table; 5] = [Table::Meta, Table::Members, Table::Drafts, Table::Due, Table::Host];
@@ -166,4 +168,73 @@ fn damage_to_any_file_is_reported_or_leaves_a_prefix_of_the_commits() {
         fs::remove_dir_all(copy).unwrap();
     }
     assert!(reported >= 10, "only {reported} faults were reported");
+}
+
+/// A file system of its own, so that it can be filled.
+struct SmallDisk(tempfile::TempDir);
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        let dir = tempfile::tempdir().unwrap();
+        let mounted = rustix::mount::mount("none", dir.path(), "tmpfs", MountFlags::empty(), c"size=400m");
+        if let Err(error) = mounted {
+            assert!(std::env::var_os("CI").is_none(), "this test needs root, to mount a tmpfs: {error}");
+            let _ = writeln!(std::io::stderr(), "SKIPPED the store on a full disk: needs root");
+            return None;
+        }
+        Some(Self(dir))
+    }
+
+    /// Takes all but `leave_bytes` of what is free.
+    fn fill(&self, leave_bytes: u64) -> fs::File {
+        let mut filler = tempfile::tempfile_in(self.0.path()).unwrap();
+        while filler.write_all(&[1; 1 << 16]).is_ok() {}
+        filler.set_len(filler.metadata().unwrap().len() - leave_bytes).unwrap();
+        filler
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = rustix::mount::unmount(self.0.path(), UnmountFlags::DETACH);
+    }
+}
+
+#[test]
+fn a_flush_that_meets_a_full_disk_costs_neither_reads_nor_rows_nor_a_restart() {
+    let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(5)) else { return };
+    let (dir, mut model) = (disk.0.path().join("rows"), MemoryRows::default());
+    let mut store = Store::open(&dir).unwrap();
+    let mut rows = 0u64;
+    let mut commit = |store: &mut Store, model: &mut MemoryRows, bytes: usize| {
+        let mut txn = Txn::new(&*model);
+        txn.put(Table::Host, rows.to_be_bytes(), &Vec::from_iter((0..bytes).map(|_| rng.random::<u8>())));
+        txn.put(Table::Meta, b"rows", &rows);
+        let changes = txn.into_changes();
+        store.commit(changes.clone(), &note(rows))?;
+        rows += 1;
+        model.apply(changes);
+        std::io::Result::Ok(())
+    };
+
+    // A table on disk, and nearly enough for another.
+    (0..63).for_each(|_| commit(&mut store, &mut model, 1 << 20).unwrap());
+    while !dir.join("1/keyspaces/1/v1").exists() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    let filler = disk.fill(12 << 20);
+    (0..4).for_each(|_| drop(commit(&mut store, &mut model, 1 << 20)));
+    while store.sync().is_ok() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert!(commit(&mut store, &mut model, 1).is_err() && store.recover().is_err());
+    let (reader, read_before) = (store.snapshot().clone(), all_rows(&model));
+    assert!(all_rows(&reader) == read_before);
+
+    drop(filler);
+    store.recover().unwrap();
+    commit(&mut store, &mut model, 1).unwrap();
+    assert!(all_rows(&reader) == read_before);
+    drop((reader, store));
+    assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == all_rows(&model));
 }

@@ -1,8 +1,9 @@
 //! Calls, fresh views, and the leader's duties.
 
 use futures_util::future::join_all;
-use hawser_site::Change;
+use hawser_model::AttrChange;
 use hawser_site::testing::{Group, until};
+use hawser_site::{Change, Family, Lock, Mode};
 use hawser_tree::Event;
 
 use super::*;
@@ -100,4 +101,37 @@ async fn damaged_rows_are_made_again() {
     std::fs::write(group.dir(2).join("rows/current"), "rubbish").unwrap();
     group.restart(2).await;
     soon(lookup(&group.site(2), "a")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_the_log_has_left_behind_is_sent_all_rows_with_the_locks() {
+    let group = Group::start(3).await;
+    let leader = group.leader().await;
+    let (node, site) = ((leader + 1) % 3, group.site(leader));
+    let (behind, file) = (group.site(node), create(&site, "a", Content::EMPTY).await.unwrap().ino);
+    let lock = Lock { file, family: Family::Flock, owner: 1, pid: 1, range: 0..=0, mode: Mode::Exclusive };
+    let mut changes = behind.changes();
+
+    group.deafen(node, true);
+    site.lock(lock.clone()).await;
+    // Refused by the tree, but they fill the log all the same.
+    let ballast = AttrChange::Xattr { name: b"user.a".to_vec(), value: Some(vec![7; 1 << 20]) };
+    let log_has_its_start = || group.dir(leader).join("log/000000000001.log").exists();
+    assert!(log_has_its_start());
+    until("the leader has purged its log", async || {
+        let call = Call::SetAttrs { ino: file, changes: vec![ballast.clone()], atime: None };
+        site.call(0, call).await.unwrap_err();
+        !log_has_its_start()
+    })
+    .await;
+    create(&site, "b", Content::EMPTY).await.unwrap();
+    group.deafen(node, false);
+
+    while !matches!(soon(changes.next()).await, Change::Missed) {}
+    soon(lookup(&behind, "b")).await.unwrap();
+    assert!(soon(behind.try_lock(lock)).await.is_err());
+    assert_eq!(
+        behind.confirmed().await.tree().totals().digest,
+        site.confirmed().await.tree().totals().digest
+    );
 }
