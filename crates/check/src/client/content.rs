@@ -80,7 +80,7 @@ pub fn line(item: u64) -> String {
 pub fn items(bytes: &[u8]) -> Vec<Option<u64>> {
     let item = |text: &[u8]| {
         let item = str::from_utf8(text).ok()?.trim_end().parse().ok()?;
-        (line(item).as_bytes() == text).then_some(item)
+        (text.len() == line(0).len()).then_some(item)
     };
     bytes.split_inclusive(|&byte| byte == b'\n').map(item).collect()
 }

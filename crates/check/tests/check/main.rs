@@ -1,0 +1,7 @@
+//! That each check can fail, and lets the nearest innocent history pass.
+
+mod commits;
+mod reads;
+mod service;
+mod story;
+mod survival;

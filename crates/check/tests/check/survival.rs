@@ -1,0 +1,137 @@
+//! What the final trees must hold.
+
+use hawser_check::history::Pattern::*;
+use hawser_check::history::*;
+use hawser_check::promises::Promise::*;
+
+use crate::story::*;
+
+const COPY: &str = "shared/0/plan (conflict from ship 2027-01-04 k3f9).dwg";
+const FILE: &str = "tree/f00000001.txt";
+
+#[test]
+fn only_an_unacknowledged_save_may_vanish() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        story.save_own_twice(Fsync).outcome = if guilty { Outcome::Done } else { Outcome::Unknown };
+        story.ends_with(OWN, 1);
+    });
+}
+
+fn edit_at_both_sites(story: &mut Story) {
+    story.save(1.0, "shore-1", SHARED, 1, Some(1000), Truncate);
+    story.save(9.0, "ship-1", SHARED, 2, Some(1000), AutoCad);
+    story.ends_with(SHARED, 2);
+}
+
+#[test]
+fn a_stale_editor_leaves_the_unseen_version_under_the_real_name() {
+    for wrong_place in ["shared/0/plan.bak", "shared/0/~WRL0001.tmp"] {
+        only_if_guilty(NoLostSave, |story, guilty| {
+            edit_at_both_sites(story);
+            story.ends_with(if guilty { wrong_place } else { COPY }, 1);
+        });
+    }
+}
+
+#[test]
+fn a_dropped_conflict_copy_is_noticed() {
+    let mut story = Story::new();
+    edit_at_both_sites(&mut story);
+    story.breaks(&[NoLostSave]);
+}
+
+#[test]
+fn a_save_that_left_no_trace_replaces_nothing() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        story.save(1.0, "ship-1", SHARED, 1, Some(1000), Truncate);
+        story.save(2.0, "ship-1", SHARED, 2, Some(1), Truncate).outcome = Outcome::Unknown;
+        story.save(2.0, "shore-1", SHARED, 3, Some(1000), Truncate);
+        story.ends_with(SHARED, 3);
+        if !guilty {
+            story.ends_with(COPY, 2);
+        }
+    });
+}
+
+#[test]
+fn a_copy_needs_a_concurrent_change() {
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save(1.0, "shore-1", SHARED, 1, Some(1000), Truncate);
+        story.save(9.0, "ship-1", SHARED, 2, Some(if guilty { 1 } else { 1000 }), Truncate);
+        story.ends_with(SHARED, 2);
+        story.ends_with(COPY, 1);
+    });
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        let name = if guilty { "plan (conflict from ship 2027-01-04 k3f9).dwg" } else { "plan.bak" };
+        story.call(1.0, "shore-1", Op::List("own/ship/1-0".into()), Outcome::Names(vec![name.into()]));
+    });
+}
+
+#[test]
+fn a_copy_has_a_record() {
+    only_if_guilty(ConflictsAreRecorded, |story, guilty| {
+        edit_at_both_sites(story);
+        story.ends_with(COPY, 1);
+        let (path, copy_path) = (format!("check/{SHARED}"), Some(format!("check/{COPY}")));
+        let record = Conflict { kind: "edit".into(), path, copy_path, site: "ship".into() };
+        story.call(
+            901.0,
+            "ship-1",
+            Op::Conflicts,
+            Outcome::Conflicts(Vec::from_iter((!guilty).then_some(record))),
+        );
+    });
+}
+
+#[test]
+fn a_delete_removes_only_what_its_site_could_see() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        story.save(1.0, "shore-1", FILE, 1, None, Create);
+        story.fault(FaultKind::Partition, &["ship"], 4.0, if guilty { 9.0 } else { 6.0 });
+        story.save(5.0, "ship-1", FILE, 2, Some(1), Truncate);
+        story.call(8.0, "shore-1", Op::Delete(FILE.into()), Outcome::Done);
+    });
+}
+
+#[test]
+fn a_file_outlives_its_directory() {
+    for path in ["tree/hull/f00000001.txt", "tree/hull/notes.txt"] {
+        only_if_guilty(NoLostSave, |story, guilty| {
+            story.call(1.0, "shore-1", Op::MakeDir("tree/hull".into()), Outcome::Done);
+            story.save(2.0, "ship-1", path, 1, None, Create);
+            story.call(2.0, "shore-1", Op::RemoveDir("tree/hull".into()), Outcome::Done);
+            if !guilty {
+                story.ends_with(path, 1);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_deleted_file_comes_back_only_for_a_concurrent_change() {
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save(1.0, "shore-1", FILE, 1, None, Create);
+        story.call(5.0, "ship-1", Op::Delete(FILE.into()), Outcome::Done);
+        if !guilty {
+            story.call(5.0, "shore-1", Op::Move(FILE.into(), "tree/a/f00000001.txt".into()), Outcome::Done);
+        }
+        story.ends_with(FILE, 1);
+    });
+}
+
+#[test]
+fn trees_end_equal_and_committed() {
+    only_if_guilty(Convergence, |story, guilty| {
+        story.survey("ship-2");
+        story.tree.get_mut(SHARED).unwrap().replicated += if guilty { " user.mark=1" } else { "" };
+    });
+    only_if_guilty(Convergence, |story, guilty| {
+        story.tree.get_mut(SHARED).unwrap().state =
+            Some(if guilty { "tentative" } else { "committed" }.into());
+    });
+    only_if_guilty(Convergence, |story, guilty| {
+        if guilty {
+            story.call(900.0, "ship-2", Op::Survey, failure(107));
+        }
+    });
+}
