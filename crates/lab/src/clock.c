@@ -1,11 +1,13 @@
 /* Preloaded into a node: shifts its wall clock by the seconds stored in $HAWSER_LAB_CLOCK.
- * The file is mapped, so a new offset takes effect at once. Monotonic clocks are left alone. */
+ * The file is mapped, so a new offset takes effect at once. Monotonic clocks are left alone.
+ * While the file's second number is not zero, time stands still for the disk: no sync begins. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
@@ -16,7 +18,7 @@ static const volatile int64_t *offset;
 __attribute__((constructor)) static void map_offset(void) {
     const char *path = getenv("HAWSER_LAB_CLOCK");
     int file = path ? open(path, O_RDONLY) : -1;
-    offset = mmap(NULL, sizeof *offset, PROT_READ, MAP_SHARED, file, 0);
+    offset = mmap(NULL, 2 * sizeof *offset, PROT_READ, MAP_SHARED, file, 0);
     if (offset == MAP_FAILED) abort();
     close(file);
     true_clock = dlsym(RTLD_NEXT, "clock_gettime");
@@ -42,3 +44,12 @@ time_t time(time_t *now) {
     if (now) *now = exact.tv_sec;
     return exact.tv_sec;
 }
+
+static int sync_when_allowed(long call, int file) {
+    if (!true_clock) map_offset();
+    while (offset[1]) usleep(1000);
+    return syscall(call, file);
+}
+
+int fsync(int file) { return sync_when_allowed(SYS_fsync, file); }
+int fdatasync(int file) { return sync_when_allowed(SYS_fdatasync, file); }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::clock::Clock;
 use crate::error::{Error, Result};
 use crate::lab::{Lab, known};
 use crate::net::{Cut, Cuts, Network, Wire};
@@ -147,12 +148,27 @@ impl Lab {
 
     /// Makes the nodes' wall clocks jump to this far ahead of the true time. Needs `adjustable_clocks`.
     pub fn set_clock(&self, who: &str, offset_seconds: i64) -> Result<()> {
+        self.each_clock(who, &format!("setting the clock to {offset_seconds:+} s"), |it| {
+            it.set(offset_seconds)
+        })
+    }
+
+    /// Holds up the nodes' calls of `fsync` and `fdatasync`, or lets them go. Needs `adjustable_clocks`.
+    ///
+    /// Before a [`Self::power_loss`], it stretches the moment in which an early acknowledgement is a lie.
+    pub fn stall_syncs(&self, who: &str, stalled: bool) -> Result<()> {
+        self.each_clock(who, if stalled { "stalling syncs" } else { "allowing syncs" }, |it| {
+            it.stall_syncs(stalled)
+        })
+    }
+
+    fn each_clock(&self, who: &str, note: &str, change: impl Fn(&Clock) -> Result<()>) -> Result<()> {
         self.nodes[self.group(who)?].iter().try_for_each(|node| {
             let Some(clock) = &node.clock else {
                 return Err(Error::Invalid("set adjustable_clocks = true in the topology first".into()));
             };
-            node.note(&format!("setting the clock to {offset_seconds:+} s"));
-            clock.set(offset_seconds)
+            node.note(note);
+            change(clock)
         })
     }
 }

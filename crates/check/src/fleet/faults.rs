@@ -189,8 +189,12 @@ impl<'a> Injector<'a> {
                 }
             }
             PowerLoss => {
+                // A node that answers just before it syncs would otherwise be caught only by luck.
+                groups.iter().try_for_each(|who| lab.stall_syncs(who, true))?;
+                sleep(Duration::from_millis(*[0, 200, 700].choose(rng).expect("some delays")));
                 groups.iter().try_for_each(|who| lab.pause(who))?;
                 groups.iter().try_for_each(|who| lab.power_loss(who))?;
+                groups.iter().try_for_each(|who| lab.stall_syncs(who, false))?;
             }
             EmptyDisk => lab.wipe(first)?,
             OldDisk => {

@@ -37,7 +37,7 @@ impl Story {
         let mut story = Self { history, tree: BTreeMap::new() };
         for index in 0..SHARED_DOCUMENTS {
             let (path, version) = (shared_document(index), 1000 + index as u64);
-            story.save(0.0, "shore-1", &path, version, Some(1), Pattern::Create);
+            story.save(0.0, "shore-1", &path, version, None, Pattern::Create);
             story.ends_with(&path, version);
         }
         for (version, node) in (2000..).zip(fleet.nodes()) {
