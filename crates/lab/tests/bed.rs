@@ -247,3 +247,15 @@ fn the_shipped_topologies_load_and_mistakes_are_named() {
         assert!(error.contains(complaint), "{error}");
     }
 }
+
+#[test]
+fn a_stalled_sync_returns_only_when_allowed() {
+    let topology = Topology { adjustable_clocks: true, ..Topology::new([Site::new("a")]) };
+    let lab = Lab::up(&topology, Options::network_only()).unwrap();
+    lab.stall_syncs("a", true).unwrap();
+    let mut sync = lab.command("a", "sync").arg(lab.disk_dir("a")).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(sync.try_wait().unwrap(), None);
+    lab.stall_syncs("a", false).unwrap();
+    assert!(sync.wait().unwrap().success());
+}

@@ -7,6 +7,9 @@ use super::{Promise, Verdict};
 use crate::history::{Call, Micros, Op, Outcome, Seen};
 use crate::layout::{Area, SHARED_DOCUMENTS, shared_document};
 
+/// By how much one node may lead another in showing a change that has not returned at their site.
+const NODE_LAG: Micros = 300_000;
+
 /// One look at one path, by a client or in a survey.
 #[derive(Clone, Copy)]
 struct Look<'a> {
@@ -15,13 +18,19 @@ struct Look<'a> {
     seen: Seen,
 }
 
-/// From some time on, a site must show this save or a later one.
+/// Once its witness has returned, a site must show this save or a later one.
 struct Floor<'a> {
-    from: Micros,
     saved: Saved<'a>,
     promise: Promise,
     /// The call that raised it.
     witness: &'a Call,
+}
+
+impl Floor<'_> {
+    fn due_at(&self, node: &str) -> Micros {
+        let returned = matches!(self.witness.op, Op::Save(_) | Op::Wait);
+        self.witness.end + if returned || *self.witness.node == *node { 0 } else { NODE_LAG }
+    }
 }
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
@@ -63,7 +72,6 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
                 if site == evidence.fleet.primary() {
                     let committed = commits.iter().filter(|answer| answer.committed && answer.path == path);
                     floors.extend(committed.map(|answer| Floor {
-                        from: answer.call.end,
                         saved: answer.saved,
                         promise: Promise::NoEarlyCommit,
                         witness: answer.call,
@@ -119,7 +127,7 @@ fn floors<'a>(
     looks: &[Look<'a>],
     waits: &[&'a Call],
 ) -> Vec<Floor<'a>> {
-    let floor = |saved, promise, witness: &'a Call| Floor { from: witness.end, saved, promise, witness };
+    let floor = |saved, promise, witness: &'a Call| Floor { saved, promise, witness };
     let acknowledged = || evidence.saves_of(path).iter().copied().filter(|saved| saved.call.acknowledged());
     let mut floors = Vec::new();
     if site == owner {
@@ -149,13 +157,12 @@ fn check_fresh<'a>(evidence: &Evidence<'a>, look: Look<'a>, floors: &[Floor<'a>]
     let last_save =
         saves.iter().filter(|saved| saved.call.acknowledged()).max_by_key(|saved| saved.call.start);
     let at_the_end = last_save.filter(|_| look.call.op == Op::Survey).map(|&saved| Floor {
-        from: 0,
         saved,
         promise: Promise::NoLostSave,
         witness: saved.call,
     });
-    let due = floors.iter().filter(|floor| evidence.before(floor.from, look.call.start));
-    let highest = due.max_by_key(|floor| (floor.saved.call.start, std::cmp::Reverse(floor.from)));
+    let due = floors.iter().filter(|floor| evidence.before(floor.due_at(&look.call.node), look.call.start));
+    let highest = due.max_by_key(|floor| (floor.saved.call.start, std::cmp::Reverse(floor.witness.end)));
 
     for floor in at_the_end.iter().chain(highest) {
         let too_old = |saved: Saved| {
