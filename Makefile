@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test demo demo-stop
+.PHONY: setup test bench demo demo-stop
 
 setup:
 	scripts/setup
@@ -11,6 +11,10 @@ test: setup
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo build --workspace --bin hawser
 	cargo test --workspace
+
+bench: setup
+	cargo build --release
+	target/release/hawser-bench catch-up
 
 demo: setup
 	cargo build --release --bin hawser

@@ -3,14 +3,19 @@
 
 mod catch_up;
 mod failover;
+mod files;
 mod floor;
 mod fresh_reads;
+mod link;
 mod measure;
+mod testbed;
 mod workload;
 
 use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
+
+use testbed::System;
 
 #[derive(Parser)]
 #[command(about = "Hawser's benchmarks. They need root, for network namespaces.")]
@@ -21,6 +26,9 @@ struct Arguments {
     /// Repeats an earlier run's data. By default each run has new data.
     #[arg(long, global = true)]
     seed: Option<u64>,
+    /// Measures another system at the same work, where it can do it.
+    #[arg(long, global = true, value_enum, default_value = "hawser")]
+    system: System,
     #[command(subcommand)]
     benchmark: Benchmark,
 }
@@ -33,24 +41,31 @@ enum Benchmark {
     FreshReads(fresh_reads::Arguments),
     /// One node of three fails at peak load, and an empty one is rebuilt.
     Failover(failover::Arguments),
+    #[command(flatten)]
+    Link(link::Benchmark),
 }
 
 /// What every benchmark is given.
 struct Run {
     hawser: PathBuf,
     seed: u64,
+    system: System,
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { hawser, seed, benchmark } = Arguments::parse();
+    let Arguments { hawser, seed, system, benchmark } = Arguments::parse();
     let hawser =
         hawser.map_or_else(|| std::env::current_exe().map(|exe| exe.with_file_name("hawser")), Ok)?;
     anyhow::ensure!(hawser.exists(), "{} is missing: run `cargo build --release`", hawser.display());
-    let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random) };
-    println!("seed {}", run.seed);
+    let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random), system };
+    let compares = matches!(benchmark, Benchmark::CatchUp(_) | Benchmark::Link(_));
+    anyhow::ensure!(compares || system == System::Hawser, "only Hawser can do this benchmark's work");
+    let load = std::fs::read_to_string("/proc/loadavg")?;
+    println!("{system:?}, seed {}, load average {}", run.seed, load.split(' ').next().unwrap_or_default());
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
+        Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

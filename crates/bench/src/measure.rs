@@ -1,7 +1,7 @@
 //! Timing, and what is read from outside a node.
 
-use std::fmt;
 use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use anyhow::{Context, Result};
 use hawser_lab::Lab;
@@ -17,6 +17,11 @@ impl Latencies {
         let result = call();
         self.0.push(start.elapsed());
         result
+    }
+
+    /// Adds a call that was timed elsewhere.
+    pub fn push(&mut self, time: Duration) {
+        self.0.push(time);
     }
 
     /// Adds the calls that another client timed.
@@ -57,4 +62,37 @@ pub fn peak_memory_mb(lab: &Lab, site: &str) -> Result<u64> {
         Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
     };
     lab.nodes(site).iter().map(peak).try_fold(0, |most, peak| Ok(peak?.max(most)))
+}
+
+/// Runs `task` for all of `items` at the same time.
+pub fn each_at_once<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    task: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let tasks: Vec<_> = items.into_iter().map(|item| scope.spawn(|| task(item))).collect();
+        tasks.into_iter().map(|task| task.join().expect("no panic")).collect()
+    })
+}
+
+/// How long it took until `holds`, to within 1% or 10 ms. `None` if that was not within `patience`.
+pub fn poll(patience: Duration, mut holds: impl FnMut() -> Result<bool>) -> Result<Option<Duration>> {
+    let start = Instant::now();
+    while !holds()? {
+        if start.elapsed() > patience {
+            return Ok(None);
+        }
+        thread::sleep((start.elapsed() / 100).clamp(Duration::from_millis(10), Duration::from_millis(250)));
+    }
+    Ok(Some(start.elapsed()))
+}
+
+/// Says whether a figure stays within its target.
+pub fn at_most<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
+    format!("[target at most {target}: {}]", if figure <= target { "met" } else { "MISSED" })
+}
+
+/// Says whether a figure reaches its target.
+pub fn at_least<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
+    format!("[target at least {target}: {}]", if figure >= target { "met" } else { "MISSED" })
 }

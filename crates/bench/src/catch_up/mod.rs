@@ -8,14 +8,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hawser_lab::{Lab, Link, Options, Site, Topology, Wire};
+use hawser_lab::{Link, Site, Wire};
 
 use crate::Run;
-use crate::measure::{peak_memory_mb, stage};
+use crate::measure::{each_at_once, peak_memory_mb, stage};
+use crate::testbed::{PATIENCE, System, Testbed};
 use crate::workload::{SHORE, Workload};
 use people::Experience;
-
-const PATIENCE: Duration = Duration::from_secs(6 * 3600);
 
 /// Enough threads for a busy office, however few cores the machine has.
 const CLIENTS: usize = 32;
@@ -69,7 +68,7 @@ impl Size {
 
 /// The fleet. Its sites are in the order of the workload's sides.
 struct Fleet {
-    lab: Lab,
+    bed: Testbed,
     sites: Vec<String>,
 }
 
@@ -78,10 +77,10 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let (counts, vessels) = (arguments.size.counts(), usize::from(arguments.vessels));
     let mut workload = Workload::new(run.seed, counts.files, vessels);
     let fleet = Fleet::start(run, arguments)?;
-    let Fleet { lab, sites } = &fleet;
+    let Fleet { bed: bed @ Testbed { lab, .. }, sites } = &fleet;
 
     stage("writing the tree", || workload.populate(&lab.mount(&sites[SHORE])))?;
-    stage("copying it to the vessels", || Ok(lab.settle(PATIENCE)?))?;
+    stage("copying it to the vessels", || bed.prepare().and_then(|()| bed.deliver_all()))?;
     lab.reshape(&sites[SHORE], Link::new(arguments.mbit.max(20.0), 150, 0.0))?;
     for vessel in fleet.vessels() {
         lab.cut(vessel)?;
@@ -92,6 +91,9 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let sides: Vec<_> =
         sites.iter().enumerate().map(|(side, site)| (lab.mount(site), operations(side))).collect();
     stage("working apart", || workload.work(&sides))?;
+    if run.system != System::Hawser {
+        return compare(&fleet, &workload, arguments.mbit, &counts);
+    }
     let old = workload.untouched(20_000);
 
     let (floors, caught_up) = thread::scope(|scope| {
@@ -133,6 +135,20 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Another system's catch-up. Its users work on a plain disk, so they are left out, and its rules for
+/// conflicts differ, so a tree other than Hawser's is reported and is no error.
+fn compare(fleet: &Fleet, workload: &Workload, mbit: f64, counts: &Counts) -> Result<()> {
+    stage("scanning, before the link returns", || fleet.bed.prepare())?;
+    let floors = each_at_once(0..fleet.sites.len(), |side| workload.floor_bytes(side))?;
+    let (elapsed, wire) = fleet.catch_up()?;
+    match fleet.mounts().try_for_each(|mount| workload.check(&mount).map(drop)) {
+        Ok(()) => println!("every site has the expected tree"),
+        Err(error) => println!("NOT the expected tree; the first difference: {error:#}"),
+    }
+    report(mbit, counts, &floors, &wire, elapsed);
+    Ok(())
+}
+
 /// Prints the figures of the vessel with the highest floor.
 fn report(mbit: f64, counts: &Counts, floors: &[u64], wire: &[Wire], elapsed: Duration) {
     let all: u64 = floors.iter().sum();
@@ -152,12 +168,8 @@ impl Fleet {
     fn start(run: &Run, arguments: &Arguments) -> Result<Self> {
         let vessels = (1..=arguments.vessels).map(|n| format!("vessel{n}"));
         let sites: Vec<String> = ["shore".to_owned()].into_iter().chain(vessels).collect();
-        let topology = Topology::new(
-            sites.iter().map(|site| Site::new(site).nodes(arguments.nodes).link(Link::UNSHAPED)),
-        );
-        let lab = Lab::up(&topology, Options { seed: run.seed, ..Options::new(&run.hawser) })?;
-        ensure!(lab.is_shaped(), "this needs the privileges for network namespaces: run it as root");
-        Ok(Self { lab, sites })
+        let plans = sites.iter().map(|site| Site::new(site).nodes(arguments.nodes)).collect();
+        Ok(Self { bed: Testbed::start_in_port(run, plans)?, sites })
     }
 
     fn vessels(&self) -> &[String] {
@@ -165,17 +177,17 @@ impl Fleet {
     }
 
     fn mounts(&self) -> impl Iterator<Item = PathBuf> {
-        self.sites.iter().flat_map(|site| self.lab.nodes(site)).map(|node| self.lab.mount(&node))
+        self.sites.iter().flat_map(|site| self.bed.lab.nodes(site)).map(|node| self.bed.lab.mount(&node))
     }
 
     /// Brings the links up until every site has everything, and returns the time and each site's traffic.
     fn catch_up(&self) -> Result<(Duration, Vec<Wire>)> {
-        let wire = || self.sites.iter().map(|site| self.lab.wire(site));
+        let wire = || self.sites.iter().map(|site| self.bed.lab.wire(site));
         let (before, start): (Vec<Wire>, _) = (wire().collect(), Instant::now());
-        self.lab.heal_all()?;
-        self.at_each_site(|site| Ok(self.lab.wait(site, &[], PATIENCE)?))?;
+        self.bed.heal()?;
+        self.bed.deliver_all()?;
         let measured = (start.elapsed(), wire().zip(before).map(|(after, before)| after - before).collect());
-        self.vessels().iter().try_for_each(|vessel| self.lab.cut(vessel))?;
+        self.vessels().iter().try_for_each(|vessel| self.bed.lab.cut(vessel))?;
         Ok(measured)
     }
 
@@ -187,19 +199,13 @@ impl Fleet {
         task: impl FnOnce() -> Result<T>,
     ) -> Result<(T, Vec<Experience>)> {
         let stop = AtomicBool::new(false);
-        let work = |site: &str| people::work(&self.lab.mount(site), &format!("{label}-{site}"), old, &stop);
+        let work =
+            |site: &str| people::work(&self.bed.lab.mount(site), &format!("{label}-{site}"), old, &stop);
         thread::scope(|scope| {
-            let people = scope.spawn(|| self.at_each_site(work));
+            let people = scope.spawn(|| each_at_once(&self.sites, |site| work(site)));
             let result = task();
             stop.store(true, Ordering::Relaxed);
             Ok((result?, people.join().expect("no panic")?))
-        })
-    }
-
-    fn at_each_site<T: Send>(&self, task: impl Fn(&str) -> Result<T> + Sync) -> Result<Vec<T>> {
-        thread::scope(|scope| {
-            let tasks: Vec<_> = self.sites.iter().map(|site| scope.spawn(|| task(site))).collect();
-            tasks.into_iter().map(|task| task.join().expect("no panic")).collect()
         })
     }
 }

@@ -17,11 +17,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use program::write_durably;
+pub use bytes::Writer;
+pub use program::{Program, write_durably};
 pub use project::{SHORE, Side};
 
 use crate::floor;
-use bytes::Writer;
+
 use outcome::Outcome;
 use project::Project;
 use shift::Shift;

@@ -1,0 +1,112 @@
+//! How long a small save takes to be readable elsewhere, whatever else the links are carrying.
+
+use std::fs;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use super::VESSEL;
+use crate::Run;
+use crate::files::{self, KB, MB, noise};
+use crate::measure::{Latencies, at_most, each_at_once};
+use crate::testbed::{System, Testbed, firm};
+
+const PRIMARY: &str = "office1";
+const AUTHOR: &str = "office2";
+
+/// Each with its target at the 95th percentile, in seconds.
+const READERS: [(&str, f64); 2] = [("office3", 1.0), (VESSEL, 5.0)];
+
+const SAVE_BYTES: usize = 20 * KB;
+const BACKLOG_FILE_BYTES: usize = 200 * KB;
+
+/// Time for the backlog's names to arrive, and for its bytes to fill every queue.
+const HEAD_START: Duration = Duration::from_secs(30);
+
+/// A save that has not arrived by then is counted as taking this long.
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Saves in each situation, about one a second.
+    #[arg(long, default_value_t = 100)]
+    saves: usize,
+    /// The size of the large file, and of the backlog. Each must outlast the saves.
+    #[arg(long, default_value_t = 3000)]
+    megabytes: usize,
+    /// What else is going on.
+    #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog"])]
+    situations: Vec<Situation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Situation {
+    Quiet,
+    PrimaryCutOff,
+    /// The same site has just saved one large file.
+    LargeFile,
+    /// It has just saved as much in files of 200 KB.
+    Backlog,
+}
+
+pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
+    each_at_once(&arguments.situations, |&situation| measure(run, arguments, situation)).map(drop)
+}
+
+fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<()> {
+    let bed = Testbed::start(run, firm(3, 1, 2.0))?;
+    let (root, bytes) = (bed.root(AUTHOR), arguments.megabytes * MB);
+    bed.follow(AUTHOR)?;
+    match situation {
+        Situation::Quiet => {}
+        Situation::PrimaryCutOff => bed.lab.cut(PRIMARY)?,
+        Situation::LargeFile => fs::write(root.join("large"), noise(run.seed, bytes))?,
+        Situation::Backlog => (0..bytes / BACKLOG_FILE_BYTES).into_par_iter().try_for_each(|n| {
+            fs::write(root.join(format!("backlog-{n}")), noise(run.seed ^ n as u64, BACKLOG_FILE_BYTES))
+        })?,
+    }
+    let behind = matches!(situation, Situation::LargeFile | Situation::Backlog);
+    sleep(if behind { HEAD_START } else { Duration::ZERO });
+
+    for ((site, target), times) in READERS.into_iter().zip(save_and_watch(&bed, !run.seed, arguments.saves)?)
+    {
+        if behind && run.system == System::Hawser {
+            ensure!(
+                bed.lab.status(site)?.incoming_bytes > 0,
+                "{site} ran out of backlog: give more megabytes"
+            );
+        }
+        let [p50, p95, max] = [0.5, 0.95, 1.0].map(|share| times.quantile_ms(share) / 1e3);
+        println!(
+            "{situation:?}, at {site}: p50 {p50:.2} max {max:.2} p95 {p95:.2} s {}",
+            at_most(p95, target)
+        );
+    }
+    Ok(())
+}
+
+/// For each reader, the times from the return of a save until it can be read there.
+fn save_and_watch(bed: &Testbed, seed: u64, saves: usize) -> Result<[Latencies; 2]> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    thread::scope(|scope| {
+        let mut watchers = Vec::new();
+        for n in 0..saves {
+            let (name, bytes) = (format!("note-{n}"), noise(rng.random(), SAVE_BYTES));
+            fs::write(bed.root(AUTHOR).join(&name), &bytes)?;
+            watchers.push(READERS.map(|(site, _)| {
+                let (path, bytes) = (bed.root(site).join(&name), bytes.clone());
+                scope.spawn(move || files::arrival(&path, &bytes, GIVE_UP))
+            }));
+            sleep(Duration::from_millis(rng.random_range(500..1500)));
+        }
+        let mut times: [Latencies; 2] = Default::default();
+        for (reader, watcher) in watchers.into_iter().flat_map(|pair| pair.into_iter().enumerate()) {
+            times[reader].push(watcher.join().expect("no panic")?.unwrap_or(GIVE_UP));
+        }
+        Ok(times)
+    })
+}

@@ -1,0 +1,139 @@
+//! Syncthing, with every site connected to every other, compressing, and with nothing that would
+//! reach for the internet. It scans when it is told to, so no time goes to waiting for a scan.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use hawser_lab::Lab;
+use serde_json::Value;
+
+use super::{Driver, PATIENCE, at_each_site, await_port, run_to_end, start_daemon};
+use crate::measure::poll;
+
+/// Its API, on each site's own loopback interface.
+const API_PORT: u16 = 8384;
+const API_KEY: &str = "benchmark";
+
+const OPTIONS: &str = "
+    <listenAddress>tcp://0.0.0.0:22000</listenAddress>
+    <globalAnnounceEnabled>false</globalAnnounceEnabled>
+    <localAnnounceEnabled>false</localAnnounceEnabled>
+    <relaysEnabled>false</relaysEnabled>
+    <natEnabled>false</natEnabled>
+    <stunKeepaliveStartS>0</stunKeepaliveStartS>
+    <urAccepted>-1</urAccepted>
+    <crashReportingEnabled>false</crashReportingEnabled>
+    <autoUpgradeIntervalH>0</autoUpgradeIntervalH>
+    <reconnectionIntervalS>5</reconnectionIntervalS>
+    <setLowPriority>false</setLowPriority>";
+
+pub struct Syncthing {
+    /// By site.
+    devices: BTreeMap<String, String>,
+}
+
+impl Syncthing {
+    pub fn start(lab: &Lab) -> Result<Self> {
+        let syncthing = |site: &str, arguments: &[&str]| {
+            let mut command = lab.command(site, "syncthing");
+            command.args(arguments).arg("--home").arg(home(lab, site)).env("HOME", home(lab, site));
+            command
+        };
+        let mut devices = BTreeMap::new();
+        for site in lab.sites() {
+            run_to_end(syncthing(&site, &["generate", "--no-default-folder"]))?;
+            let id = run_to_end(syncthing(&site, &["serve", "--device-id"]))?;
+            devices.insert(site, id.trim().to_owned());
+        }
+        let this = Self { devices };
+        at_each_site(lab, |site| {
+            fs::write(home(lab, site).join("config.xml"), this.config(lab, site))?;
+            let serve = ["serve", "--no-browser", "--no-restart", "--no-upgrade"];
+            start_daemon(lab, site, syncthing(site, &serve))?;
+            await_port(lab, site, API_PORT)
+        })?;
+        Ok(this)
+    }
+
+    fn config(&self, lab: &Lab, site: &str) -> String {
+        let (mut sharers, mut devices) = (String::new(), String::new());
+        for (peer, id) in &self.devices {
+            let address = format!("<address>tcp://{}:22000</address>", lab.address(peer).ip());
+            sharers += &format!(r#"<device id="{id}"/>"#);
+            devices += &format!(r#"<device id="{id}" name="{peer}" compression="always">{address}</device>"#);
+        }
+        format!(
+            r#"<configuration version="36">
+                <folder id="tree" path="{}" rescanIntervalS="0" fsWatcherEnabled="false" fsWatcherDelayS="1">
+                    {sharers}<maxConflicts>-1</maxConflicts>
+                </folder>
+                {devices}
+                <gui enabled="true"><address>127.0.0.1:{API_PORT}</address><apikey>{API_KEY}</apikey></gui>
+                <options>{OPTIONS}</options>
+            </configuration>"#,
+            lab.mount(site).display()
+        )
+    }
+
+    /// Whether `site` has all that it knows of, and has heard the same from every other.
+    fn is_complete(&self, lab: &Lab, site: &str) -> Result<bool> {
+        let connections = ask(lab, site, "GET system/connections", "")?;
+        for (peer, id) in &self.devices {
+            let needs = ask(lab, site, &format!("GET db/completion?folder=tree&device={id}"), "")?;
+            let connected = peer == site || connections["connections"][id]["connected"] == true;
+            if !connected || needs["needItems"] != 0 || needs["needDeletes"] != 0 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Driver for Syncthing {
+    fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()> {
+        from.map_or(Ok(()), |from| scan(lab, from))?;
+        let complete =
+            || lab.sites().iter().try_fold(true, |all, site| Ok(all && self.is_complete(lab, site)?));
+        poll(PATIENCE, complete)?.map(drop).context("Syncthing did not finish")
+    }
+
+    fn follow(&self, lab: &Lab, from: &str) -> Result<()> {
+        ask(lab, from, "PATCH config/folders/tree", r#"{"fsWatcherEnabled": true}"#)?;
+        self.deliver(lab, Some(from))
+    }
+
+    fn prepare(&self, lab: &Lab) -> Result<()> {
+        at_each_site(lab, |site| scan(lab, site))
+    }
+
+    fn reconnect(&self, lab: &Lab) -> Result<()> {
+        at_each_site(lab, |site| ask(lab, site, "POST system/pause", "").map(drop))?;
+        at_each_site(lab, |site| ask(lab, site, "POST system/resume", "").map(drop))
+    }
+}
+
+fn home(lab: &Lab, site: &str) -> PathBuf {
+    lab.disk_dir(site).join("syncthing")
+}
+
+/// It refuses for a moment while the folder starts.
+fn scan(lab: &Lab, site: &str) -> Result<()> {
+    let scan = || ask(lab, site, "POST db/scan?folder=tree", "").map(drop);
+    poll(std::time::Duration::from_secs(20), || Ok(scan().is_ok()))?.map_or_else(scan, |_| Ok(()))
+}
+
+/// One call of its REST API. `request` is a method and a path.
+fn ask(lab: &Lab, site: &str, request: &str, body: &str) -> Result<Value> {
+    let mut stream = lab.enter(site, || TcpStream::connect(("127.0.0.1", API_PORT)))??;
+    let headers = format!("Host: localhost\r\nX-API-Key: {API_KEY}\r\nContent-Length: {}", body.len());
+    write!(stream, "{} HTTP/1.0\r\n{headers}\r\n\r\n{body}", request.replacen(' ', " /rest/", 1))?;
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer)?;
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap_or_default();
+    ensure!(head.split(' ').nth(1) == Some("200"), "Syncthing at {site} refused {request}: {body}");
+    Ok(serde_json::from_str(body).unwrap_or_default())
+}
