@@ -55,6 +55,12 @@ One dependency is left: a directory's move reads the ancestors of its target.
 - **A full disk may drop a deleted version that a move later revives.** The rules cannot put the older version back by
   themselves, since a version made by a rule would exist in some orders and not in others. So the drop is logged, and
   the mover's site saves what it had on top, once the outcome is committed.
+- **A name waits for its fork.** A stale editor's entry is a fork plus a pin. The pin needs no bytes, so other sites
+  showed no file under the real name until the fork landed, or an older one if two editors had traded places. We weighed
+  deriving the old place from the branch, which needs a second place in every branch and a move back on each local call.
+  Instead the site freezes the object's faces as a draft does, and lets go when the fork lands or stops being wanted. A
+  call on a frozen face is then exactly a call made before the entry arrived, which the rules already cover. It works
+  within one object only: a stale save that became a new object still leaves a gap.
 
 ## The price
 

@@ -42,6 +42,8 @@ Time comes from ticks in the site log, so all nodes agree and wall clocks do not
 
 - A draft hides other sites' changes to its own objects until it is sealed: normally 2 s, but for as long as a program
   keeps a file open after a close-save without `fsync`.
+- If another site renames one of this site's saves over the very file that a draft has frozen, the old name goes at once
+  and the save is out of sight until the draft is sealed.
 - Renaming an old file over another waits the 2 s, because `mv drawing drawing.bak` looks just the same.
 - A file that was created and never saved is dropped if its node dies, rather than sealed as an empty file.
 

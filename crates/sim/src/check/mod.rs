@@ -1,5 +1,6 @@
 //! One checker for each promise. None of them is told how the replica does its work.
 
+pub mod called;
 pub mod events;
 pub mod holds;
 pub mod late;
@@ -8,6 +9,7 @@ pub mod posix;
 pub mod replacement;
 pub mod replica;
 pub mod saves;
+mod stale;
 
 use std::fmt;
 

@@ -1,127 +1,29 @@
 //! A local call has exactly its POSIX effect on what the site shows.
 //!
 //! The model below is a file system of one site. It knows nothing of versions or conflicts, and
-//! shares no code with the tree. Only the stale editor departs from it, in the ways named here.
+//! shares no code with the tree. Only the stale editor departs from it, as [`super::stale`] says.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
-use hawser_model::{AttrChange, Attrs, Body, Content, Kind, Seen, SiteId, Time};
-use hawser_tree::{At, Call, CallError, Ino, RenameMode, Save};
+use hawser_model::{AttrChange, Attrs, Body, Kind, Time};
+use hawser_tree::{At, Call, CallError, Ino, RenameMode};
 
+use super::called::Called;
 use super::{Checked, Promise::Posix, ensure};
 use crate::shown::{Node, Tree};
 
 /// What POSIX says about an inode. A directory's time is left out, because it stays at its site.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Inode {
-    at: Option<At>,
-    body: Body,
-    attrs: Attrs,
-    mtime: Option<Time>,
+pub(super) struct Inode {
+    pub at: Option<At>,
+    pub body: Body,
+    pub attrs: Attrs,
+    pub mtime: Option<Time>,
 }
 
-type Inodes = BTreeMap<Ino, Inode>;
-
-/// What a site has shown, and what earlier calls there have done.
-#[derive(Clone, Default)]
-pub struct Past {
-    /// The inodes that they unlinked or renamed over.
-    unlinked: HashSet<Ino>,
-    /// Files that were created and never saved, and went with their node.
-    abandoned: HashSet<Ino>,
-    /// The files that they took from a name, as they were then.
-    left: Vec<Node>,
-    /// What could have been read as each version. A draft's content changes under one version.
-    read: HashSet<(Seen, Body)>,
-}
-
-impl Past {
-    /// Notes what the site shows.
-    pub fn show(&mut self, tree: &Tree) {
-        self.read.extend(tree.nodes().map(|node| (node.item.seen, node.item.body.clone())));
-    }
-
-    /// Notes what the death of a node took with it.
-    pub fn node_died(&mut self, before: &Tree, after: &Tree) {
-        let empty = before.nodes().filter(|node| node.item.body == Body::File(Content::EMPTY));
-        self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
-    }
-
-    /// Notes a call that succeeded, made on the tree `before`.
-    pub fn record(&mut self, call: &Call, before: &Tree) {
-        let (source, target) = match call {
-            Call::Unlink(at) => (before.holder(at), before.holder(at)),
-            Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
-            Call::Rename { from, to, .. } => (
-                before.holder(from),
-                before.holder(to).filter(|_| from.dir != to.dir || !before.rules.same(&from.name, &to.name)),
-            ),
-            _ => (None, None),
-        };
-        self.left.extend(source.cloned());
-        self.unlinked.extend(target.map(|node| node.item.ino));
-    }
-}
-
-/// A call, and what came of it.
-pub struct Called<'a> {
-    pub site: SiteId,
-    pub now: Time,
-    pub call: &'a Call,
-    /// The inode in the reply, if there is one.
-    pub result: Result<Option<Ino>, CallError>,
-    pub before: &'a Tree,
-    pub after: &'a Tree,
-    /// The call ended a draft that hid what another site had done, so `after` has that in it too.
-    pub unmasked: bool,
-    pub past: &'a Past,
-}
+pub(super) type Inodes = BTreeMap<Ino, Inode>;
 
 impl Called<'_> {
-    /// The version that the caller has seen of the name or file that it writes, and what is there now.
-    fn target(&self) -> (Option<Seen>, Option<&Node>) {
-        match self.call {
-            Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
-            Call::Create { basis, at, .. } | Call::Rename { basis, to: at, .. } => {
-                (*basis, self.before.holder(at))
-            }
-            Call::Save(save) => (save.basis, self.before.node(save.ino)),
-            Call::Unlink(at) => (None, self.before.holder(at)),
-            _ => (None, None),
-        }
-    }
-
-    /// Whether the caller works from a version that is no longer the one there.
-    pub fn is_stale(&self) -> bool {
-        let (basis, there) = self.target();
-        basis.is_some_and(|basis| {
-            there.is_none_or(|node| node.item.seen != basis && node.item.author != self.site)
-        })
-    }
-
-    /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
-    pub fn victims(&self) -> impl Iterator<Item = &Node> {
-        self.target().1.into_iter().chain(self.own_copy())
-    }
-
-    /// The conflict copy that the caller's own last save had become, if the call has done away with it.
-    fn own_copy(&self) -> Option<&Node> {
-        let basis = self.target().0?;
-        let mut gone =
-            self.before.nodes().filter(|node| node.item.is_copy && self.after.node(node.item.ino).is_none());
-        gone.find(|node| self.past.read.contains(&(basis, node.item.body.clone())))
-    }
-
-    /// The files that have left the name which the call fills. It may be a save by replacement of one.
-    pub fn predecessors(&self) -> impl Iterator<Item = &Node> {
-        let filled = self.result.ok().flatten().and_then(|ino| self.after.node(ino)?.at.as_ref());
-        let same = |a: &At, b: &At| a.dir == b.dir && self.before.rules.same(&a.name, &b.name);
-        self.past
-            .left
-            .iter()
-            .filter(move |node| node.at.as_ref().zip(filled).is_some_and(|(a, b)| same(a, b)))
-    }
-
     /// Checks the reply and the tree.
     pub fn check(&self) -> Checked {
         let (mut expected, shown) = (inodes(self.before), inodes(self.after));
@@ -193,9 +95,7 @@ impl Called<'_> {
             |ino, at: &At| inodes.get_mut(&ino).expect("it was just looked up").at = Some(at.clone());
         match (target, mode) {
             (None, RenameMode::Exchange) => return Err(CallError::NotFound),
-            (Some(_), RenameMode::NoReplace) => {
-                return Err(CallError::Exists);
-            }
+            (Some(_), RenameMode::NoReplace) => return Err(CallError::Exists),
             // The same name, spelt anew where the fleet folds case.
             (Some(target), RenameMode::Replace) if target == source => place(source, to),
             (Some(target), RenameMode::Exchange) if target == source => {}
@@ -241,77 +141,6 @@ impl Called<'_> {
         let parent = |ino: &Ino| Some(self.before.node(*ino)?.at.as_ref()?.dir);
         std::iter::successors(Some(ino), parent).any(|ino| ino == ancestor)
     }
-
-    /// A save through the handle of a file that another site has replaced or deleted brings it back,
-    /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
-    fn revive(&self, inodes: &mut Inodes, ino: Ino) -> Result<(), CallError> {
-        if self.past.unlinked.contains(&ino) {
-            return Err(CallError::Unlinked);
-        } else if self.past.abandoned.contains(&ino) && self.result == Err(CallError::Forgotten) {
-            return Err(CallError::Forgotten);
-        }
-        let line = std::iter::successors(self.after.node(ino), |node| self.after.node(node.at.as_ref()?.dir));
-        for node in line.filter(|node| self.before.node(node.item.ino).is_none()) {
-            inodes.insert(node.item.ino, Inode::of(node));
-            // A directory takes its name back from a file.
-            let holder = node
-                .at
-                .as_ref()
-                .filter(|_| node.item.body.is_directory())
-                .and_then(|at| self.before.holder(at));
-            let moved = holder.and_then(|holder| self.after.node(holder.item.ino));
-            moved.into_iter().for_each(|moved| {
-                _ = inodes.entry(moved.item.ino).and_modify(|file| file.at = moved.at.clone())
-            });
-        }
-        // What other sites did behind the draft may have removed it again.
-        inodes.entry(ino).or_insert_with(|| Inode::of(self.before.node(Ino::ROOT).expect("there is a root")));
-        Ok(())
-    }
-
-    /// A stale editor's save takes the name, and takes the place of its own last save if that has
-    /// become a copy. What had the name, or has just left it, stays in the directory under another, unless it was this
-    /// site's own or has the same bytes as something that the editor has seen.
-    fn allow_for_stale_editor(&self, written: Ino, expected: &mut Inodes, shown: &Inodes) -> Checked {
-        let (Some(basis), there) = self.target() else { return Ok(()) };
-        let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }));
-        let Some(at) = shown.get(&written).and_then(|inode| inode.at.as_ref()) else { return Ok(()) };
-        if there.is_some_and(|node| node.item.seen == basis) && !reclaims {
-            return Ok(());
-        }
-        let beside = |inode: &Inode| inode.at.as_ref().is_some_and(|other| other.dir == at.dir);
-        let own_copy = self.own_copy().map(|node| node.item.ino);
-        expected.retain(|ino, inode| Some(*ino) != own_copy || !beside(inode));
-        if reclaims {
-            expected
-                .entry(written)
-                .and_modify(|file| file.at = file.at.take().map(|old| At { name: at.name.clone(), ..old }));
-        }
-
-        let holder = self.before.holder(at).filter(|old| old.item.seen != basis);
-        for old in holder.into_iter().chain(self.predecessors().filter(|_| there.is_none())) {
-            let is_old =
-                |inode: &Inode| beside(inode) && *inode == Inode { at: inode.at.clone(), ..Inode::of(old) };
-            let displaced = |ino: Ino| holder.is_some_and(|holder| holder.item.ino == ino);
-            let is_new = |ino: Ino| ino != written && (displaced(ino) || self.before.node(ino).is_none());
-            if let Some((ino, kept)) = shown.iter().find(|(ino, inode)| is_new(**ino) && is_old(inode)) {
-                expected.insert(*ino, kept.clone());
-                return Ok(());
-            }
-        }
-        let Some(old) = holder else { return Ok(()) };
-        let seen =
-            self.past.read.contains(&(basis, old.item.body.clone())) || shown[&written].body == old.item.body;
-        ensure!(
-            seen || old.item.author == self.site,
-            Posix,
-            "{:?} replaced {}, which its caller had not seen",
-            self.call,
-            old.path
-        );
-        expected.retain(|ino, _| *ino == written || *ino != old.item.ino);
-        Ok(())
-    }
 }
 
 /// Checks that no program could tell `before` from `after`.
@@ -335,7 +164,7 @@ fn inodes(tree: &Tree) -> Inodes {
 }
 
 impl Inode {
-    fn of(Node { at, item, .. }: &Node) -> Self {
+    pub fn of(Node { at, item, .. }: &Node) -> Self {
         let mtime = (!item.body.is_directory()).then_some(item.mtime);
         Self { at: at.clone(), body: item.body.clone(), attrs: item.attrs.clone(), mtime }
     }

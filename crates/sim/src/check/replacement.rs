@@ -3,7 +3,7 @@
 use hawser_model::ObjectId;
 use hawser_tree::{At, Call, Ino, Item, RenameMode, View};
 
-use super::posix::Called;
+use super::called::Called;
 use super::{Checked, Promise::SameFile, ensure};
 use crate::history::User;
 

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use hawser_model::Body;
 use hawser_tree::{Call, RenameMode};
 
-use super::posix::Called;
+use super::called::Called;
 use super::{Checked, Promise, ensure};
 use crate::history::SiteIndex;
 use crate::shown::{Tree, describe};
@@ -63,8 +63,16 @@ impl Ledger {
                 }
             }
         }
-        for old in called.predecessors() {
-            self.heirs.entry(old.item.body.clone()).or_default().push(placed.clone());
+        let left = called.predecessors().map(|old| &old.item.body);
+        for old in left.chain(called.read().filter(|_| called.is_stale())) {
+            self.heirs.entry(old.clone()).or_default().push(placed.clone());
+        }
+        if let Call::Rename { from, to, mode: RenameMode::Exchange, .. } = called.call {
+            for (old, new) in [(from, to), (to, from)] {
+                body_at(old)
+                    .into_iter()
+                    .for_each(|old| self.heirs.entry(old).or_default().push(body_at(new)));
+            }
         }
         if let Call::Rename { to, mode, .. } = called.call {
             let moved = placed.into_iter().chain(body_at(to).filter(|_| *mode == RenameMode::Exchange));
@@ -90,8 +98,9 @@ impl Ledger {
     pub fn restore(&mut self, site: SiteIndex, mark: usize, sent: impl Fn(&Body) -> bool) {
         let twins = |body: &Body| self.saves.iter().filter(|saved| saved.body == *body).count() > 1;
         let unsure: HashSet<Body> = self.spread.iter().filter(|body| twins(body)).cloned().collect();
-        for saved in self.saves[mark..].iter_mut().filter(|saved| saved.site == site) {
-            saved.forgotten = true;
+        self.saves[mark..].iter_mut().for_each(|saved| saved.forgotten |= saved.site == site);
+        // This may have been the only site that an earlier one had sent something to.
+        for saved in self.saves.iter_mut().filter(|saved| saved.forgotten) {
             saved.replaced |= !sent(&saved.body) || unsure.contains(&saved.body);
         }
         // Overwrites may have been lost too, and drafts on the old disk may be sealed a second time.

@@ -2,6 +2,7 @@
 
 mod bytes;
 mod links;
+mod oracle;
 mod settle;
 mod site;
 mod users;

@@ -10,9 +10,9 @@ use hawser_replica::{Batch, Exchange};
 use hawser_tree::storage::MemoryRows;
 
 use super::users::Process;
+use crate::check::called::Past;
 use crate::check::holds::Holds;
 use crate::check::logs::Held;
-use crate::check::posix::Past;
 use crate::check::replacement::Vacated;
 use crate::history::{SiteIndex, User};
 use crate::shown::Tree;

@@ -1,0 +1,116 @@
+//! What the checkers are told about one call.
+
+use std::collections::HashSet;
+
+use hawser_model::{Body, Content, Seen, SiteId, Time};
+use hawser_tree::{At, Call, CallError, Ino, RenameMode};
+
+use crate::shown::{Node, Tree};
+
+/// What a site has shown, and what earlier calls there have done.
+#[derive(Clone, Default)]
+pub struct Past {
+    /// The inodes that they unlinked or renamed over.
+    pub(super) unlinked: HashSet<Ino>,
+    /// Files that may have gone before they left their draft: with their node, or under a stale editor's save.
+    pub(super) abandoned: HashSet<Ino>,
+    /// The files that they took from a name, as they were then.
+    left: Vec<Node>,
+    /// What could have been read as each version. A draft's content changes under one version.
+    pub(super) read: HashSet<(Seen, Body)>,
+}
+
+impl Past {
+    /// Notes what the site shows.
+    pub fn show(&mut self, tree: &Tree) {
+        self.read.extend(tree.nodes().map(|node| (node.item.seen, node.item.body.clone())));
+    }
+
+    /// Notes what the death of a node took with it.
+    pub fn node_died(&mut self, before: &Tree, after: &Tree) {
+        let empty = before.nodes().filter(|node| node.item.body == Body::File(Content::EMPTY));
+        self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
+    }
+
+    /// Notes a call that succeeded, made on the tree `before`.
+    pub fn record(&mut self, call: &Call, before: &Tree, own_copy: Option<Ino>) {
+        self.abandoned.extend(own_copy);
+        let (source, target) = match call {
+            Call::Unlink(at) => (before.holder(at), before.holder(at)),
+            Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
+            Call::Rename { from, to, .. } => (
+                before.holder(from),
+                before.holder(to).filter(|_| from.dir != to.dir || !before.rules.same(&from.name, &to.name)),
+            ),
+            _ => (None, None),
+        };
+        self.left.extend(source.cloned());
+        self.unlinked.extend(target.map(|node| node.item.ino));
+    }
+}
+
+/// A call, and what came of it.
+pub struct Called<'a> {
+    pub site: SiteId,
+    pub now: Time,
+    pub call: &'a Call,
+    /// The inode in the reply, if there is one.
+    pub result: Result<Option<Ino>, CallError>,
+    pub before: &'a Tree,
+    pub after: &'a Tree,
+    /// The call ended a draft that hid what another site had done, so `after` has that in it too.
+    pub unmasked: bool,
+    pub past: &'a Past,
+}
+
+impl Called<'_> {
+    /// The version that the caller has seen of the name or file that it writes, and what is there now.
+    pub(super) fn target(&self) -> (Option<Seen>, Option<&Node>) {
+        match self.call {
+            Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
+            Call::Create { basis, at, .. } | Call::Rename { basis, to: at, .. } => {
+                (*basis, self.before.holder(at))
+            }
+            Call::Save(save) => (save.basis, self.before.node(save.ino)),
+            Call::Unlink(at) => (None, self.before.holder(at)),
+            _ => (None, None),
+        }
+    }
+
+    /// Whether the caller works from a version that is no longer the one there.
+    pub fn is_stale(&self) -> bool {
+        let (basis, there) = self.target();
+        basis.is_some_and(|basis| {
+            there.is_none_or(|node| node.item.seen != basis && node.item.author != self.site)
+        })
+    }
+
+    /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
+    pub fn victims(&self) -> impl Iterator<Item = &Node> {
+        self.target().1.into_iter().chain(self.own_copy())
+    }
+
+    /// The conflict copy that the caller's own last save had become, if the call has done away with it.
+    pub fn own_copy(&self) -> Option<&Node> {
+        let basis = self.target().0?;
+        let mut gone =
+            self.before.nodes().filter(|node| node.item.is_copy && self.after.node(node.item.ino).is_none());
+        gone.find(|node| self.past.read.contains(&(basis, node.item.body.clone())))
+    }
+
+    /// What the caller had read, and now builds on.
+    pub fn read(&self) -> impl Iterator<Item = &Body> {
+        let basis = self.target().0;
+        self.past.read.iter().filter(move |(seen, _)| Some(*seen) == basis).map(|(_, body)| body)
+    }
+
+    /// The files that have left the name which the call fills. It may be a save by replacement of one.
+    pub fn predecessors(&self) -> impl Iterator<Item = &Node> {
+        let filled = self.result.ok().flatten().and_then(|ino| self.after.node(ino)?.at.as_ref());
+        let same = |a: &At, b: &At| a.dir == b.dir && self.before.rules.same(&a.name, &b.name);
+        self.past
+            .left
+            .iter()
+            .filter(move |node| node.at.as_ref().zip(filled).is_some_and(|(a, b)| same(a, b)))
+    }
+}

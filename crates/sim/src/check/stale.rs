@@ -1,0 +1,88 @@
+//! The only ways in which a call may depart from POSIX: its caller has not seen another site's change.
+
+use hawser_tree::{At, Call, CallError, Ino, Save};
+
+use super::called::Called;
+use super::posix::{Inode, Inodes};
+use super::{Checked, Promise::Posix, ensure};
+
+impl Called<'_> {
+    /// A save through the handle of a file that another site has replaced or deleted brings it back,
+    /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
+    pub(super) fn revive(&self, inodes: &mut Inodes, ino: Ino) -> Result<(), CallError> {
+        if self.past.unlinked.contains(&ino) {
+            return Err(CallError::Unlinked);
+        } else if self.past.abandoned.contains(&ino) && self.result == Err(CallError::Forgotten) {
+            return Err(CallError::Forgotten);
+        }
+        let line = std::iter::successors(self.after.node(ino), |node| self.after.node(node.at.as_ref()?.dir));
+        for node in line.filter(|node| self.before.node(node.item.ino).is_none()) {
+            inodes.insert(node.item.ino, Inode::of(node));
+            // A directory takes its name back from a file.
+            let holder = node
+                .at
+                .as_ref()
+                .filter(|_| node.item.body.is_directory())
+                .and_then(|at| self.before.holder(at));
+            let moved = holder.and_then(|holder| self.after.node(holder.item.ino));
+            moved.into_iter().for_each(|moved| {
+                _ = inodes.entry(moved.item.ino).and_modify(|file| file.at = moved.at.clone())
+            });
+        }
+        // What other sites did behind the draft may have removed it again.
+        inodes.entry(ino).or_insert_with(|| Inode::of(self.before.node(Ino::ROOT).expect("there is a root")));
+        Ok(())
+    }
+
+    /// A stale editor's save takes the name, and takes the place of its own last save if that has
+    /// become a copy. What had the name, or has just left it, stays in the directory under another,
+    /// unless it was this site's own or has the same bytes as something that the editor has seen.
+    pub(super) fn allow_for_stale_editor(
+        &self,
+        written: Ino,
+        expected: &mut Inodes,
+        shown: &Inodes,
+    ) -> Checked {
+        let (Some(basis), there) = self.target() else { return Ok(()) };
+        let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }));
+        let Some(at) = shown.get(&written).and_then(|inode| inode.at.as_ref()) else { return Ok(()) };
+        if there.is_some_and(|node| node.item.seen == basis) && !reclaims {
+            return Ok(());
+        }
+        let beside = |inode: &Inode| inode.at.as_ref().is_some_and(|other| other.dir == at.dir);
+        let own_copy = self.own_copy().map(|node| node.item.ino);
+        expected.retain(|ino, inode| Some(*ino) != own_copy || !beside(inode));
+        if reclaims {
+            expected
+                .entry(written)
+                .and_modify(|file| file.at = file.at.take().map(|old| At { name: at.name.clone(), ..old }));
+        }
+
+        let holder = self
+            .before
+            .holder(at)
+            .filter(|old| old.item.seen != basis || reclaims && old.item.ino != written);
+        for old in holder.into_iter().chain(self.predecessors().filter(|_| there.is_none())) {
+            let is_old =
+                |inode: &Inode| beside(inode) && *inode == Inode { at: inode.at.clone(), ..Inode::of(old) };
+            let displaced = |ino: Ino| holder.is_some_and(|holder| holder.item.ino == ino);
+            let is_new = |ino: Ino| ino != written && (displaced(ino) || self.before.node(ino).is_none());
+            if let Some((ino, kept)) = shown.iter().find(|(ino, inode)| is_new(**ino) && is_old(inode)) {
+                expected.insert(*ino, kept.clone());
+                return Ok(());
+            }
+        }
+        let Some(old) = holder else { return Ok(()) };
+        let seen =
+            self.past.read.contains(&(basis, old.item.body.clone())) || shown[&written].body == old.item.body;
+        ensure!(
+            seen || old.item.author == self.site,
+            Posix,
+            "{:?} replaced {}, which its caller had not seen",
+            self.call,
+            old.path
+        );
+        expected.retain(|ino, _| *ino == written || *ino != old.item.ino);
+        Ok(())
+    }
+}
