@@ -86,7 +86,10 @@ pub fn run_seeds(seeds: Range<u64>, patience: usize) -> Report {
             let mut report = report.lock().expect("panics are caught");
             match outcome {
                 Ok(tally) => report.tally.add(&tally),
-                Err(failure) => report.failures.push(*failure),
+                Err(failure) => {
+                    eprintln!("seed {seed} breaks {:?}", failure.violation.promise);
+                    report.failures.push(*failure);
+                }
             }
             if report.failures.len() >= patience {
                 return;

@@ -35,7 +35,7 @@ impl Called<'_> {
             self.call,
             self.result
         );
-        if self.unmasked {
+        if self.unmasked || self.result.is_ok() && self.merges_on_revival() {
             return Ok(());
         }
         if let Ok(Some(written)) = self.result {

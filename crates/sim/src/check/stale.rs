@@ -1,12 +1,25 @@
 //! The only ways in which a call may depart from POSIX: its caller has not seen another site's change.
 
+use hawser_model::{Body, Seen};
 use hawser_tree::{At, Call, CallError, Ino, Save};
 
 use super::called::Called;
 use super::posix::{Inode, Inodes};
 use super::{Checked, Promise::Posix, ensure};
+use crate::shown::Tree;
 
 impl Called<'_> {
+    /// Whether a save through an old handle has come back to a name that has the same bytes. The two
+    /// then show as one file, which may have the number and the time of either.
+    pub(super) fn merges_on_revival(&self) -> bool {
+        let Call::Save(save) = self.call else { return false };
+        let equal =
+            |tree: &Tree| tree.nodes().filter(|node| node.item.body == Body::File(save.content)).count();
+        self.before.node(save.ino).is_none()
+            && equal(self.before) > 0
+            && equal(self.before) == equal(self.after)
+    }
+
     /// A save through the handle of a file that another site has replaced or deleted brings it back,
     /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
     pub(super) fn revive(&self, inodes: &mut Inodes, ino: Ino) -> Result<(), CallError> {
@@ -73,8 +86,9 @@ impl Called<'_> {
             }
         }
         let Some(old) = holder else { return Ok(()) };
-        let seen =
-            self.past.read.contains(&(basis, old.item.body.clone())) || shown[&written].body == old.item.body;
+        let known = |version: &Seen| *version == basis || version.version.origin.site == self.site;
+        let seen = shown[&written].body == old.item.body
+            || self.past.read.iter().any(|(version, body)| *body == old.item.body && known(version));
         ensure!(
             seen || old.item.author == self.site,
             Posix,

@@ -42,8 +42,9 @@ impl Tree<'_> {
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
         let ino = Local { tree: self, journal, uid, follows: BTreeSet::new() }.dispatch(call)?;
-        // Sealing may have let another site's delete through, which leaves nothing to return.
-        Ok(ino.and_then(|ino| self.view().stat(ino).ok()))
+        // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
+        // file with an older number. The caller needs its own, which alone is sure to end its hold.
+        Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))
     }
 }
 
