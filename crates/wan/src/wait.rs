@@ -133,9 +133,14 @@ impl Wan {
         let (mut incoming, mut outgoing) = block_in_place(|| {
             let rows = self.0.site.view();
             let view = rows.tree();
-            let incoming: Vec<_> = view.wants(None).map(|want| want.seen).filter(theirs).collect();
+            // One of their versions may lie under another site's, and is then sent only as that.
+            let theirs_in = |newest: Seen| match theirs(&newest) {
+                true => vec![newest],
+                false => view.superseded(newest.object).filter(theirs).collect(),
+            };
+            let incoming: Vec<_> = view.wants(None).map(|want| want.seen).flat_map(theirs_in).collect();
             let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
-            (incoming, unstored.filter(theirs).collect::<Vec<_>>())
+            (incoming, unstored.flat_map(theirs_in).collect::<Vec<_>>())
         });
         self.until(progress, |rows| {
             // Stopping at the first that is missing keeps each look cheap, with a million files to come.

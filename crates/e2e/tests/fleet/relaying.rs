@@ -31,6 +31,25 @@ fn offices_keep_sharing_through_a_relay_while_the_primary_is_away() {
 }
 
 #[test]
+fn wait_is_not_satisfied_by_another_sites_version_that_has_not_arrived_either() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen", "oslo", "skarv"]);
+    lab.reshape("bergen", Link::new(0.5, 20, 0.0)).unwrap();
+    fs::write(lab.mount("skarv").join("model"), noise(1, 20 << 20)).unwrap();
+    lab.wait("oslo", &["--site", "skarv", "--readable"], PATIENCE).unwrap();
+    fs::write(lab.mount("oslo").join("model"), noise(2, 21 << 20)).unwrap();
+    hawser_e2e::eventually("both entries", || lab.status("bergen").unwrap().incoming_bytes == 21 << 20);
+    let wait = ["wait", "--site", "skarv", "--readable", "--timeout", "10"];
+    assert_refused(lab.hawser("bergen", &wait).unwrap(), "timed out");
+
+    lab.reshape("bergen", Link::UNSHAPED).unwrap();
+    lab.wait("bergen", &wait[1..4], PATIENCE).unwrap();
+    assert!(lab.mount("bergen").join("model").exists());
+}
+
+#[test]
 fn wait_reaches_along_a_chain_of_sites() {
     if !privileged() {
         return;
