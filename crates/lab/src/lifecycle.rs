@@ -44,7 +44,7 @@ impl Lab {
             }
             let mut serve = self.hawser_command(node, None)?;
             serve.args(["serve", "--data"]).arg(node.disk.data()).arg("--mount").arg(&node.mount);
-            serve.args(&self.options.serve_args);
+            serve.args(&self.options.serve_args).args(&self.topology.sites[node.site].serve_args);
             node.spawn(serve, &self.launcher)?;
         }
         Ok(())

@@ -43,6 +43,9 @@ pub struct Site {
     pub link: Link,
     /// Give each node its own ext4 file system of this size.
     pub disk_mib: Option<u64>,
+    /// Further arguments for `hawser serve` at this site alone.
+    #[serde(default)]
+    pub serve_args: Vec<String>,
 }
 
 /// A site's wide-area link. A pair of sites sees the larger round trip and the larger loss.
@@ -111,7 +114,14 @@ impl Topology {
 impl Site {
     /// A site of one node, on an unshaped link.
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), nodes: 1, spares: 0, link: Link::UNSHAPED, disk_mib: None }
+        Self {
+            name: name.into(),
+            nodes: 1,
+            spares: 0,
+            link: Link::UNSHAPED,
+            disk_mib: None,
+            serve_args: vec![],
+        }
     }
 
     /// Sets the number of nodes.

@@ -1,4 +1,4 @@
-//! What edits of small files and of real files cost on the wire, beside the floor for the same change.
+//! What edits of small files and of real files cost on the wire.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Where `scripts/install-bench-tools` unpacked the real files.
     #[arg(long, default_value = "target/bench-data")]
     data: PathBuf,
+    /// Works out the floor for each change instead of sending it. That takes minutes.
+    #[arg(long)]
+    floor: bool,
 }
 
 /// A tree before and after some work.
@@ -63,21 +66,35 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         case("3 lines of each STEP model, inside a zip", &zip(&steps)?, zip(&edited_steps)?),
         case("3 lines of one mesh, inside a zip of all", &zip(&meshes)?, zip(&one_edited)?),
     ];
-    // Each has a fleet of its own, so that none finds its bytes left over from another.
-    each_at_once(&cases, |case| case.measure(run))?.iter().for_each(|line| println!("{line}"));
+    let results = each_at_once(&cases, |case| if arguments.floor { case.floor() } else { case.send(run) })?;
+    for (case, result) in cases.iter().zip(results) {
+        let size: usize = case.changed().map(|(_, bytes)| bytes.len()).sum();
+        println!("{}: {} files of {size} bytes, {result}", case.name, case.changed().count());
+    }
     Ok(())
 }
 
 impl Case {
-    fn measure(&self, run: &Run) -> Result<String> {
+    fn changed(&self) -> impl Iterator<Item = (&PathBuf, &Vec<u8>)> {
+        self.after.iter().filter(|&(path, new)| self.before.get(path) != Some(new))
+    }
+
+    fn floor(&self) -> Result<String> {
+        let old = |path| self.before.get(path).cloned().unwrap_or_default();
+        let changes = self.changed().map(|(path, new)| Change { old: old(path), new: new.clone() });
+        Ok(format!("floor {}", floor::compressed_bytes(changes)?))
+    }
+
+    /// Uses a fleet of its own, so that no bytes are left over from another case. The work is done
+    /// offline and counted from the link's return, so the case in which nothing changes is the overhead.
+    fn send(&self, run: &Run) -> Result<String> {
         let bed = Testbed::start_in_port(run, firm(1, 1, 2.0))?;
         let root = bed.root(SHORE);
         files::write_all(&root, &self.before)?;
         bed.leave_port()?;
 
-        let changed = || self.after.iter().filter(|&(path, new)| self.before.get(path) != Some(new));
         bed.lab.cut(VESSEL)?;
-        for (path, bytes) in changed() {
+        for (path, bytes) in self.changed() {
             fs::create_dir_all(root.join(path).parent().expect("it is under the root"))?;
             Program::Atomic.save(&root.join(path), bytes, 0..bytes.len())?;
         }
@@ -85,14 +102,7 @@ impl Case {
         gone.try_for_each(|path| fs::remove_file(root.join(path)))?;
         let cost = bed.cost(|| bed.heal().and_then(|()| bed.deliver(SHORE)))?;
         files::check_all(&bed.root(VESSEL), &self.after)?;
-
-        let old = |path| self.before.get(path).cloned().unwrap_or_default();
-        let floor = floor::compressed_bytes(
-            changed().map(|(path, new)| Change { old: old(path), new: new.clone() }),
-        )?;
-        let (count, size) = (changed().count(), changed().map(|(_, bytes)| bytes.len()).sum::<usize>());
-        let (name, wire, seconds) = (self.name, cost.wire_bytes, cost.seconds);
-        Ok(format!("{name}: {count} files of {size} bytes, floor {floor}, wire {wire}, {seconds:.1} s"))
+        Ok(format!("wire {}, {:.1} s", cost.wire_bytes, cost.seconds))
     }
 }
 

@@ -1,6 +1,7 @@
 //! How well the links are spent: only what changed, most urgent first, each byte once.
 //! `docs/performance.md` has the figures.
 
+mod cap;
 mod churn;
 mod edits;
 mod freshness;
@@ -36,6 +37,8 @@ pub enum Benchmark {
     Relay(relay::Arguments),
     /// What a vessel's link carries when nothing changes, and when it reconnects.
     Idle(idle::Arguments),
+    /// Whether a vessel keeps to the rate that it is given, in both directions.
+    Cap,
 }
 
 impl Benchmark {
@@ -49,6 +52,7 @@ impl Benchmark {
             Self::Throughput(arguments) => throughput::run(run, arguments),
             Self::Relay(arguments) => relay::run(run, arguments),
             Self::Idle(arguments) => idle::run(run, arguments),
+            Self::Cap => cap::run(run),
         }
     }
 }

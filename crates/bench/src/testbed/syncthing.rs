@@ -6,6 +6,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hawser_lab::Lab;
@@ -17,6 +18,8 @@ use crate::measure::poll;
 /// Its API, on each site's own loopback interface.
 const API_PORT: u16 = 8384;
 const API_KEY: &str = "benchmark";
+
+const STARTING: Duration = Duration::from_secs(60);
 
 const OPTIONS: &str = "
     <listenAddress>tcp://0.0.0.0:22000</listenAddress>
@@ -52,7 +55,7 @@ impl Syncthing {
         let this = Self { devices };
         at_each_site(lab, |site| {
             fs::write(home(lab, site).join("config.xml"), this.config(lab, site))?;
-            let serve = ["serve", "--no-browser", "--no-restart", "--no-upgrade"];
+            let serve = ["serve", "--no-browser", "--no-upgrade"];
             start_daemon(lab, site, syncthing(site, &serve))?;
             await_port(lab, site, API_PORT)
         })?;
@@ -62,7 +65,11 @@ impl Syncthing {
     fn config(&self, lab: &Lab, site: &str) -> String {
         let (mut sharers, mut devices) = (String::new(), String::new());
         for (peer, id) in &self.devices {
-            let address = format!("<address>tcp://{}:22000</address>", lab.address(peer).ip());
+            // If both ends of a pair dial at once they can collide, and then wait for minutes.
+            let dials = peer.as_str() < site;
+            let address =
+                if dials { format!("tcp://{}:22000", lab.address(peer).ip()) } else { "dynamic".into() };
+            let address = format!("<address>{address}</address>");
             sharers += &format!(r#"<device id="{id}"/>"#);
             devices += &format!(r#"<device id="{id}" name="{peer}" compression="always">{address}</device>"#);
         }
@@ -83,7 +90,9 @@ impl Syncthing {
     fn is_complete(&self, lab: &Lab, site: &str) -> Result<bool> {
         let connections = ask(lab, site, "GET system/connections", "")?;
         for (peer, id) in &self.devices {
-            let needs = ask(lab, site, &format!("GET db/completion?folder=tree&device={id}"), "")?;
+            // It refuses while the folder starts.
+            let needs =
+                ask(lab, site, &format!("GET db/completion?folder=tree&device={id}"), "").unwrap_or_default();
             let connected = peer == site || connections["connections"][id]["connected"] == true;
             if !connected || needs["needItems"] != 0 || needs["needDeletes"] != 0 {
                 return Ok(false);
@@ -111,8 +120,14 @@ impl Driver for Syncthing {
     }
 
     fn reconnect(&self, lab: &Lab) -> Result<()> {
-        at_each_site(lab, |site| ask(lab, site, "POST system/pause", "").map(drop))?;
-        at_each_site(lab, |site| ask(lab, site, "POST system/resume", "").map(drop))
+        // A restart, because it holds back from dialling a peer whose connections keep ending.
+        at_each_site(lab, |site| {
+            let started = || anyhow::Ok(ask(lab, site, "GET system/status", "")?["startTime"].clone());
+            let before = started()?;
+            ask(lab, site, "POST system/restart", "")?;
+            let restarted = || Ok(started().is_ok_and(|now: Value| now != before));
+            poll(STARTING, restarted)?.map(drop).context("Syncthing did not restart")
+        })
     }
 }
 
@@ -123,7 +138,7 @@ fn home(lab: &Lab, site: &str) -> PathBuf {
 /// It refuses for a moment while the folder starts.
 fn scan(lab: &Lab, site: &str) -> Result<()> {
     let scan = || ask(lab, site, "POST db/scan?folder=tree", "").map(drop);
-    poll(std::time::Duration::from_secs(20), || Ok(scan().is_ok()))?.map_or_else(scan, |_| Ok(()))
+    poll(STARTING, || Ok(scan().is_ok()))?.map_or_else(scan, |_| Ok(()))
 }
 
 /// One call of its REST API. `request` is a method and a path.
