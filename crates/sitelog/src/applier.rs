@@ -229,6 +229,12 @@ impl Machine {
         Self { applier: Arc::new(Mutex::new(Some(applier))), progress: progress_watch, index: index_watch }
     }
 
+    /// The applied members. Use this rather than a borrow of `progress`: a second borrow while one
+    /// is held deadlocks with the applier, if that has come to write in between.
+    pub fn members(&self) -> Arc<Members> {
+        self.progress.borrow().members.clone()
+    }
+
     async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Option<Applier>) -> io::Result<T> + Send + 'static,

@@ -34,7 +34,7 @@ impl Ticket {
 
 impl Node {
     pub async fn handle(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
-        if self.machine.progress.borrow().members.removed.contains(&from) {
+        if self.machine.members().removed.contains(&from) {
             return Some(Response::Removed);
         }
         let from_voter = match &request {

@@ -57,7 +57,7 @@ impl Node {
     /// Takes one step on the leader, and answers only once nothing is left to do.
     pub async fn change(self: Arc<Self>, raft: Raft, from: u64, change: Change) -> Option<Response> {
         let _changing = self.changing.try_lock().ok()?;
-        let members = self.machine.progress.borrow().members.clone();
+        let members = self.machine.members();
         let roster = &members.roster;
         let settled = self.is_leading() && self.roster().log_id() == roster.log_id();
         let ([voters], true) = (&roster.get_joint_config()[..], settled) else { return None };

@@ -80,13 +80,13 @@ impl Node {
 
     /// The newest membership, committed or not.
     pub fn roster(&self) -> Roster {
-        let members = self.machine.progress.borrow().members.clone();
+        let members = self.machine.members();
         self.store.log().roster(&members.roster).clone()
     }
 
     /// Whether the site has no other node, not even one in an entry that is still uncommitted.
     pub fn is_alone(&self) -> bool {
-        let members = self.machine.progress.borrow().members.clone();
+        let members = self.machine.members();
         let only_me = |roster: &Roster| roster.nodes().map(|(id, _)| *id).eq([self.id()]);
         only_me(&members.roster)
             && self.store.log().roster(&members.roster).log_id() == members.roster.log_id()
@@ -97,7 +97,7 @@ impl Node {
         // First, because what follows is only as good as the standing that the node already had.
         let (standing, leader, ready) = (self.standing(), *self.leader.borrow(), *self.ready.borrow());
         let cold_from = self.link.peers.lock().cold_from;
-        let members = self.machine.progress.borrow().members.clone();
+        let members = self.machine.members();
         let log = self.store.log();
         Report {
             run: self.run,
@@ -118,7 +118,7 @@ impl Node {
 
     /// The address of every other node that this one knows of, or has been told of.
     pub fn contacts(&self) -> BTreeMap<u64, Member> {
-        let (members, roster) = (self.machine.progress.borrow().members.clone(), self.roster());
+        let (members, roster) = (self.machine.members(), self.roster());
         let mut contacts = self.config.seeds.clone();
         let peers = self.link.peers.lock();
         for report in peers.reports().values() {

@@ -44,7 +44,7 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
                 probes.spawn(probe(node.clone(), contact));
             }
         }
-        let removed = node.machine.progress.borrow().members.removed.contains(&node.id());
+        let removed = node.machine.members().removed.contains(&node.id());
         if removed && !node.is_leading() {
             node.stop(Stopped::Removed);
         }
