@@ -61,3 +61,9 @@ bytes. The machine was shared and busy (load 16 on 32 cores), so take them as or
 
 Alone, a submit took 0.32 ms and a barrier 150 ns. After each of eight kills of the leader, a follower's next submit
 returned in 0.76 to 0.99 s.
+
+## A deadlock
+
+The promise checker found a leader that hung for good. One statement borrowed the applier's `watch` channel twice. Such a borrow is a
+read lock, and a waiting writer shuts out the second. Two milliseconds of sleep between the two made an ordinary test hang. There is
+no regression test, since the window is otherwise microseconds; the members are now handed out by a function that lets go first.
