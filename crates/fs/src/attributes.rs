@@ -188,6 +188,9 @@ impl FileSystem {
                 }
                 (item.atime, item.ctime) = (atime.unwrap_or(item.atime), now());
             }
+            // As on a local disk, the call counts as made just before the file went.
+            (Err(CallError::NotFound), None) if site.view().tree().was_unlinked(ino) => {}
+            // Another site replaced it since the lookup. The kernel tries once more, on the new version.
             (Err(CallError::NotFound), None) => return Err(Errno::STALE),
             (Err(error), _) => return Err(error.errno()),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Seen, Time};
+use hawser_model::{Body, Content, Name, Seen, Time};
 use hawser_site::{Family, Position, Site, View};
 use hawser_tree::{At, Ino, Item};
 use tokio::sync::{Mutex, RwLock};
@@ -34,6 +34,8 @@ pub(crate) struct State {
     pub item: Item,
     /// False once it has been unlinked, or another site has replaced it. Its handles then keep `item`.
     pub shown: bool,
+    /// What it was called when it was last opened.
+    pub name: Option<Name>,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
@@ -97,6 +99,7 @@ impl OpenFile {
         let state = State {
             item,
             shown: true,
+            name: None,
             position,
             _pin,
             made_at: None,

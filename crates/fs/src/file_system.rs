@@ -58,7 +58,7 @@ impl FileSystem {
     pub fn new(site: Site) -> Self {
         let files = OpenFiles::new();
         let mut tasks = JoinSet::new();
-        tasks.spawn(mark_unlinked_files(site.clone(), files.clone()));
+        tasks.spawn(follow_open_files(site.clone(), files.clone()));
         Self(Arc::new(Shared {
             staging: StagingSpace::new(site.content().clone()),
             site,
@@ -100,16 +100,20 @@ impl FileSystem {
     }
 }
 
-/// Spares the site the bytes of temporary files. A missed event costs only that: the save is refused.
-async fn mark_unlinked_files(site: Site, files: OpenFiles) {
+/// Keeps idle handles up to date, so that if another site replaces their file they are left with its
+/// last version here. Also spares the site the bytes of files that have been unlinked. No answer
+/// depends on it: every call catches up by itself.
+async fn follow_open_files(site: Site, files: OpenFiles) {
     let mut changes = site.changes();
     loop {
         let Change::Applied(applied) = changes.next().await else { continue };
         for (_, event) in &applied.events {
-            if let Event::Unlinked(ino) = event
-                && let Some(file) = files.get(*ino)
-            {
+            let (Event::Inode(ino) | Event::Unlinked(ino)) = event else { continue };
+            let Some(file) = files.get(*ino) else { continue };
+            if matches!(event, Event::Unlinked(_)) {
                 file.mark_unlinked();
+            } else if let Ok(mut state) = file.state.try_lock() {
+                state.observe(&site, &site.view());
             }
         }
     }

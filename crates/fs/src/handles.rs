@@ -130,6 +130,7 @@ impl FileSystem {
         let mut basis = None;
         if let Some(at) = view.locate(ino) {
             let name = NameKey::new(view.genesis().names, &at);
+            state.name = Some(at.name);
             let mut editors = self.0.editors.lock();
             if access.read && !access.truncate {
                 editors.saw(process, name, state.item.seen);

@@ -20,6 +20,7 @@ mod names;
 mod open_files;
 mod process;
 mod recent;
+mod recovery;
 mod save;
 mod stage;
 

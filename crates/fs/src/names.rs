@@ -16,6 +16,7 @@ fn at(dir: Ino, name: &[u8]) -> Result<At> {
 
 /// About what a new name adds to the metadata.
 const NAME_BYTES: u64 = 4096;
+
 /// The caller's other groups are not known here, so a stranger needs both the group's and others' bits.
 fn surely_may_open(caller: Caller, file: &Metadata, access: Access) -> bool {
     let granted = match caller {
@@ -70,6 +71,7 @@ impl FileSystem {
         let _turn = file.turn.lock().await;
         let mut state = file.state.lock().await;
         state.observe(site, &site.view());
+        state.name = Name::new(name).ok();
         // Creating a file writes it, whatever the handle may do later.
         let handle =
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, None);
@@ -105,6 +107,7 @@ impl FileSystem {
                 Ok(file) if surely_may_open(caller, &file, access) => {
                     return self.open(caller, file.ino, access).await;
                 }
+                Ok(file) if file.kind == Kind::Directory => return Err(Errno::ISDIR),
                 Ok(_) => return Err(Errno::STALE),
                 Err(Errno::NOENT) => {}
                 Err(error) => return Err(error),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use hawser_content::Saved;
-use hawser_model::{Attrs, Body, Content, Name};
+use hawser_model::{Body, Content};
 use hawser_site::{Family, Lock, LockLost, Mode};
-use hawser_tree::{At, Call, CallError, Ino, Item, Save};
+use hawser_tree::{Call, CallError, Ino, Item, Save};
 use tokio::sync::MutexGuard;
 
 use crate::editors::NameKey;
@@ -14,9 +14,6 @@ use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
 use crate::stage::Stage;
 use crate::{Errno, FileSystem, Result};
-
-/// The directory, in the root, for saves to files that the site has forgotten.
-const RECOVERED: &str = "Recovered";
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
 const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
@@ -168,32 +165,6 @@ impl FileSystem {
             Err(CallError::Forgotten) => self.recover(unsaved.uid, state, save).await,
             result => result,
         })
-    }
-
-    /// Makes a new file of a save to one that stayed open until the site had forgotten it.
-    async fn recover(&self, uid: u32, state: &State, save: Save) -> Result<Option<Item>, CallError> {
-        let lost = &state.item;
-        let name = |text: String| Name::new(text).expect("it is short, and has no slash");
-        let create = |at, body, attrs, held_by| {
-            self.0.site.call(uid, Call::Create { at, body, attrs, held_by, basis: None })
-        };
-        if let Some(at) = state.made_at.clone()
-            && let made @ Ok(_) = create(at, Body::File(save.content), lost.attrs.clone(), save.held_by).await
-        {
-            return made;
-        }
-        let at = At { dir: Ino::ROOT, name: name(RECOVERED.to_owned()) };
-        let dir = match create(at.clone(), Body::Directory, Attrs::new(0o1777, 0, 0), None).await {
-            Err(CallError::Exists) => self.0.site.view().tree().lookup(at.dir, &at.name).map(Some),
-            made => made,
-        };
-        let dir = dir.ok().flatten().filter(|dir| dir.body.is_directory()).map_or(Ino::ROOT, |dir| dir.ino);
-        let node = self.0.site.node();
-        let at = At { dir, name: name(format!("{} {node}", lost.seen.version)) };
-        tracing::warn!("a file that had long been replaced was saved; it is now {RECOVERED}/{}", at.name);
-        // The directories that kept others from reading it are gone.
-        let attrs = Attrs::new(lost.attrs.mode & 0o700, lost.attrs.uid, lost.attrs.gid);
-        create(at, Body::File(save.content), attrs, save.held_by).await
     }
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {

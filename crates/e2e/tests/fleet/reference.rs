@@ -5,13 +5,15 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use hawser_e2e::{Site, Topology, converge, fleet, privileged};
+use hawser_e2e::{PATIENCE, Site, Topology, converge, fleet, fleet_of, privileged, sh};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 const HANDLES: usize = 4;
+/// Stands for the error number of a call on a handle that the test has not opened.
+const NOT_OPEN: i32 = 0;
 
 /// A tree, and the files that the test has open in it.
 struct Subject {
@@ -37,7 +39,7 @@ impl Subject {
         let (slot, offset) = (rng.random_range(0..HANDLES), rng.random_range(0..150_000));
         let mut data = vec![0; *[3, 5000, 70_000].choose(&mut rng).unwrap()];
         rng.fill(&mut data[..]);
-        let handle = self.handles[slot].as_ref().ok_or(io::Error::from_raw_os_error(0));
+        let handle = self.handles[slot].as_ref().ok_or(io::Error::from_raw_os_error(NOT_OPEN));
         let done = |result: io::Result<()>| result.map(|()| Vec::new());
         let rename = |flags| done(renameat_with(CWD, &path, CWD, &other, flags).map_err(Into::into));
 
@@ -131,4 +133,57 @@ fn random_calls_on_any_node_do_what_they_do_on_a_local_disk_and_another_site_agr
     converge(&lab);
     assert_eq!(describe(&lab.mount("bergen")), describe(local.path()));
     assert!(lab.conflicts("bergen").unwrap().is_empty());
+}
+
+#[test]
+fn random_calls_on_all_nodes_at_once_fail_only_as_they_could_on_a_local_disk() {
+    use libc::{EEXIST, EINVAL, EISDIR, ELOOP, ENOENT, ENOTDIR, ENOTEMPTY};
+    const CALLS: u64 = 1500;
+    const EXPLICABLE: [i32; 8] = [NOT_OPEN, EEXIST, EINVAL, EISDIR, ELOOP, ENOENT, ENOTDIR, ENOTEMPTY];
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site::new("skarv").nodes(3)]));
+    let program = |index: u64, node: &str| {
+        let mut subject = Subject::new(lab.mount(node));
+        let steps = (index * CALLS..(index + 1) * CALLS).map(|seed| subject.step(seed));
+        let strange = steps.filter_map(|(call, result)| Some((call, result.err()?)));
+        let strange = strange.filter(|(_, errno)| !errno.is_some_and(|errno| EXPLICABLE.contains(&errno)));
+        // See `docs/semantics.md`: these can lose the same race twice.
+        let may_be_stale =
+            |call: &str| ["chmod", "open", "write whole"].iter().any(|name| call.starts_with(name));
+        let strange = strange.filter(|(call, errno)| !(*errno == Some(libc::ESTALE) && may_be_stale(call)));
+        strange.map(|(call, errno)| format!("{node}: {call}: {errno:?}")).collect::<Vec<_>>()
+    };
+    let strange: Vec<String> = std::thread::scope(|scope| {
+        let nodes = ["bergen-1", "bergen-1", "skarv-1", "skarv-1", "skarv-2", "skarv-3"];
+        let programs = (0..).zip(nodes).map(|(index, node)| scope.spawn(move || program(index, node)));
+        programs.collect::<Vec<_>>().into_iter().flat_map(|program| program.join().unwrap()).collect()
+    });
+    assert!(strange.is_empty(), "{strange:#?}");
+    converge(&lab);
+}
+
+#[test]
+fn a_directory_that_another_site_moved_can_be_used_under_its_new_path_at_once() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen", "skarv"]);
+    let here = |path| lab.mount("skarv").join(path);
+    sh(here(""), "mkdir -p old/hull/deck new outer/inner; echo plan > old/hull/deck/plan");
+    let (held, number) =
+        (File::open(here("old/hull")).unwrap(), here("old/hull/deck").metadata().unwrap().ino());
+    lab.settle(PATIENCE).unwrap();
+    sh(lab.mount("bergen"), "mv old/hull new; mv outer/inner .; mv outer inner");
+    lab.settle(PATIENCE).unwrap();
+
+    // Unlike `mv`, which looks first, this meets the directory while the kernel holds its rename lock.
+    fs::rename(here("new/hull"), here("hull")).unwrap();
+    assert_eq!(here("hull/deck").metadata().unwrap().ino(), number);
+    assert_eq!(held.metadata().unwrap().ino(), here("hull").metadata().unwrap().ino());
+    assert_eq!(
+        sh(here("hull/deck"), "mv ../../hull ../../inner/outer; cat plan ../../../outer/hull/deck/plan"),
+        "plan\nplan\n"
+    );
 }

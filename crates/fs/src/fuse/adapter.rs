@@ -9,21 +9,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
+    FallocateFlags, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
     LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
     ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
     XattrFlags,
 };
-use hawser_model::{Body, MAX_NAME_BYTES};
+use hawser_model::{Body, Kind, MAX_NAME_BYTES};
 use hawser_site::Family;
-use hawser_tree::{Ino, RenameMode};
+use hawser_tree::RenameMode;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::cache::KernelCache;
 use super::calls::Nature::{Change, Closing, LockWait, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno};
+use super::node_ids::{Directories, Place, ino, is_second};
 use crate::{Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
 /// The timeout of every name, and of attributes that the [`KernelCache`] has not lent.
@@ -49,6 +51,7 @@ pub(super) struct Adapter {
     pub fs: FileSystem,
     pub calls: Calls,
     pub cache: Arc<KernelCache>,
+    pub directories: Arc<Mutex<Directories>>,
     pub ended: watch::Sender<bool>,
 }
 
@@ -98,8 +101,11 @@ impl Adapter {
         reply: ReplyEntry,
     ) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let work = async move { fs.make(caller, Ino(parent.0), &name, body?, mode).await };
-        self.run(req, Change, work, reply, entry)
+        let (directories, place) = (self.directories.clone(), (parent, name.clone()));
+        let work = async move { fs.make(caller, ino(parent), &name, body?, mode).await };
+        self.run(req, Change, work, reply, move |reply, made| {
+            reply.entry(&TTL, &entry(&directories, place, &made), GENERATION)
+        })
     }
 
     /// Closes a handle that the kernel never heard of, because its open was interrupted.
@@ -111,7 +117,7 @@ impl Adapter {
     fn lock(
         &self,
         req: &Request,
-        ino: INodeNo,
+        id: INodeNo,
         lock: LockRequest,
         kind: LockType,
         wait: bool,
@@ -125,7 +131,7 @@ impl Adapter {
         let cache = self.cache.clone();
         let drop_cache_and_answer = move |reply: ReplyEmpty| {
             // It waits for reads and write-backs in progress, so not on a thread that serves those.
-            drop(tokio::task::spawn_blocking(move || match cache.notifier.wait().inval_inode(ino, 0, 0) {
+            drop(tokio::task::spawn_blocking(move || match cache.notifier.wait().inval_inode(id, 0, 0) {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(error.into()),
             }))
@@ -142,8 +148,15 @@ fn done(reply: ReplyEmpty, (): ()) {
     reply.ok()
 }
 
-fn entry(reply: ReplyEntry, metadata: Metadata) {
-    reply.entry(&TTL, &attr(&metadata), GENERATION)
+/// What introduces an inode to the kernel. Here, and only here, the inode number is the node id.
+fn entry(directories: &Mutex<Directories>, place: Place, metadata: &Metadata) -> FileAttr {
+    match metadata.kind {
+        Kind::Directory => FileAttr { ino: directories.lock().id_for(metadata.ino, place), ..attr(metadata) },
+        _ => {
+            directories.lock().none_at(&place);
+            attr(metadata)
+        }
+    }
 }
 
 fn attributes(reply: ReplyAttr, metadata: Metadata) {
@@ -177,35 +190,46 @@ impl fuser::Filesystem for Adapter {
 
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (fs, name) = (self.fs.clone(), bytes(name));
-        let work = async move { fs.lookup(Ino(parent.0), &name).await };
+        let (directories, place) = (self.directories.clone(), (parent, name.clone()));
+        let work = async move { fs.lookup(ino(parent), &name).await };
         let (cache, reading) = (self.cache.clone(), self.cache.begin());
-        self.run(req, Query, work, reply, move |reply, metadata| {
-            reply.entry_with_ttls(
-                &cache.lend_again(metadata.ino, reading),
-                &TTL,
-                &attr(&metadata),
-                GENERATION,
-            )
+        self.calls.run(req.request_id(), Query, work, drop, move |found| match found {
+            Ok(metadata) => {
+                let entry = entry(&directories, place, &metadata);
+                // Under a second id nothing is lent, so `stat` asks again and gets the true inode number.
+                let ttl = if is_second(entry.ino) { TTL } else { cache.lend_again(metadata.ino, reading) };
+                reply.entry_with_ttls(&ttl, &TTL, &entry, GENERATION)
+            }
+            Err(error) => {
+                if error != Errno::INTR {
+                    directories.lock().none_at(&place);
+                }
+                reply.fail(error)
+            }
         })
     }
 
-    fn forget(&self, _: &Request, ino: INodeNo, _: u64) {
-        self.cache.forget(Ino(ino.0))
+    fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
+        self.directories.lock().forget(id, lookups);
+        if !is_second(id) {
+            self.cache.forget(ino(id))
+        }
     }
 
-    fn getattr(&self, req: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let fs = self.fs.clone();
-        let work = async move { fs.metadata(Ino(ino.0)).await };
+        let work = async move { fs.metadata(ino(id)).await };
         let (cache, reading) = (self.cache.clone(), self.cache.begin());
         self.run(req, Query, work, reply, move |reply, metadata| {
-            reply.attr(&cache.lend(metadata.ino, reading), &attr(&metadata))
+            let ttl = if is_second(id) { TTL } else { cache.lend(metadata.ino, reading) };
+            reply.attr(&ttl, &attr(&metadata))
         })
     }
 
     fn setattr(
         &self,
         req: &Request,
-        ino: INodeNo,
+        id: INodeNo,
         changes: SetAttr,
         fh: Option<FileHandle>,
         drop_set_id: bool,
@@ -214,13 +238,13 @@ impl fuser::Filesystem for Adapter {
         let (caller, changes) = (caller(req), convert::changes(&changes, drop_set_id));
         let handle = fh.map(|fh| HandleId(fh.0));
         let fs = self.fs.clone();
-        let work = async move { fs.set_metadata(caller, Ino(ino.0), handle, changes).await };
+        let work = async move { fs.set_metadata(caller, ino(id), handle, changes).await };
         self.run(req, Change, work, reply, attributes)
     }
 
-    fn readlink(&self, req: &Request, ino: INodeNo, reply: ReplyData) {
+    fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
         let fs = self.fs.clone();
-        let work = async move { fs.read_link(Ino(ino.0)).await };
+        let work = async move { fs.read_link(ino(id)).await };
         self.run(req, Query, work, reply, move |reply, target| reply.data(&target))
     }
 
@@ -269,14 +293,19 @@ impl fuser::Filesystem for Adapter {
 
     fn unlink(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let work = async move { fs.unlink(caller, Ino(parent.0), &name).await };
+        let work = async move { fs.unlink(caller, ino(parent), &name).await };
         self.run(req, Change, work, reply, done)
     }
 
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let work = async move { fs.remove_dir(caller, Ino(parent.0), &name).await };
-        self.run(req, Change, work, reply, move |reply, ()| reply.ok())
+        let directories = self.directories.clone();
+        let removed = directories.lock().at(&(parent, name.clone()));
+        let work = async move { fs.remove_dir(caller, ino(parent), &name).await };
+        self.run(req, Change, work, reply, move |reply, ()| {
+            directories.lock().put(removed, None);
+            reply.ok()
+        })
     }
 
     fn rename(
@@ -296,10 +325,18 @@ impl fuser::Filesystem for Adapter {
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
             _ => return reply.error(fuser::Errno::EINVAL),
         };
-        let (fs, caller, from, to) =
-            (self.fs.clone(), caller(req), (Ino(parent.0), bytes(name)), (Ino(to.0), bytes(to_name)));
-        let work = async move { fs.rename(caller, (from.0, &from.1), (to.0, &to.1), mode).await };
-        self.run(req, Change, work, reply, done)
+        let (fs, caller, directories) = (self.fs.clone(), caller(req), self.directories.clone());
+        let (from, to) = ((parent, bytes(name)), (to, bytes(to_name)));
+        let [moved, displaced] = [&from, &to].map(|place| directories.lock().at(place));
+        let work = async move {
+            fs.rename(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode).await?;
+            Ok((from, to))
+        };
+        self.run(req, Change, work, reply, move |reply, (from, to)| {
+            directories.lock().put(displaced, (mode == RenameMode::Exchange).then_some(from));
+            directories.lock().put(moved, Some(to));
+            reply.ok()
+        })
     }
 
     /// `EPERM` is how Linux says that a file system has no hard links. Git then renames instead.
@@ -324,8 +361,8 @@ impl fuser::Filesystem for Adapter {
         let access = convert::access(flags, drop_set_id);
         let work = async move {
             match flags.0 & libc::O_EXCL {
-                0 => fs.create_or_open(caller, Ino(parent.0), &name, mode.bits(), access).await,
-                _ => fs.create(caller, Ino(parent.0), &name, mode.bits(), access).await,
+                0 => fs.create_or_open(caller, ino(parent), &name, mode.bits(), access).await,
+                _ => fs.create(caller, ino(parent), &name, mode.bits(), access).await,
             }
         };
         let answer = move |result: Result<Opened>| match result {
@@ -338,9 +375,9 @@ impl fuser::Filesystem for Adapter {
         self.calls.run(req.request_id(), Change, work, self.discard(), answer)
     }
 
-    fn open(&self, req: &Request, ino: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+    fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
-        let work = async move { fs.open(caller, Ino(ino.0), access).await };
+        let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
         self.run(req, Query, work, reply, move |reply, opened| {
             reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access))
@@ -450,8 +487,8 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Closing, work, reply, done)
     }
 
-    fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.fs.open_dir(Ino(ino.0)).0), FopenFlags::empty())
+    fn opendir(&self, _: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(FileHandle(self.fs.open_dir(ino(id)).0), FopenFlags::empty())
     }
 
     fn readdir(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
@@ -480,7 +517,8 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Query, work, reply, move |mut reply, (page, found)| {
             for ((next, item), metadata) in page.items().zip(found) {
                 let name = OsStr::from_bytes(&item.name);
-                let full = match metadata {
+                // Directories are left to lookups, which choose their node ids.
+                let full = match metadata.filter(|metadata| metadata.kind != Kind::Directory) {
                     Some(metadata) => reply.add(next, name, &TTL, &attr(&metadata), GENERATION),
                     None => {
                         reply.add_without_attr(INodeNo(item.ino.0), next, convert::file_type(item.kind), name)
@@ -516,22 +554,22 @@ impl fuser::Filesystem for Adapter {
         }
     }
 
-    fn getxattr(&self, req: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+    fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let (fs, name) = (self.fs.clone(), bytes(name));
-        let work = async move { fs.xattr(Ino(ino.0), &name).await };
+        let work = async move { fs.xattr(ino(id), &name).await };
         self.run(req, Query, work, reply, move |reply, value| answer_xattr(&value, room, reply))
     }
 
-    fn listxattr(&self, req: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+    fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
         let (fs, caller) = (self.fs.clone(), caller(req));
-        let work = async move { fs.xattr_names(caller, Ino(ino.0)).await };
+        let work = async move { fs.xattr_names(caller, ino(id)).await };
         self.run(req, Query, work, reply, move |reply, names| answer_xattr(&names, room, reply))
     }
 
     fn setxattr(
         &self,
         req: &Request,
-        ino: INodeNo,
+        id: INodeNo,
         name: &OsStr,
         value: &[u8],
         flags: XattrFlags,
@@ -542,13 +580,13 @@ impl fuser::Filesystem for Adapter {
         let (caller, name, value) = (caller(req), bytes(name), value.to_vec());
         let must_exist = (!flags.is_empty()).then(|| flags.contains(XattrFlags::XATTR_REPLACE));
         let fs = self.fs.clone();
-        let work = async move { fs.set_xattr(caller, Ino(ino.0), name, Some(value), must_exist).await };
+        let work = async move { fs.set_xattr(caller, ino(id), name, Some(value), must_exist).await };
         self.run(req, Change, work, reply, done)
     }
 
-    fn removexattr(&self, req: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let work = async move { fs.set_xattr(caller, Ino(ino.0), name, None, Some(true)).await };
+        let work = async move { fs.set_xattr(caller, ino(id), name, None, Some(true)).await };
         self.run(req, Change, work, reply, done)
     }
 
@@ -584,7 +622,7 @@ impl fuser::Filesystem for Adapter {
     fn setlk(
         &self,
         req: &Request,
-        ino: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         owner: LockOwner,
         start: u64,
@@ -601,13 +639,13 @@ impl fuser::Filesystem for Adapter {
             pid,
             range: start..=end,
         };
-        self.lock(req, ino, lock, kind, wait, reply)
+        self.lock(req, id, lock, kind, wait, reply)
     }
 
     fn flock(
         &self,
         req: &Request,
-        ino: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         owner: LockOwner,
         kind: LockType,
@@ -622,6 +660,6 @@ impl fuser::Filesystem for Adapter {
             pid,
             range: 0..=u64::MAX,
         };
-        self.lock(req, ino, lock, kind, wait, reply)
+        self.lock(req, id, lock, kind, wait, reply)
     }
 }

@@ -4,6 +4,7 @@ mod adapter;
 mod cache;
 mod calls;
 mod convert;
+mod node_ids;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -78,8 +79,13 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let fs = FileSystem::new(site.clone());
     let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
-    let adapter =
-        Adapter { fs: fs.clone(), calls: Calls::new(site), cache: cache.clone(), ended: ended_sender };
+    let adapter = Adapter {
+        fs: fs.clone(),
+        calls: Calls::new(site),
+        cache: cache.clone(),
+        directories: Arc::default(),
+        ended: ended_sender,
+    };
     let mounting = spawn_blocking(move || {
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         clear_dead_mounts(&mountpoint)?;

@@ -1,4 +1,4 @@
-use hawser_fs::{Edit, Errno, Seek};
+use hawser_fs::{Edit, Errno, Seek, SetMetadata};
 use hawser_site::testing::Group;
 use hawser_tree::{Ino, RenameMode};
 use rand::{RngCore, SeedableRng};
@@ -88,12 +88,15 @@ async fn a_file_that_is_unlinked_or_replaced_lives_on_for_its_handles_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_open_that_loses_a_race_with_a_rename_gets_the_file_that_it_looked_up() {
+async fn a_call_that_loses_a_race_with_a_rename_gets_the_file_that_it_looked_up() {
     let (_group, [node]) = site().await;
     node.put("f", "old").await;
     node.put("new", "new").await;
     let ino = node.stat("f").await.ino;
     node.rename(USER, (Ino::ROOT, b"new"), (Ino::ROOT, b"f"), RenameMode::Replace).await.unwrap();
+    let chmod = SetMetadata { mode: Some(0o600), ..SetMetadata::default() };
+    node.set_metadata(USER, ino, None, chmod).await.unwrap();
+    assert_eq!(node.stat("f").await.mode, 0o644);
     assert_eq!(node.text(node.open(USER, ino, READ).await.unwrap().handle).await, "old");
 }
 

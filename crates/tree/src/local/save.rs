@@ -9,7 +9,7 @@ use crate::record::Record;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
-use crate::{CallError, Event, Ino, Save};
+use crate::{CallError, Event, Ino, Save, View};
 
 /// The most bytes of extended attributes that a call may give one file.
 const MAX_XATTR_BYTES: usize = 128 * 1024;
@@ -65,10 +65,7 @@ impl Local<'_, '_> {
     /// A save through a handle on a file that is no longer shown.
     fn save_unshown(&mut self, save: &Save) -> Result<(), CallError> {
         let view = self.tree.view();
-        require(
-            load(view.rows, Table::Unlinked, unlinked_key(save.ino)) != Some(save.ino),
-            CallError::Unlinked,
-        )?;
+        require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
         let basis = save.basis.filter(|_| save.ino <= view.header.last_ino).ok_or(CallError::Forgotten)?;
         let record = view.record(basis.object);
         let object =
@@ -205,6 +202,13 @@ fn saved(inode: Inode, save: &Save) -> Inode {
         Hold { saved: true, ..hold }
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
+}
+
+impl View<'_> {
+    /// Whether a call at this site has lately unlinked or replaced `ino`.
+    pub fn was_unlinked(&self, ino: Ino) -> bool {
+        load(self.rows, Table::Unlinked, unlinked_key(ino)) == Some(ino)
+    }
 }
 
 fn unlinked_key(ino: Ino) -> Key {

@@ -1,0 +1,136 @@
+//! The numbers by which the kernel knows inodes.
+//!
+//! A node id is the inode number, with two exceptions. The kernel keeps each directory under one
+//! parent. When a lookup finds it under another, because another node or site has moved it, the kernel
+//! moves it too if it can get two locks at once, and otherwise fails the call with `ESTALE`. Inside a
+//! `rename` it never can. So such a directory gets a second id, and the kernel takes it for a new one.
+//!
+//! So does a directory that the kernel takes for removed: it was the target of an `rmdir` or `rename`,
+//! and another node or site moved or revived it. The kernel would show it as empty for as long as it
+//! kept it.
+
+use std::collections::HashMap;
+
+use fuser::INodeNo;
+use hawser_tree::Ino;
+
+/// Inode numbers count up from 1 and stay far below this. The bits above tell ids of one inode apart.
+const INO_BITS: u32 = 48;
+
+/// The inode that the kernel means.
+pub(super) fn ino(id: INodeNo) -> Ino {
+    Ino(id.0 & ((1 << INO_BITS) - 1))
+}
+
+pub(super) fn is_second(id: INodeNo) -> bool {
+    id.0 != ino(id).0
+}
+
+/// A name in a directory, as the kernel knows them.
+pub(super) type Place = (INodeNo, Vec<u8>);
+
+/// Where the kernel has each directory. It holds those in the kernel's cache, and shrinks with that.
+#[derive(Default)]
+pub(super) struct Directories {
+    ids: HashMap<Ino, Vec<Known>>,
+    /// The directory that was the last answer for each name.
+    named: HashMap<Place, INodeNo>,
+}
+
+struct Known {
+    id: INodeNo,
+    /// It may have lost the name since, but not the parent. `None` once the kernel has removed it.
+    place: Option<Place>,
+    /// Answers with this id that the kernel has not yet forgotten.
+    lookups: u64,
+}
+
+impl Directories {
+    /// The id with which to tell the kernel that `dir` is at `place`.
+    pub fn id_for(&mut self, dir: Ino, place: Place) -> INodeNo {
+        let ids = self.ids.entry(dir).or_default();
+        let named = self.named.get(&place);
+        if let Some(known) = ids.iter_mut().find(|known| Some(&known.id) == named) {
+            known.lookups += 1;
+            return known.id;
+        }
+        // A new name under the same parent needs no locks.
+        let beside = ids.iter().find(|known| known.place.as_ref().is_some_and(|old| old.0 == place.0));
+        let mut all = (0..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
+        let unused = || all.find(|id| ids.iter().all(|known| known.id != *id));
+        let id = beside.map(|known| known.id).or_else(unused).unwrap_or(INodeNo(dir.0));
+        match ids.iter_mut().find(|known| known.id == id) {
+            Some(known) => known.lookups += 1,
+            None => ids.push(Known { id, place: None, lookups: 1 }),
+        }
+        self.put(Some(id), Some(place));
+        id
+    }
+
+    /// The kernel is being told that no directory is at `place`.
+    pub fn none_at(&mut self, place: &Place) {
+        self.named.remove(place);
+    }
+
+    /// The directory that the kernel has at `place`. Ask when its call to move or remove that
+    /// arrives: it goes on to act on this one, whatever the site finds there a moment later.
+    pub fn at(&self, place: &Place) -> Option<INodeNo> {
+        self.named.get(place).copied()
+    }
+
+    /// The kernel moves the directory, if it is one, to `place`, or removes it.
+    pub fn put(&mut self, id: Option<INodeNo>, place: Option<Place>) {
+        let Some(known) = id.and_then(|id| self.known(id)) else { return };
+        let (id, left) = (known.id, std::mem::replace(&mut known.place, place.clone()));
+        if let Some(left) = left.filter(|left| self.at(left) == Some(id)) {
+            self.named.remove(&left);
+        }
+        self.named.extend(place.map(|place| (place, id)));
+    }
+
+    pub fn forget(&mut self, id: INodeNo, lookups: u64) {
+        let Some(known) = self.known(id) else { return };
+        known.lookups = known.lookups.saturating_sub(lookups);
+        if known.lookups == 0 {
+            self.put(Some(id), None);
+            let mut others = self.ids.remove(&ino(id)).unwrap_or_default();
+            others.retain(|known| known.id != id);
+            self.ids.extend((!others.is_empty()).then_some((ino(id), others)));
+        }
+    }
+
+    fn known(&mut self, id: INodeNo) -> Option<&mut Known> {
+        self.ids.get_mut(&ino(id))?.iter_mut().find(|known| known.id == id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_id_changes_only_when_the_kernel_has_the_directory_under_another_parent_or_as_removed() {
+        let place = |parent, name: &str| (INodeNo(parent), name.into());
+        let (mut directories, dir, first) = (Directories::default(), Ino(9), INodeNo(9));
+        assert_eq!(directories.id_for(dir, place(1, "a")), first);
+        directories.none_at(&place(1, "a"));
+        assert_eq!(directories.at(&place(1, "a")), None);
+        assert_eq!(directories.id_for(dir, place(1, "b")), first);
+        directories.put(directories.at(&place(1, "b")), Some(place(2, "c")));
+        assert_eq!(directories.id_for(dir, place(2, "c")), first);
+
+        let second = directories.id_for(dir, place(4, "d"));
+        assert!(is_second(second) && ino(second) == dir);
+        assert_eq!(directories.id_for(dir, place(4, "d")), second);
+        directories.put(Some(second), None);
+        let third = directories.id_for(dir, place(4, "d"));
+        assert!(third != first && third != second);
+
+        for (id, lookups) in [(third, 1), (first, 3), (second, 1)] {
+            directories.forget(id, lookups);
+        }
+        assert_eq!(directories.ids[&dir].len(), 1);
+        directories.forget(second, 1);
+        assert!(directories.ids.is_empty() && directories.named.is_empty());
+    }
+}
