@@ -238,3 +238,33 @@ fn a_flush_that_meets_a_full_disk_costs_neither_reads_nor_rows_nor_a_restart() {
     drop((reader, store));
     assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == all_rows(&model));
 }
+
+/// Runs itself again as a child, which is the process that gets stopped.
+#[test]
+fn a_read_that_meets_damage_stops_the_process_and_the_next_start_knows() {
+    const NAME: &str = "a_read_that_meets_damage_stops_the_process_and_the_next_start_knows";
+    let Some(dir) = std::env::var_os("DAMAGED_STORE").map(PathBuf::from) else {
+        let dir = tempfile::tempdir().unwrap();
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = child.args([NAME, "--nocapture"]).env("DAMAGED_STORE", dir.path()).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && complaint.contains("is damaged"), "{complaint}");
+        assert!(dir.path().join("damaged").exists());
+        return assert!(matches!(Store::open(dir.path()), Err(OpenError::Damaged { .. })));
+    };
+    let mut store = Store::open(&dir).unwrap();
+    store.commit(random_changes(&mut ChaCha8Rng::seed_from_u64(6), 900, 150_000), &note(1)).unwrap();
+    while !dir.join("1/keyspaces/1/v1").exists() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    for table in files_under(&dir.join("1/keyspaces/1/tables")) {
+        let mut bytes = fs::read(&table).unwrap();
+        bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+        fs::write(table, bytes).unwrap();
+    }
+    // Until a snapshot is taken after the flush is over, it reads from memory.
+    for round in 2..1000 {
+        store.commit(Changes::default(), &note(round)).unwrap();
+        all_rows(store.snapshot());
+    }
+}
