@@ -29,7 +29,7 @@ For the same reason a node that is told to stop does not save open files. Nobody
 
 ## The kernel's caches
 
-Names and attributes are not cached, so each call asks the site. Pages are kept across opens while the content is the same. The
+Names are not cached, and attributes only under a lease. Pages are kept across opens while the content is the same. The
 kernel drops them only after our answer to an `open` has reached it, so a second `open` in that moment, told to keep them, could read
 old bytes. We therefore count a drop only when the handle that asked for it comes back to us.
 
@@ -41,16 +41,6 @@ old bytes. We therefore count a drop only when the handle that asked for it come
 - **`flock -n` failed against a program that had exited.** Its lock ends at the release, which `close` does not wait for. A refused
   lock now waits for this node's releases, and briefly for others'.
 - **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The save now keeps the time of the write.
-- **`ESTALE` from calls on a directory that another node had moved.** Six programs making 9,000 random calls on four nodes got it 13
-  times. The kernel keeps a directory under one parent, and fails the call if it cannot get the locks to move it; inside `rename` it
-  never can. Telling the kernel to forget the old name needs a lock that a waiting call may hold, and a new generation number would
-  give `EIO` to everyone whose working directory it is. So the directory gets a second node id (`fuse/node_ids.rs`).
-- **A directory was empty on one node only**, in 2 of 24 runs of the same test. The kernel marks the target of an `rmdir` or `rename` as
-  dead, and lists it as empty for as long as it keeps it. I blamed revived directories, and wrote a test that passed without the fix:
-  they get new inode numbers. What is left is a race, in which another node moves the target away after the kernel has looked it up.
-  Such a directory too gets a second id, and it has not happened in the 81 runs since that got that far.
-- **My first table of those ids moved whatever had last been seen under the old name**, though the kernel had long dropped it, and
-  `ESTALE` came back in 6 of 40 runs. It now follows each answer that the kernel is given: none in 47 runs.
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 

@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use hawser_e2e::{Lab, PATIENCE, converge, eventually, fleet_of, listing, noise, privileged, sh};
 
@@ -130,6 +130,18 @@ fn an_editor_that_reloads_makes_no_conflict() {
     assert_eq!(fs::read(&drawing).unwrap(), b"seen\n");
     fs::write(&drawing, "mine").unwrap();
     assert_ends_with(&lab, &["hull.dwg = mine"]);
+}
+
+#[test]
+fn an_append_replaces_nothing_unseen_and_with_o_sync_is_a_save() {
+    let Some(lab) = two_sites() else { return };
+    let drawing = |site| lab.mount(site).join("hull.dwg");
+    fs::read(drawing("vessel")).unwrap();
+    from_shore(&lab, "printf unseen > hull.dwg");
+    let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(drawing("vessel")).unwrap();
+    log.write_all(b" and mine").unwrap();
+    eventually("the open file's line arrives", || fs::read(drawing("shore")).unwrap() == b"unseen and mine");
+    assert_ends_with(&lab, &["hull.dwg = unseen and mine"]);
 }
 
 #[test]

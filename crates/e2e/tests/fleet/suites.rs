@@ -44,9 +44,10 @@ fn pjdfstest_passes_but_for_the_documented_exceptions() {
     let (tools, lab) = (with_tools(), fleet_of(&["bergen", "skarv"]));
     let elsewhere = tempfile::tempdir().unwrap();
     let other = elsewhere.path().display();
-    sh(
+    let report = sh(
         lab.mount("skarv"),
         &format!(r#"{tools}; pjdfstest -c "$settings/pjdfstest.toml" -s '{other}' -p "$PWD""#),
     );
+    assert!(report.contains("0 failed, 14 skipped, 348 passed, 36 expected failures"), "{report}");
     converge(&lab);
 }
