@@ -2,4 +2,6 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = hawser_sim::hostile::fuzz_entries(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    hawser_sim::hostile::fuzz_entries(bytes);
+});

@@ -1,0 +1,138 @@
+# Simulation: what it found, and whether it can fail
+
+## The problem
+
+The rules are short, but the replica is not: it keeps indexes, redoes only what changed, and freezes objects in drafts.
+Each of those is a way to show something that undoing and redoing everything would not. `docs/simulator.md` says what
+the simulator does. This is the record of building it.
+
+## Choices
+
+- **The reference has its own rule table.** Calling the production rules would have been 150 lines shorter, but then a
+  wrong rule is wrong on both sides. "The later of two moves wins" breaks no promise; only a second table notices it.
+- **The ledger of saves follows bytes, not ids.** If the rules lose track of a version, a checker that uses their ids
+  loses it too. The price is that it says less about bytes which are saved twice.
+- **Any list of steps is a valid history**, and steps name paths. So shrinking is just dropping steps: histories of up to
+  200 steps mostly came down to under 15, and a failure's own text is its regression test.
+- **Each seed leaves out many kinds of step.** With one mix for all seeds, 1,000 of them skipped 8 moves for a cycle, and
+  none for a cycle through a deleted directory. One seed in six now does little but move directories.
+
+## Runs
+
+On 32 cores that were shared and busy (load 45 to 220), so the times say little. A seed costs about 56 ms of CPU.
+
+| Seeds | Failed | Note |
+|---|---|---|
+| 300 | 35 | first contact |
+| 2,000 | 49 | |
+| 4,000 | 100 | the same build again, by mistake |
+| 4,000 | 82 | |
+| 3,000 | 0 | |
+| 3,000 | 1 | more cycles and broken exchanges |
+| 25,000 | 20 | |
+| 8,000 | 0 | after two failed test runs, with the new `SameFile` check |
+| 40,000 | 11 | |
+| 2,500 | 9 | the new `LateBytes` check |
+| 3,000 | 3 | |
+| 30,000 | 9 | |
+| 100,000 | 1 | seeds 0 to 99,999, in 475 s |
+
+That is 224,800 runs and 320 failures. The last failure, seed 53966, was still open when this table was made. A stale
+editor's rename takes the place of its own copy while another process at the site has that copy open. That process's
+next save then overwrites the editor's, where POSIX would send it nowhere.
+
+In seeds 0 to 2,999, the committed order was decided by each rule so many times: move skipped: cycle through a deleted
+directory 21; move skipped: cycle 70; dropped 187; write revives 491; delete keeps a directory that is not empty 725;
+move in place keeps a deleted directory 837; delete keeps an edited file 876; move revives 926; move already done 1,003;
+create revives deleted parents 1,059; delete keeps a moved thing 1,171; move skipped: moved elsewhere 1,209; move pins a
+copy 1,605; delete already done 1,904; set attributes 2,114; write follows its version to a fork 2,586; write forks
+3,209; move 7,122; delete 9,080; write 9,240; stored 11,054; create 27,292.
+
+## Bugs in the tree and the replica
+
+Each has a history under `crates/sim/tests/histories/`, or a named test.
+
+1. An honest batch was refused for ever, if an earlier commit in it moved a version to a fork.
+2. A site's own save vanished until it was fetched again, when another site renamed it over a file.
+3. `mkdir` gave `EEXIST` for a free name, and `rmdir` gave `ENOTEMPTY` for an empty directory. The call sealed a draft
+   first, which let another site's change through, and then undid that by failing.
+4. A version that a full disk had dropped stayed incoming for ever, if the site that revived it had since forked.
+5. A conflict copy in a draft changed its name when sealed, or when it was a backup and its old name was refilled.
+6. A draft that was bound to fork was not reported as masking.
+7. A save by replacement made a new file, if another user had just removed a fork of the same one.
+8. A save through an old handle revived a directory, and changed the inode number of the one that it merged with.
+9. Merged directories parted with no event, when both left in one batch.
+10. A stale editor's save renamed a bystander: a copy of its own copy.
+11. A new file stayed held for ever, because its caller got the number of an older, equal file.
+12. A member that understated its timestamp could make two sites show different trees for ever. The fuzzer found this.
+13. After a stale editor's save, other sites showed no file under the name until its bytes landed. **The simulator missed
+    this**, because the reference agreed with the replica: both followed the definition. The checker on real fleets
+    found it, and `LateBytes` was added then.
+
+## Failures that were the checkers' fault
+
+Many of the failed seeds. The checkers did not know that a rename over a file deletes the file that it came
+from, that a stale editor can bring back a version which it has just moved aside, that equal bytes merge, that a revived
+directory takes its name back, or that a restored disk loses what it never sent. Each was taught the case.
+
+Three are narrower than first written. A draft can hide a site's own save until it is sealed (`drafts.md`). `LateBytes`
+leaves out conflict names. Equal trees need equal digests only when the logs are equal.
+
+## Breaking each rule on purpose
+
+`scripts/break-rules`, on 3,000 seeds. All 38 breaks were caught. Seeds run in parallel, so the one named is the first
+to finish failing. The reference nearly always objects before the end of a history, so this trial says little about the
+checks that run only then.
+
+| Broken on purpose | Caught by |
+|---|---|
+| find a file by its id alone | Reference, seed 6 |
+| a write never forks | Reference, seed 17 |
+| a write does not revive | Reference, seed 10 |
+| a revived file keeps its old rank | Reference, seed 16 |
+| deleted parents are not revived | NoPanic, seed 10 |
+| the later of two moves wins | Reference, seed 0 |
+| the same move twice is a conflict | Records, seed 10 |
+| a move to the same place resets arrival order | Reference, seed 73 |
+| no cycle check | Reference, seed 281 |
+| the cycle check stops at a deleted directory | Reference, seed 532 |
+| a move does not revive | Reference, seed 0 |
+| a delete removes a moved thing | Reference, seed 23 |
+| a delete removes an edit that it had not seen | Reference, seed 10 |
+| a delete that meets an edit dismisses nothing | Reference, seed 0 |
+| the same delete twice is a conflict | Records, seed 38 |
+| attributes are not replicated | Posix, seed 3 |
+| no conflict records | Records, seed 3 |
+| directories do not merge | Reference, seed 2 |
+| equal files do not merge | Reference, seed 48 |
+| things merge whoever may read them | Reference, seed 182 |
+| a file can keep a name from a directory | Reference, seed 3 |
+| a conflict name does not give way | ValidTree, seed 101 |
+| no pinning | Posix, seed 51 |
+| a directory that is worked in stays deleted | Posix, seed 20 |
+| a version is shown before its bytes arrive | Bytes, seed 2 |
+| a superseded version stays shown | Reference, seed 3 |
+| a name does not wait for its fork | LateBytes, seed 21 |
+| a close is published before the release | NoHalfWritten, seed 20 |
+| a stale editor overwrites | Posix, seed 56 |
+| a refilled name is a new file | SameFile, seed 0 |
+| tentative entries stay in order of arrival | Reference, seed 6 |
+| a commit out of order redoes nothing | Reference, seed 7 |
+| directory moves are redone one by one | Reference, seed 281 |
+| committed before the bytes are ashore | NeverEarly, seed 6 |
+| committed before its ancestors are | NeverEarly, seed 4 |
+| a restored site keeps its origin | OneOrder, seed 20 |
+| the digest leaves out attributes | Digest, seed 13 |
+| a deleted file's bytes are not kept | OwnSaves, seed 27 |
+
+## Fuzzing
+
+libFuzzer, 4 processes, two minutes for each target, on the same busy machine.
+
+| Target | Inputs | Edges | Failures |
+|---|---|---|---|
+| any bytes, as a message, command or entries | 3,113,344 | 10,750 | 0 |
+| well-formed entries from a member that lies | 23,899 | 9,363 | 0 |
+
+The second is slow, because each accepted input runs two sites to convergence, and it was still finding new edges when it
+stopped. Bug 12 came from the seeded form of it that `make test` runs, before this run.
