@@ -19,5 +19,5 @@ on four nodes at two sites, with only the rule that an error must be one that a 
 The price is that such a directory, and those under it, get no cached attributes until the kernel forgets the second id, and that a
 process already inside keeps the old path for `..`.
 
-One of those 48 runs had not ended after 100 s, on a machine with a load of 150, where the others took about 25 s. Its logs were not
-kept, and I do not know why.
+About one run in 60 hung instead. The stacks of a hung node showed a deadlock in the site log, between listing contacts and applying
+entries, which the promise checker had found too and which is fixed. Another 64 runs showed neither `ESTALE` nor an empty directory.
