@@ -159,7 +159,7 @@ impl FileSystem {
             built_on: built_on.filter(|_| state.shown),
             basis: unsaved.basis.filter(|_| state.shown).or(Some(state.item.seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
-            reclaim: state.item.is_copy && unsaved.by_real_name,
+            reclaim: unsaved.by_real_name,
         };
         Ok(match self.0.site.call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone())).await? {
             Err(CallError::Forgotten) => self.recover(unsaved.uid, state, save).await,
@@ -169,7 +169,7 @@ impl FileSystem {
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen) = (&self.0.site, item.seen);
-        let Unsaved { writers, .. } =
+        let Unsaved { writers, by_real_name, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
         if occasion == Occasion::Sync {
             state.holders.clear();
@@ -179,7 +179,10 @@ impl FileSystem {
         }
         let rows = site.view();
         let view = rows.tree();
-        if let Some(at) = view.locate(state.item.ino) {
+        // Another site may have taken the name back already.
+        let at =
+            if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
+        if let Some(at) = at {
             let name = NameKey::new(view.genesis().names, &at);
             writers.into_values().for_each(|process| self.0.editors.lock().saw(process, name, seen));
         }

@@ -87,7 +87,11 @@ impl Entry {
             Action::SetAttrs(changes) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
-            Action::Move { .. } | Action::Delete { .. } | Action::Stored | Action::Dropped => Ok(()),
+            Action::Move { .. }
+            | Action::Delete { .. }
+            | Action::Stored
+            | Action::Dropped
+            | Action::Claim => Ok(()),
         }
     }
 }

@@ -65,6 +65,8 @@ pub enum Action {
     Stored,
     /// The version's author, or the primary, had a full disk and gave up its bytes after it was deleted.
     Dropped,
+    /// The version, made by this entry, keeps its name against the others that want it.
+    Claim,
 }
 
 impl Op {

@@ -1,6 +1,6 @@
 //! One version of an object, as this site shows it.
 
-use hawser_model::{Attrs, Body, Name, ObjectId, Place, Seen, Time, VersionId, codec};
+use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Ino;
@@ -15,6 +15,10 @@ pub(crate) struct Face {
     pub ino: Ino,
     pub place: Place,
     pub arrival: Arrival,
+    /// The latest claim holds a name. Zero if it has made none since it arrived.
+    pub claim: Lamport,
+    /// The timestamp of its version's entry.
+    pub saved_at: Lamport,
     pub pinned_from: Option<Name>,
     pub body: Body,
     pub mtime: Time,
@@ -35,6 +39,8 @@ impl Face {
             ino,
             place: branch.place.clone(),
             arrival: branch.arrival,
+            claim: if version.claim >= branch.arrival.lamport { version.claim } else { Lamport(0) },
+            saved_at: version.lamport,
             pinned_from: branch.pinned_from.clone(),
             body: version.body.clone(),
             mtime: touched.map_or(version.mtime, |(_, mtime)| mtime),
@@ -47,6 +53,11 @@ impl Face {
 
     pub fn is_directory(&self) -> bool {
         self.body.is_directory()
+    }
+
+    /// Whose copy it is, if it is one: who last saved it or put it in its place.
+    pub fn label(&self) -> Stamp {
+        if self.saved_at > self.arrival.lamport { self.author } else { self.arrival.by }
     }
 
     /// Whether the two, wanting one place, show as one thing.
@@ -67,8 +78,15 @@ impl Face {
 
     /// Its term in the tree's digest. The arrival is in it because it decides who keeps a name.
     pub fn hash(&self) -> u128 {
-        let shown =
-            (self.seen.object, self.line, &self.place, &self.arrival, &self.body, self.mtime, &self.attrs);
+        let shown = (
+            self.seen.object,
+            self.line,
+            &self.place,
+            (&self.arrival, self.claim, self.label()),
+            &self.body,
+            self.mtime,
+            &self.attrs,
+        );
         let hash = blake3::hash(&codec::encode(&shown));
         u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }

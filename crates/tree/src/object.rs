@@ -57,6 +57,8 @@ pub struct Version {
     pub by: Stamp,
     /// The timestamp of its entry, which any entry that names it must exceed.
     pub lamport: Lamport,
+    /// When it, or the latest of its ancestors to do so, claimed its name. Zero if none has.
+    pub claim: Lamport,
     /// The primary holds its bytes, or it has none.
     pub stored: bool,
     /// Perhaps no site holds its bytes any more.
@@ -157,6 +159,7 @@ impl Object {
             mtime: Time(0),
             by,
             lamport: Lamport(0),
+            claim: Lamport(0),
             stored: true,
             dropped: false,
             fallback: None,

@@ -5,7 +5,9 @@
 //! rather than applied: a deleted directory is shown for as long as something in it is, and names
 //! are made unique when they are listed.
 
-use hawser_model::{Action, AttrChange, Body, Csn, Entry, ObjectId, Op, Place, Seen, Time, VersionId};
+use hawser_model::{
+    Action, AttrChange, Body, Csn, Entry, Lamport, ObjectId, Op, Place, Seen, Time, VersionId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::object::{Arrival, Branch, Dismissal, NoteKind, Object, OldVersion, Stamp, Version};
@@ -118,6 +120,12 @@ pub fn apply(
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
         Action::SetAttrs(changes) => Ok(set_attrs(branch, changes, &seen.version)),
+        Action::Claim => {
+            if branch.head.id == seen.version.id {
+                branch.head.claim = context.arrival.lamport;
+            }
+            Ok(Outcome::Applied)
+        }
         Action::Dropped => {
             // Only the primary can take back its word that it holds a version.
             if branch.head.id == seen.version.id && (context.ashore || !branch.head.stored) {
@@ -150,6 +158,7 @@ fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, co
         mtime,
         by: context.arrival.by,
         lamport: context.arrival.lamport,
+        claim: parent.map_or(Lamport(0), |parent| parent.claim),
         stored,
         dropped: false,
         fallback: fallback.filter(|_| !stored),

@@ -9,7 +9,7 @@ mod show;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Attrs, Body, Entry, Genesis, Name, ObjectId, Place, SiteId, Time, VersionId};
+use hawser_model::{Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, SiteId, Time, VersionId};
 use hawser_tree::ConflictKind;
 
 pub use rules::Rule;
@@ -48,6 +48,7 @@ struct Version {
     body: Body,
     mtime: Time,
     made: Deed,
+    claims: bool,
     dismissed_by: Option<SiteId>,
 }
 
@@ -55,6 +56,7 @@ struct Version {
 #[derive(Clone, Copy)]
 pub struct Deed {
     order: usize,
+    lamport: Lamport,
     /// The author's site.
     pub site: SiteId,
     /// The author's clock.
@@ -79,7 +81,7 @@ impl Reference {
         };
         let (uid, gid) = genesis.root_owner;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
-        let founded = Deed { order: 0, site: genesis.primary.id, time: Time(0) };
+        let founded = Deed { order: 0, lamport: Lamport(0), site: genesis.primary.id, time: Time(0) };
         tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, Attrs::new(0o755, uid, gid), founded);
         tree.add_version(ObjectId::ROOT.0, 0, None, &Body::Directory, Time(0), founded);
 
@@ -100,7 +102,12 @@ impl Reference {
         for op in &entry.ops {
             let rule = self.apply(
                 op,
-                Deed { order: self.fired.len() + 1, site: entry.id.origin.site, time: entry.time() },
+                Deed {
+                    order: self.fired.len() + 1,
+                    lamport: entry.lamport,
+                    site: entry.id.origin.site,
+                    time: entry.time(),
+                },
             );
             self.fired.push(rule);
         }
@@ -137,9 +144,10 @@ impl Reference {
         mtime: Time,
         made: Deed,
     ) {
-        let earlier = self
-            .versions
-            .insert(id, Version { line, parent, body: body.clone(), mtime, made, dismissed_by: None });
+        let earlier = self.versions.insert(
+            id,
+            Version { line, parent, body: body.clone(), mtime, made, claims: false, dismissed_by: None },
+        );
         assert!(earlier.is_none(), "two operations make the version {id}");
         self.lines[line].head = id;
     }

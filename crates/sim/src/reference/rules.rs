@@ -41,6 +41,7 @@ rules! {
     SetAttrs => "rule: set attributes",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
+    Claim => "rule: a save claims a contested name",
 }
 
 impl Rule {
@@ -97,6 +98,10 @@ impl Reference {
             }
             Action::Stored | Action::Create { .. } => Rule::Stored,
             Action::Dropped => Rule::Dropped,
+            Action::Claim => {
+                self.versions.get_mut(&seen.version).expect("found above").claims = true;
+                Rule::Claim
+            }
         }
     }
 

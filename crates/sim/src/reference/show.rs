@@ -27,7 +27,7 @@ pub struct Thing {
 pub enum Naming {
     /// It has the name that it wants.
     Holds(Name),
-    /// It is a conflict copy of this name, which this operation gave it.
+    /// It is a conflict copy of this name, and this operation last saved it or put it there.
     CopyOf(Name, Deed),
 }
 
@@ -75,9 +75,14 @@ impl Reference {
     }
 
     /// Directories merge and so do equal files, if the same people may read them. A directory comes
-    /// first, or else the first to arrive.
+    /// first, or else the latest to have claimed the name since it arrived, or else the first to arrive.
     fn merge(&self, mut rivals: Vec<VersionId>) -> Vec<Vec<VersionId>> {
-        rivals.sort_by_key(|id| (!self.versions[id].body.is_directory(), self.line(*id).arrival.order));
+        rivals.sort_by_key(|id| {
+            let arrival = self.line(*id).arrival;
+            let claims = self.ancestry(*id).map(|id| &self.versions[&id]).filter(|version| version.claims);
+            let claim = claims.map(|version| version.made.lamport).filter(|at| *at >= arrival.lamport).max();
+            (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
+        });
         let looks = |id: VersionId| {
             let Attrs { mode, uid, gid, xattrs } = &self.line(id).attrs;
             let acls: Vec<_> = xattrs.iter().filter(|(name, _)| !name.starts_with(b"user.")).collect();
@@ -97,7 +102,8 @@ impl Reference {
         let (first, line, version) = (members[0], self.line(members[0]), &self.versions[&members[0]]);
         let forked = self.lines.iter().filter(|other| other.object == line.object).count() > 1;
         let clash = if forked { EditEdit } else { SameName };
-        let mut records = BTreeSet::from_iter((!holds).then_some((clash, line.arrival.site)));
+        let label = if version.made.lamport > line.arrival.lamport { version.made } else { line.arrival };
+        let mut records = BTreeSet::from_iter((!holds).then_some((clash, label.site)));
         for &member in members {
             let line = self.line(member);
             records.extend(&line.records);
@@ -107,7 +113,7 @@ impl Reference {
         let name = line.place.name.clone();
         Thing {
             parent,
-            name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, line.arrival) },
+            name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, label) },
             body: version.body.clone(),
             mtime: line
                 .late_touch

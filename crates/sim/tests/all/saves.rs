@@ -118,7 +118,24 @@ fn a_name_shows_what_it_did_until_a_stale_editors_bytes_arrive() {
     let story =
         story.at(TERNE, &[write("f", "terne 2")]).step(Step::Talk(SKARV, TERNE)).shows(SKARV, &before);
     let story = story.at(SKARV, &[write("f", "skarv 2")]).shows(SKARV, &["f=skarv 2", before[1]]);
-    story.settle().shows(SKARV, &["f=terne 2", "f (conflict from Skarv)=skarv 2"]);
+    // Both second saves claimed the name, and Skarv's site had the entry of the other.
+    story.settle().shows(SKARV, &["f=skarv 2", "f (conflict from Terne)=terne 2"]);
+}
+
+#[test]
+fn three_stale_editors_that_save_at_once_leave_the_name_filled_and_one_version_each() {
+    let load = [Act::Load("f".into())];
+    let mut story = Story::after(&[write("f", "old")]).at(BERGEN, &load).at(SKARV, &load).at(TERNE, &load);
+    for round in 1..=4 {
+        for (site, name) in [(BERGEN, "bergen"), (SKARV, "skarv"), (TERNE, "terne")] {
+            story = story.at(site, &[write("f", &format!("{name} {round}"))]);
+        }
+        story = story.settle();
+        let shown = story.0.shown(BERGEN).listing();
+        assert_eq!(shown.len(), 3, "{shown:?}");
+        assert!(shown.iter().any(|line| line.starts_with("f=")), "{shown:?}");
+        assert!(shown.iter().all(|line| line.ends_with(&format!(" {round}"))), "{shown:?}");
+    }
 }
 
 #[test]

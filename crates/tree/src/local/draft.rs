@@ -66,10 +66,11 @@ impl Edit<'_, '_> {
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
         let draft =
             Draft { objects: self.records.iter().map(|(id, _)| *id).collect(), uid: self.by.uid, timer };
-        for (object, mut record) in self.records {
+        for (object, record) in &mut self.records {
             record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
-            self.tree.store(object, record);
+            self.tree.store(*object, record.clone());
         }
+        self.tree.claim_instead_of_pinning(&self.records);
         self.tree.put_draft(id, &draft);
         self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
         if timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms) {

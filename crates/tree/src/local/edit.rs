@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time};
 
+use super::claim::DRAFT;
 use crate::face::Face;
 use crate::object::{Arrival, Stamp};
 use crate::record::Record;
@@ -163,10 +164,13 @@ impl<'t, 'a> Edit<'t, 'a> {
     }
 
     pub fn set_place(&mut self, slot: SlotRef, place: Place) {
+        let moves = self.face(slot).place != place;
         if let Some(unmoved) = self.slot(slot).shown_before().filter(|before| before.place == place) {
-            self.face(slot).arrival = unmoved.arrival;
-        } else if self.face(slot).place != place {
-            self.face(slot).arrival = self.arrival();
+            let Face { arrival, claim, .. } = *unmoved;
+            let face = self.face(slot);
+            (face.arrival, face.claim) = (arrival, if moves { claim } else { face.claim });
+        } else if moves {
+            (self.face(slot).arrival, self.face(slot).claim) = (self.arrival(), Lamport(0));
         }
         self.face(slot).place = place;
     }
@@ -174,13 +178,7 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// A draft comes after every entry.
     pub fn arrival(&mut self) -> Arrival {
         let header = &mut self.tree.header;
-        Arrival {
-            csn: None,
-            lamport: Lamport(u64::MAX),
-            origin: header.origin,
-            index: header.next_serial(),
-            by: self.by,
-        }
+        Arrival { csn: None, lamport: DRAFT, origin: header.origin, index: header.next_serial(), by: self.by }
     }
 
     /// Remembers that a file is leaving its name, in case this is the start of a save by replacement.
@@ -226,7 +224,7 @@ impl<'t, 'a> Edit<'t, 'a> {
                 face.ino = if *slot == slots[0] { inode.ino } else { self.tree.header.next_ino() };
             }
             let Inode { body, mtime, attrs, hold, .. } = inode.clone();
-            *self.face(*slot) = Face { body, mtime, attrs, author: self.by, ..face };
+            *self.face(*slot) = Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, ..face };
             self.slot(*slot).hold = hold;
         }
     }
@@ -259,6 +257,8 @@ impl<'t, 'a> Edit<'t, 'a> {
             ino,
             place,
             arrival,
+            claim: Lamport(0),
+            saved_at: DRAFT,
             pinned_from,
             body,
             mtime,

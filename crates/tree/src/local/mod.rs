@@ -3,6 +3,7 @@
 //! Each is checked against what is shown ([`namespace`], [`save`]), made as an [`edit`] to faces,
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
+mod claim;
 mod draft;
 mod edit;
 mod namespace;

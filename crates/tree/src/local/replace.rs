@@ -99,8 +99,7 @@ impl Edit<'_, '_> {
         let face = self.face(slots[0]).clone();
         let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
         let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
-        let name =
-            self.tree.view().free_copy_name(dir, &face, face.author, &taken.iter().collect::<Vec<_>>());
+        let name = self.tree.view().free_copy_name(dir, &face, &taken.iter().collect::<Vec<_>>());
         self.pin(slots, &name);
         for slot in slots {
             if self.face(*slot).ino == inode.ino {

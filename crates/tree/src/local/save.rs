@@ -54,8 +54,7 @@ impl Local<'_, '_> {
 
     /// The file that has the name of which `copy` is a conflict copy.
     fn usurper(&self, dir: &Directory, copy: &Thing) -> Option<Thing> {
-        let leader = copy.leader();
-        let name = if copy.holds_place { leader.pinned_from.as_ref()? } else { &leader.place.name };
+        let name = copy.original_name()?;
         self.tree
             .view()
             .thing_named(dir, name)

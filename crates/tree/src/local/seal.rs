@@ -3,8 +3,9 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{Action, AttrChange, ObjectId, Op, Place, Seen};
+use hawser_model::{Action, AttrChange, Lamport, ObjectId, Op, Place, Seen};
 
+use super::claim::DRAFT;
 use super::edit::Edit;
 use super::{Draft, Journal};
 use crate::face::Face;
@@ -22,7 +23,9 @@ impl Tree<'_> {
         let view = self.view();
         let Some(draft) = view.draft(id) else { return };
         let slots = draft.objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|s| s.slots);
-        let things = slots.filter(Slot::is_ripe).filter_map(|slot| view.thing(slot.public()?.ino).ok());
+        let faces = slots.filter(Slot::is_ripe).filter_map(|slot| slot.public());
+        let renamed = faces.filter(|face| face.arrival.lamport == DRAFT || face.saved_at == DRAFT);
+        let things = renamed.filter_map(|face| view.thing(face.ino).ok());
         let copies: Vec<Thing> = things.filter(|thing| !thing.holds_place).collect();
         if copies.is_empty() {
             return self.seal_as_it_is(id, journal);
@@ -75,7 +78,8 @@ impl Tree<'_> {
             }
             Before::New => {}
             Before::Shown(before) if before.seen == face.seen || held && before.body == face.body => {
-                (face.seen, face.author) = (before.seen, before.author);
+                (face.seen, face.author, face.saved_at) = (before.seen, before.author, before.saved_at);
+                face.claim = if face.place == before.place { before.claim } else { Lamport(0) };
             }
             _ if held || face.seen.version.origin != self.header.origin => {
                 face.seen.version = self.header.next_version()
@@ -123,6 +127,9 @@ impl Tree<'_> {
                 sibling.attrs.changes_to(&attrs)
             }
         };
+        if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {
+            emit(seen, Action::Claim);
+        }
         if !changes.is_empty() {
             emit(seen, Action::SetAttrs(changes));
         }

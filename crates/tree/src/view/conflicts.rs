@@ -110,7 +110,7 @@ impl View<'_> {
             }
             let things = self.things(&dir, &key);
             conflicts.extend(
-                things[1..].iter().map(|copy| self.copy(copy, &things[0].name, copy.leader().arrival.by)),
+                things[1..].iter().map(|copy| self.copy(copy, &things[0].name, copy.leader().label())),
             );
             // Names from different members of a merged directory are in different rows, so no index has them.
             for Directory { members, .. } in

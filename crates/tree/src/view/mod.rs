@@ -136,6 +136,12 @@ impl<'a> View<'a> {
         Some(At { dir: self.directory_of(thing.leader().place.parent)?.ino, name: thing.name })
     }
 
+    /// Like [`Self::locate`], but for a conflict copy, the name that it is a copy of.
+    pub fn locate_original(&self, ino: Ino) -> Option<At> {
+        let (thing, at) = (self.thing(ino).ok()?, self.locate(ino)?);
+        Some(At { name: thing.original_name().cloned().unwrap_or(at.name), ..at })
+    }
+
     /// The names that lead from the root to something.
     pub fn path(&self, mut ino: Ino) -> Option<Vec<Name>> {
         let mut path = Vec::new();

@@ -1,10 +1,12 @@
 //! From faces that may want the same place to things with unique names.
 //!
 //! Among the faces that want one place, directories merge and so do equal files, provided that the
-//! same people may read them. A directory keeps the name, or else the first to arrive; the rest are
-//! conflict copies. The children of merged directories then compete for places in the same way.
+//! same people may read them. A directory keeps the name, or else the latest to have claimed it, or
+//! else the first to arrive; the rest are conflict copies.
+//! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 
 use hawser_model::{Name, ObjectId};
 
@@ -12,7 +14,6 @@ use super::View;
 use crate::conflict_name::{self, Label, Original};
 use crate::face::Face;
 use crate::index::{Tenant, name_key};
-use crate::object::Stamp;
 use crate::storage::{Key, Table, load};
 use crate::{CallError, Ino};
 
@@ -51,7 +52,12 @@ impl Thing {
     }
 
     pub fn is_copy(&self) -> bool {
-        !self.holds_place || self.leader().pinned_from.is_some()
+        self.original_name().is_some()
+    }
+
+    /// The name that it is a conflict copy of, if it is one.
+    pub fn original_name(&self) -> Option<&Name> {
+        if self.holds_place { self.leader().pinned_from.as_ref() } else { Some(&self.leader().place.name) }
     }
 
     pub fn as_directory(&self) -> Directory {
@@ -89,7 +95,7 @@ impl View<'_> {
         let tenants = self.tenants(&dir.members, key);
         let mut faces: Vec<Face> =
             tenants.iter().map(|tenant| self.face(tenant.object, tenant.ino)).collect();
-        faces.sort_by_key(|face| (!face.is_directory(), face.arrival.rank(), face.seen));
+        faces.sort_by_key(|face| (!face.is_directory(), Reverse(face.claim), face.arrival.rank(), face.seen));
 
         let mut things: Vec<Thing> = Vec::new();
         for face in faces {
@@ -99,7 +105,7 @@ impl View<'_> {
                 things.push(Thing::alone(face));
             } else {
                 let taken: Vec<&Name> = things.iter().map(|thing| &thing.name).collect();
-                let name = self.free_copy_name(dir, &face, face.arrival.by, &taken);
+                let name = self.free_copy_name(dir, &face, &taken);
                 things.push(Thing { faces: vec![face], name, holds_place: false });
             }
         }
@@ -107,8 +113,8 @@ impl View<'_> {
     }
 
     /// The first conflict name for `face` that is not a real name in `dir`, nor among `taken`.
-    pub(crate) fn free_copy_name(&self, dir: &Directory, face: &Face, from: Stamp, taken: &[&Name]) -> Name {
-        let rules = self.header.names;
+    pub(crate) fn free_copy_name(&self, dir: &Directory, face: &Face, taken: &[&Name]) -> Name {
+        let (rules, from) = (self.header.names, face.label());
         let site =
             self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
         let label = Label { site: &site, time: from.time(), line: face.line };
