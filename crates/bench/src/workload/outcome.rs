@@ -108,7 +108,12 @@ impl Source<'_> {
 
 /// The name that a conflict copy is a copy of. Any other name is its own.
 fn original_name(name: &str) -> String {
-    let parts =
-        name.split_once(" (conflict from ").and_then(|(stem, rest)| Some((stem, rest.split_once(')')?.1)));
-    parts.map_or_else(|| name.to_owned(), |(stem, extension)| format!("{stem}{extension}"))
+    // As Hawser and Unison name a copy, and as Syncthing does.
+    let bracketed =
+        || name.split_once(" (conflict").and_then(|(stem, rest)| Some((stem, rest.split_once(')')?.1)));
+    let dotted =
+        || name.split_once(".sync-conflict-").and_then(|(stem, rest)| Some((stem, &rest[rest.find('.')?..])));
+    bracketed()
+        .or_else(dotted)
+        .map_or_else(|| name.to_owned(), |(stem, extension)| format!("{stem}{extension}"))
 }
