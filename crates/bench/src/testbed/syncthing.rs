@@ -86,28 +86,30 @@ impl Syncthing {
         )
     }
 
-    /// Whether `site` has all that it knows of, and has heard the same from every other.
-    fn is_complete(&self, lab: &Lab, site: &str) -> Result<bool> {
-        let connections = ask(lab, site, "GET system/connections", "")?;
-        for (peer, id) in &self.devices {
-            // It refuses while the folder starts.
-            let needs =
-                ask(lab, site, &format!("GET db/completion?folder=tree&device={id}"), "").unwrap_or_default();
-            let connected = peer == site || connections["connections"][id]["connected"] == true;
-            if !connected || needs["needItems"] != 0 || needs["needDeletes"] != 0 {
-                return Ok(false);
+    /// Whether all sites know of the same files, have them, and have heard that from each other.
+    fn is_complete(&self, lab: &Lab) -> Result<bool> {
+        let mut sizes = Vec::new();
+        for site in self.devices.keys() {
+            let connections = ask(lab, site, "GET system/connections", "")?;
+            for (peer, id) in &self.devices {
+                // It refuses while the folder starts.
+                let request = format!("GET db/completion?folder=tree&device={id}");
+                let Ok(state) = ask(lab, site, &request, "") else { return Ok(false) };
+                let connected = peer == site || connections["connections"][id]["connected"] == true;
+                if !connected || state["needItems"] != 0 || state["needDeletes"] != 0 {
+                    return Ok(false);
+                }
+                sizes.push(state["globalBytes"].clone());
             }
         }
-        Ok(true)
+        Ok(sizes.iter().all(|size| *size == sizes[0]))
     }
 }
 
 impl Driver for Syncthing {
     fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()> {
         from.map_or(Ok(()), |from| scan(lab, from))?;
-        let complete =
-            || lab.sites().iter().try_fold(true, |all, site| Ok(all && self.is_complete(lab, site)?));
-        poll(PATIENCE, complete)?.map(drop).context("Syncthing did not finish")
+        poll(PATIENCE, || self.is_complete(lab))?.map(drop).context("Syncthing did not finish")
     }
 
     fn follow(&self, lab: &Lab, from: &str) -> Result<()> {
