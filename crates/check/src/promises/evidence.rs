@@ -5,7 +5,9 @@ use std::ops::Deref;
 
 use rustix::io::Errno;
 
-use crate::history::{Call, Entry, FaultKind, History, Micros, Op, Outcome, SECOND, Save, Seen, Version};
+use crate::history::{
+    Call, Entry, FaultKind, History, Micros, NEVER, Op, Outcome, SECOND, Save, Seen, Version,
+};
 use crate::layout::file_key;
 
 /// A save by replacement is one change only if its name is refilled this soon.
@@ -28,7 +30,7 @@ impl Saved<'_> {
         let pattern = self.save.pattern;
         (pattern.vacates() || pattern.empties())
             && self.call.gap >= REPLACEMENT_WINDOW
-            && !self.call.failed_with(LOST_RACE)
+            && !(self.call.gap == NEVER && self.call.failed_with(LOST_RACE))
     }
 
     /// Whether a full disk refused one of its writes, after which its `close` saved the others.
