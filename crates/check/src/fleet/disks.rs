@@ -32,15 +32,21 @@ pub fn unfill(root: &Path) -> io::Result<()> {
 
 /// Flips a bit in each of some bytes of one file under `data`, and says where.
 pub fn damage(data: &Path, rng: &mut impl Rng) -> io::Result<String> {
-    let files = files_under(data);
-    // Between by size and by count, so that neither the bulk nor the small print is left out.
-    let Ok((path, _)) = files.choose_weighted(rng, |(_, len)| len.isqrt()) else {
-        return Ok("nothing".into());
+    let mut files = files_under(data);
+    let (path, used) = loop {
+        // Between by size and by count, so that neither the bulk nor the small print is left out.
+        let Ok((path, _)) = files.choose_weighted(rng, |(_, len)| len.isqrt()).cloned() else {
+            return Ok("nothing".into());
+        };
+        // A running node may have removed it. Zeroes are mostly space that is not in use.
+        let bytes = fs::read(&path).unwrap_or_default();
+        let used: Vec<_> = (0..bytes.len()).step_by(7).filter(|&offset| bytes[offset] != 0).collect();
+        if !used.is_empty() {
+            break (path, used);
+        }
+        files.retain(|(other, _)| *other != path);
     };
-    let file = File::options().read(true).write(true).open(path)?;
-    let bytes = fs::read(path)?;
-    // Zeroes are mostly space that is not in use.
-    let used: Vec<_> = (0..bytes.len()).step_by(7).filter(|&offset| bytes[offset] != 0).collect();
+    let Ok(file) = File::options().read(true).write(true).open(&path) else { return Ok("nothing".into()) };
     let count = *[1, 5, 200].choose(rng).expect("some counts");
     for &offset in used.choose_multiple(rng, count) {
         let mut byte = [0];
@@ -49,7 +55,7 @@ pub fn damage(data: &Path, rng: &mut impl Rng) -> io::Result<String> {
         }
     }
     file.sync_all()?;
-    Ok(format!("{count} bytes of {}", path.strip_prefix(data).unwrap_or(path).display()))
+    Ok(format!("{count} bytes of {}", path.strip_prefix(data).unwrap_or(&path).display()))
 }
 
 fn files_under(directory: &Path) -> Vec<(PathBuf, u64)> {

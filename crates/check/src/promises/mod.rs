@@ -8,6 +8,7 @@ mod commit;
 mod documents;
 mod evidence;
 mod outages;
+mod partitions;
 mod service;
 mod settled;
 mod survival;
@@ -37,6 +38,8 @@ pub enum Promise {
     SameOrder,
     /// After `hawser wait`, everything saved before it is here.
     WaitMeansHere,
+    /// Sites that reach each other exchange saves while the primary is away.
+    SharingWithoutPrimary,
     /// No cycles, no duplicate names, no bookkeeping files.
     ValidTree,
     /// Trees end identical and committed.
@@ -83,9 +86,15 @@ pub struct Verdict {
 pub fn judge(history: &History) -> Verdict {
     let evidence = Evidence::new(history);
     let mut verdict = Verdict { start: history.start(), ..Verdict::default() };
-    for check in
-        [documents::check, collections::check, survival::check, commit::check, settled::check, service::check]
-    {
+    for check in [
+        documents::check,
+        collections::check,
+        survival::check,
+        commit::check,
+        settled::check,
+        partitions::check,
+        service::check,
+    ] {
         check(&evidence, &mut verdict);
     }
     verdict.violations.sort_by_key(|violation| violation.at);

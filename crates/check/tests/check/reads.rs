@@ -139,3 +139,27 @@ fn a_name_is_claimed_once_and_then_listed_on_every_node() {
         );
     });
 }
+
+#[test]
+fn a_stale_editor_takes_the_name() {
+    only_if_guilty(FreshReads, |story, guilty| {
+        story.save(1.0, "shore-1", SHARED, 1, Some(1000), Truncate);
+        story.fault(FaultKind::Partition, &["ship"], 3.0, 20.0);
+        story.save(10.0, "ship-1", SHARED, 2, Some(1000), Truncate);
+        story.read(11.0, "ship-2", SHARED, whole(if guilty { 1 } else { 2 }));
+        story.ends_with(SHARED, 2);
+        story.ends_with("shared/0/plan (conflict from shore 2027-01-04 k3f9).dwg", 1);
+    });
+}
+
+#[test]
+fn two_vessels_share_their_saves_in_port() {
+    only_if_guilty(SharingWithoutPrimary, |story, guilty| {
+        story.fault(FaultKind::Partition, &["ship", "tug"], 3.0, 40.0);
+        story.save_own_twice(Truncate);
+        story.save(5.0, "tug-1", "own/tug/1-0/plan.dwg", 3, None, Create);
+        story.ends_with("own/tug/1-0/plan.dwg", 3);
+        story.read(30.0, "ship-1", "own/tug/1-0/plan.dwg", whole(3));
+        story.read(30.0, "tug-1", OWN, whole(if guilty { 1 } else { 2 }));
+    });
+}

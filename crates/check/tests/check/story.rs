@@ -11,7 +11,7 @@ pub const OWN: &str = "own/ship/1-0/plan.dwg";
 /// A document that everyone edits. It begins as version 1000.
 pub const SHARED: &str = "shared/0/plan.dwg";
 
-/// A history of two sites, `shore` and `ship`, in which nothing is wrong yet.
+/// A history of the primary `shore`, `ship` and `tug`, in which nothing is wrong yet.
 pub struct Story {
     pub history: History,
     /// What every node holds in the end.
@@ -32,7 +32,7 @@ pub fn failure(errno: i32) -> Outcome {
 
 impl Story {
     pub fn new() -> Self {
-        let fleet = Fleet(vec!["shore=3".parse().unwrap(), "ship=3".parse().unwrap()]);
+        let fleet = Fleet(["shore=3", "ship=3", "tug=1"].map(|site| site.parse().unwrap()).into());
         let history = History { fleet: fleet.clone(), faults: Some(vec![]), ..History::default() };
         let mut story = Self { history, tree: BTreeMap::new() };
         for index in 0..SHARED_DOCUMENTS {
