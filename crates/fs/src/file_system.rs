@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use hawser_content::Space;
 use hawser_model::Time;
 use hawser_site::{Change, Position, Site, View};
-use hawser_tree::{Event, Ino, Item};
+use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
-    found: Mutex<Recent<Ino, (Position, Item)>>,
+    found: Mutex<Recent<Ino, (Position, Item, At)>>,
     _tasks: JoinSet<()>,
 }
 
@@ -81,11 +81,18 @@ impl FileSystem {
         !self.0.files.is_empty()
     }
 
-    pub(crate) fn remember(&self, position: Position, item: &Item) {
+    pub(crate) fn remember(&self, position: Position, item: &Item, at: At) {
         let mut found = self.0.found.lock();
-        if found.get(&item.ino).is_none_or(|(known, _)| *known <= position) {
-            found.insert(item.ino, (position, item.clone()));
+        if found.get(&item.ino).is_none_or(|(known, ..)| *known <= position) {
+            found.insert(item.ino, (position, item.clone(), at));
         }
+    }
+
+    /// The name by which a program has just reached an inode, and whether that was a conflict name.
+    /// Another site may have taken the name since, or replaced the inode.
+    pub(crate) fn reached_by(&self, rows: &View, ino: Ino) -> Option<(At, bool)> {
+        let found = self.0.found.lock().get(&ino).map(|(_, item, at)| (at.clone(), item.is_copy));
+        found.or_else(|| Some((rows.tree().locate(ino)?, rows.tree().stat(ino).ok()?.is_copy)))
     }
 
     /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.
@@ -94,7 +101,7 @@ impl FileSystem {
         match rows.tree().stat(ino) {
             Ok(item) => Ok((item, true)),
             Err(_) => {
-                self.0.found.lock().get(&ino).map(|(_, item)| (item.clone(), false)).ok_or(Errno::STALE)
+                self.0.found.lock().get(&ino).map(|(_, item, _)| (item.clone(), false)).ok_or(Errno::STALE)
             }
         }
     }

@@ -62,6 +62,13 @@ pub enum Seek {
     Hole,
 }
 
+/// How a process came to a file that it opens.
+#[derive(Default)]
+pub(crate) struct Way {
+    by_conflict_name: bool,
+    basis: Option<Seen>,
+}
+
 pub(crate) struct Handle {
     pub id: HandleId,
     pub file: Arc<OpenFile>,
@@ -127,18 +134,19 @@ impl FileSystem {
         state.observe(site, &site.view());
 
         let view = rows.tree();
-        let mut basis = None;
-        if let Some(at) = view.locate(ino) {
+        let mut way = Way::default();
+        if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
+            way.by_conflict_name = by_conflict_name;
             let name = NameKey::new(view.genesis().names, &at);
             state.name = Some(at.name);
             let mut editors = self.0.editors.lock();
             if access.read && !access.truncate {
                 editors.saw(process, name, state.item.seen);
             } else if access.truncate || !access.append {
-                basis = editors.basis(process, name);
+                way.basis = editors.basis(process, name);
             }
         }
-        let handle = self.add_handle(caller, process, &file, &state, access, basis);
+        let handle = self.add_handle(caller, process, &file, &state, access, way);
         if access.truncate {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
@@ -152,7 +160,7 @@ impl FileSystem {
         file: &Arc<OpenFile>,
         state: &State,
         access: Access,
-        basis: Option<Seen>,
+        Way { by_conflict_name, basis }: Way,
     ) -> Arc<Handle> {
         let handle = |id| Handle {
             id,
@@ -160,7 +168,7 @@ impl FileSystem {
             uid: caller.uid,
             access,
             process,
-            by_real_name: !state.item.is_copy,
+            by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
             dropping_pages: state.pages.changes.into(),
         };

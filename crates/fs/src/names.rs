@@ -7,6 +7,7 @@ use hawser_tree::{At, Call, Ino, Item, RenameMode};
 use crate::attributes::SET_GID;
 use crate::editors::NameKey;
 use crate::error::Cause;
+use crate::handles::Way;
 use crate::process::Process;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
@@ -35,7 +36,7 @@ impl FileSystem {
         let at = at(dir, name)?;
         let rows = self.0.site.fresh().await;
         let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
-        self.remember(rows.position(), &item);
+        self.remember(rows.position(), &item, at);
         Ok(self.with_unsaved(&rows, &item).await)
     }
 
@@ -73,8 +74,14 @@ impl FileSystem {
         state.observe(site, &site.view());
         state.name = Name::new(name).ok();
         // Creating a file writes it, whatever the handle may do later.
-        let handle =
-            self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, None);
+        let handle = self.add_handle(
+            caller,
+            process,
+            &file,
+            &state,
+            Access { truncate: true, ..access },
+            Way::default(),
+        );
         state.holders.push(handle.id);
         state.made_at = Some(at(dir, name)?);
         // Only a save makes the file outlive this node, so its close must save even if nothing is
@@ -136,11 +143,11 @@ impl FileSystem {
         }
         let name = self.name_key(&at);
         let basis = self.0.editors.lock().basis(process, name);
-        let call = Call::Create { at, body, attrs, held_by: held.then(|| site.node()), basis };
+        let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
         let item = site.call(caller.uid, call).await.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
-        self.remember(before, &item);
+        self.remember(before, &item, at);
         self.0.editors.lock().made(process, name, item.seen);
         Ok(item)
     }

@@ -157,7 +157,7 @@ impl FileSystem {
             mtime: unsaved.mtime,
             // Nobody else at this site can have saved to an inode that is not shown.
             built_on: built_on.filter(|_| state.shown),
-            basis: unsaved.basis.filter(|_| state.shown).or(Some(state.item.seen)),
+            basis: unsaved.basis.or(Some(state.item.seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
         };

@@ -94,12 +94,12 @@ pub struct Save {
     /// The bytes that the new ones were made from. If the file now has others, the call fails with
     /// [`CallError::Changed`], for the caller to apply its ranges to those.
     pub built_on: Option<Content>,
-    /// See [`Call`]. When `ino` is no longer shown, this must be the version that the handle has.
+    /// See [`Call`]. When `ino` is no longer shown there must be one: failing any other, the handle's.
     pub basis: Option<Seen>,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
     /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
     pub held_by: Option<NodeId>,
-    /// The file has become a conflict copy since it was opened, and takes its name back.
+    /// It was opened by its real name, and takes that back if it has become a conflict copy since.
     pub reclaim: bool,
 }
 

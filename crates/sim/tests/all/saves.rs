@@ -123,6 +123,20 @@ fn a_name_shows_what_it_did_until_a_stale_editors_bytes_arrive() {
 }
 
 #[test]
+fn an_editor_that_loaded_one_side_of_a_conflict_does_not_replace_the_other_though_its_own_site_saved_it() {
+    let load = [Act::Load("f".into())];
+    let story = Story::after(&[write("f", "old")]);
+    let story =
+        story.step(Step::Do(TERNE, 1, Act::Load("f".into()))).at(BERGEN, &[write("f", "bergen")]).settle();
+    // One of Terne's users loads Bergen's version, and then another takes the name from it.
+    let story = story.at(TERNE, &load).step(Step::Do(TERNE, 1, write("f", "colleague"))).settle();
+    story
+        .at(TERNE, &[write("f", "editor")])
+        .settle()
+        .shows(BERGEN, &["f=editor", "f (conflict from Terne)=colleague"]);
+}
+
+#[test]
 fn three_stale_editors_that_save_at_once_leave_the_name_filled_and_one_version_each() {
     let load = [Act::Load("f".into())];
     let mut story = Story::after(&[write("f", "old")]).at(BERGEN, &load).at(SKARV, &load).at(TERNE, &load);

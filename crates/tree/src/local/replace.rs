@@ -1,11 +1,11 @@
 //! Putting new content under a name that has, or just had, a file: saves by replacement, and saves
 //! by an editor that has not seen the file's current version.
 
-use hawser_model::{Name, ObjectId, Place, Seen};
+use hawser_model::{Name, ObjectId, Place, Seen, VersionId};
 
 use super::edit::{Edit, Inode, SlotRef};
 use crate::face::Face;
-use crate::view::Directory;
+use crate::view::{Directory, Thing};
 
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
@@ -55,12 +55,61 @@ impl Edit<'_, '_> {
     /// Makes `inode` the next version of the file in `slots`, unless that would replace another
     /// site's version which the caller, working from `basis`, has not seen.
     pub fn replace(&mut self, dir: &Directory, slots: &[SlotRef], inode: Inode, basis: Option<Seen>) {
-        let site = self.by.site;
-        let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
-        match basis.filter(|basis| foreign && !self.has_seen(slots, *basis, &inode)) {
+        match self.stale_basis(slots, &inode, basis) {
             Some(basis) => self.keep_both(dir, slots, inode, basis),
             None => self.put(slots, &inode),
         }
+    }
+
+    /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
+    pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
+        let site = self.by.site;
+        let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
+        basis
+            .filter(|basis| (foreign || self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode))
+    }
+
+    /// Whether `basis` is on another side of a conflict than the file in `slots`. Within a site the last
+    /// save wins, but only among saves of one file, and a name can pass from one side to the other.
+    fn is_rival(&mut self, slots: &[SlotRef], basis: Seen) -> bool {
+        let sealed = |slot: &SlotRef| (self.face(*slot).seen, self.slot(*slot).before.version());
+        let sealed: Vec<(Seen, Option<VersionId>)> = slots.iter().map(sealed).collect();
+        let (place, view) = (self.face(slots[0]).place.clone(), self.tree.view());
+        let Some(object) = view.object(basis.object) else { return false };
+        let Some(read) = view.find(&object, basis) else { return false };
+        let same_object = || sealed.iter().filter(|(seen, _)| seen.object == basis.object);
+        let mut versions = same_object()
+            .filter_map(|(_, version)| view.find(&object, Seen { version: (*version)?, ..basis }));
+        let branch = &object.branches[read.branch];
+        let wants_name = [Some(&branch.place.name), branch.pinned_from.as_ref()].contains(&Some(&place.name));
+        let is_shown =
+            || view.record(basis.object).faces(basis.object).iter().any(|face| face.place == branch.place);
+        !versions.any(|version| {
+            version.branch == read.branch || object.descends(version.position(), read.position())
+        }) && branch.removal().is_none()
+            && (same_object().next().is_some()
+                || wants_name && branch.place.parent == place.parent && is_shown())
+    }
+
+    /// Saves `inode` under the name that `usurper` took from the file in `copy` after that was opened.
+    /// If the caller is `stale` and has not seen the copy either, that stays as it is.
+    pub fn take_name_back(
+        &mut self,
+        dir: &Directory,
+        copy: &[SlotRef],
+        usurper: &Thing,
+        mut inode: Inode,
+        stale: Option<Seen>,
+    ) {
+        let holder = self.pin_around(dir, usurper);
+        if stale.is_some() {
+            self.yield_number(copy, &inode);
+            inode.hold.iter_mut().for_each(|hold| hold.public = None);
+            return self.replace(dir, &holder, inode, stale);
+        }
+        let place = self.displace(dir, &holder, &inode);
+        self.move_to(copy, dir, &place.name);
+        self.put(copy, &inode);
     }
 
     /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
@@ -101,12 +150,16 @@ impl Edit<'_, '_> {
         let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
         let name = self.tree.view().free_copy_name(dir, &face, &taken.iter().collect::<Vec<_>>());
         self.pin(slots, &name);
+        self.yield_number(slots, inode);
+        face.place
+    }
+
+    fn yield_number(&mut self, slots: &[SlotRef], inode: &Inode) {
         for slot in slots {
             if self.face(*slot).ino == inode.ino {
                 self.face(*slot).ino = self.tree.header.next_ino();
             }
         }
-        face.place
     }
 
     /// The caller's last save, if it has since become a conflict copy in `dir`.
@@ -115,7 +168,10 @@ impl Edit<'_, '_> {
         let face =
             view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
         let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
-        (self.still_shows(&copy) && dir.members.contains(&face.place.parent))
+        // Somebody else at this site may still be writing it.
+        let mut slots = view.record(basis.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+        let held = slots.any(|slot| slot.hold.is_some() && slot.now.is_some_and(|now| now.ino == face.ino));
+        (!held && self.still_shows(&copy) && dir.members.contains(&face.place.parent))
             .then(|| self.pin_around(dir, &copy))
     }
 

@@ -36,10 +36,8 @@ impl Local<'_, '_> {
             let slots = edit.pin_around(&dir, &file);
             let inode = saved(Inode { ino: save.ino, ..edit.inode(&slots) }, save);
             let Some(usurper) = usurper else { return edit.replace(&dir, &slots, inode, save.basis) };
-            let unseen = edit.pin_around(&dir, &usurper);
-            let place = edit.displace(&dir, &unseen, &inode);
-            edit.move_to(&slots, &dir, &place.name);
-            edit.put(&slots, &inode);
+            let stale = edit.stale_basis(&slots, &inode, save.basis);
+            edit.take_name_back(&dir, &slots, &usurper, inode, stale);
         });
         // The file changed when it was written. Git records the change time just before it closes a
         // file, and would read every one again if closing moved it.
@@ -83,16 +81,18 @@ impl Local<'_, '_> {
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
         let (place, successor) =
             (branch.place.clone(), successor.map(|thing| (self.directory_of(&thing), thing)));
+        let usurper =
+            successor.as_ref().filter(|_| save.reclaim).and_then(|(dir, thing)| self.usurper(dir, thing));
         self.renumber_hidden(place.parent);
         self.edit(|edit| {
             edit.reclaim_number(basis, save.ino);
             match successor {
                 Some((dir, thing)) => {
                     let slots = edit.pin_around(&dir, &thing);
-                    if edit.has_seen(&slots, basis, &inode) {
-                        edit.put(&slots, &inode);
-                    } else {
-                        edit.keep_both(&dir, &slots, inode, basis);
+                    match (usurper, (!edit.has_seen(&slots, basis, &inode)).then_some(basis)) {
+                        (Some(usurper), stale) => edit.take_name_back(&dir, &slots, &usurper, inode, stale),
+                        (None, Some(basis)) => edit.keep_both(&dir, &slots, inode, basis),
+                        (None, None) => edit.put(&slots, &inode),
                     }
                 }
                 None if edit.can_continue_from(basis) => edit.continue_from(basis, place, inode),
