@@ -20,6 +20,8 @@ blob by blob, so a file is readable even when no node has a whole good copy.
 **Filling.** A node checks whatever it sees change, a second later. After a start or a gap it sweeps the whole tree, resting as long
 as it works. A new node sweeps before it votes: otherwise, growing from one node to three would make a majority without any bytes.
 The first version of that check asked a list of nodes that lagged the log, found itself alone, and voted at once. A test caught it.
+The promise checker then found the opposite: a replacement that did not vote for 65 s. The tree can name bytes that the site never
+had, and the dead node that was being replaced could not say that it lacked them too. Now it is enough that a majority says so.
 
 **Across a change of gateway.** The gateway copies blobs to its neighbours as they arrive, without waiting. With the gateway killed
 half-way through a file of 25.2 MB, 38.9 MB crossed the link before this was connected. The test now holds it under 115% of the file.

@@ -35,6 +35,17 @@ const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration:
 
 const SHARE_DEADLINE: Duration = Duration::from_secs(2);
 
+/// How far a fill has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Filled {
+    /// It lacks bytes that the site is counting on.
+    Short,
+    /// What it lacks is on its way, or is not on a majority. It may vote, and should look again.
+    Enough,
+    /// Looking again would bring nothing.
+    Whole,
+}
+
 impl Site {
     pub(crate) async fn keep_bytes(self) {
         let (changes, sweep_needed) = (self.changes(), Notify::new());
@@ -84,7 +95,7 @@ impl Site {
             };
             let fill = async {
                 let lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
-                if !self.fill(lacking).await {
+                if self.fill(lacking).await < Filled::Whole {
                     sweep_needed.notify_one();
                 }
                 self.mend().await;
@@ -107,37 +118,37 @@ impl Site {
     }
 
     async fn sweep_when_needed(&self, needed: &Notify) {
-        let (mut whole, mut pause) = (self.sweep().await, SWEEP_PAUSE.start);
+        let (mut filled, mut pause) = (self.sweep().await, SWEEP_PAUSE.start);
         loop {
-            // A new node must be whole before it votes, so that every majority goes on including a
+            // A new node must have filled before it votes, so that every majority goes on including a
             // holder of every byte. One that has restarted, perhaps from an old disk, is shown as
             // catching up until it has looked: only then is it safe to take the next node down.
-            if whole || self.nodes().iter().any(|node| node.member.id == self.node() && node.voter) {
+            let votes = self.nodes().iter().any(|node| node.member.id == self.node() && node.voter);
+            if votes || filled >= Filled::Enough {
                 let _ = self.0.log.promote().await;
             }
-            if whole {
+            if filled == Filled::Whole {
                 needed.notified().await;
                 pause = SWEEP_PAUSE.start;
             }
             sleep(pause).await;
             pause = (pause * 2).min(SWEEP_PAUSE.end);
-            whole = self.sweep().await;
+            filled = self.sweep().await;
         }
     }
 
-    /// Returns whether this node now holds all that it should and could.
-    async fn sweep(&self) -> bool {
-        let (mut after, mut whole) = (None, true);
+    async fn sweep(&self) -> Filled {
+        let (mut after, mut filled) = (None, Filled::Whole);
         while self.nodes().iter().any(|node| node.member.id != self.node()) {
             let (site, started) = (self.clone(), Instant::now());
             let (last, lacking) = self.with_store(move |store| site.lacking_in_page(store, after)).await;
-            whole &= self.fill(lacking).await;
+            filled = filled.min(self.fill(lacking).await);
             let Some(last) = last else { break };
             after = Some(last);
             // Half of the time is left to saves, whichever of the disks or the network is the limit.
             sleep(started.elapsed().min(SETTLE)).await;
         }
-        whole
+        filled
     }
 
     fn lacking_in_page(&self, store: &Store, after: Option<ObjectId>) -> (Option<ObjectId>, Vec<Content>) {
@@ -148,19 +159,21 @@ impl Site {
         (last, lacking(store, contents.filter(|(_, need)| *need != Need::Wanted).map(|(content, _)| content)))
     }
 
-    /// Returns false if it is worth trying again.
-    async fn fill(&self, mut contents: Vec<Content>) -> bool {
+    async fn fill(&self, mut contents: Vec<Content>) -> Filled {
         let lacking = contents.len();
         contents.retain(|content| !self.0.keeper.pulling.lock().contains_key(content));
-        let mut whole = contents.len() == lacking;
+        let mut filled = if contents.len() == lacking { Filled::Whole } else { Filled::Enough };
         for contents in contents.chunks(OBJECTS_PER_PAGE) {
             // As other sites' work does, this leaves the last of the disk to new saves.
             let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
-            let pulled = self.pull_durably(goals, Vec::new(), None).await;
-            // A deleted file's bytes may be gone everywhere, and no sweep would bring them back.
-            whole &= matches!(pulled, Ok(_) | Err(Trouble::Certain(BytesError::Lost)));
+            filled = filled.min(match self.pull_durably(goals, Vec::new(), None).await {
+                // A deleted file's bytes may be gone everywhere, and no sweep would bring them back.
+                Ok(_) | Err(Trouble::Certain(BytesError::Lost)) => Filled::Whole,
+                Err(Trouble::Unlikely) => Filled::Enough,
+                Err(Trouble::Unreachable | Trouble::Certain(BytesError::Full)) => Filled::Short,
+            });
         }
-        whole
+        filled
     }
 
     /// Ages only while the site works, since without a majority the naming call is still waiting.

@@ -107,7 +107,7 @@ impl Site {
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(Trouble::Certain(error)) => return Err(error),
-                Err(Trouble::Unreachable) => tokio::time::sleep(RETRY).await,
+                Err(Trouble::Unreachable | Trouble::Unlikely) => tokio::time::sleep(RETRY).await,
             }
         }
     }
@@ -119,7 +119,7 @@ impl Site {
             match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
                 Ok(_) => return Ok(()),
                 Err(Trouble::Certain(error)) => return Err(error),
-                Err(Trouble::Unreachable) => tokio::time::sleep(RETRY).await,
+                Err(Trouble::Unreachable | Trouble::Unlikely) => tokio::time::sleep(RETRY).await,
             }
         }
     }

@@ -42,6 +42,18 @@ pub(super) enum Trouble {
     Unreachable,
     /// Trying again would not help.
     Certain(BytesError),
+    /// Some did not answer, but a majority lacks the bytes. So they were never secured, or are damaged.
+    Unlikely,
+}
+
+impl Trouble {
+    /// Of two troubles in one pull, the one that leaves more to gain by trying again.
+    fn or(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Unreachable, _) | (_, Self::Certain(_)) => self,
+            _ => other,
+        }
+    }
 }
 
 impl From<content::Error> for Trouble {
@@ -161,7 +173,7 @@ impl Site {
             match self.ask_any(first, &Give::Blobs(pull.asked.clone()), useful).await {
                 Ok(blobs) => pull = blocking(move || pull.accept(&blobs)).await?,
                 Err(why) => {
-                    trouble.get_or_insert(why);
+                    trouble = Some(trouble.map_or(why, |earlier: Trouble| earlier.or(why)));
                     pull.skip();
                 }
             }
@@ -223,19 +235,24 @@ impl Site {
 
         let request = Bytes::from(codec::encode(request));
         let ask = async |node: NodeAddr| {
-            timeout(DEADLINE, self.ask(&node, Service::Content, request.clone())).await
+            (node.id, timeout(DEADLINE, self.ask(&node, Service::Content, request.clone())).await)
         };
         let (mut unasked, mut replies) =
             (nodes.iter().map(address_of).collect::<Vec<_>>().into_iter(), FuturesUnordered::new());
+        let mut lacking = Vec::new();
         loop {
             replies.extend(unasked.next().map(&ask));
             tokio::select! {
                 reply = replies.next() => match reply {
-                    Some(Ok(Some(reply))) => if let Some(found) = useful(reply) {
-                        return Ok(found);
+                    Some((node, Ok(Some(reply)))) => match useful(reply) {
+                        Some(found) => return Ok(found),
+                        None => lacking.push(node),
                     },
                     Some(_) => unreachable = true,
-                    None if unreachable => return Err(Trouble::Unreachable),
+                    None if unreachable => {
+                        let unlikely = self.0.log.group().borrow().is_majority(&lacking);
+                        return Err(if unlikely { Trouble::Unlikely } else { Trouble::Unreachable });
+                    }
                     None => return Err(Trouble::Certain(BytesError::Lost)),
                 },
                 () = sleep(PATIENCE) => {}

@@ -102,7 +102,7 @@ impl Site {
             match reply {
                 Some(Ok(())) => return (node.id, Ok(())),
                 Some(Err(Trouble::Certain(error))) => return (node.id, Err(error)),
-                Some(Err(Trouble::Unreachable)) | None => tokio::time::sleep(RETRY).await,
+                Some(Err(Trouble::Unreachable | Trouble::Unlikely)) | None => tokio::time::sleep(RETRY).await,
             }
         }
     }

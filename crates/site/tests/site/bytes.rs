@@ -118,3 +118,16 @@ async fn shared_parts_of_a_file_reach_the_neighbours() {
     let has_half = |node| half.iter().all(|&blob| group.site(node).content().get(blob).is_ok());
     until("all have the first half", async || group.all().all(has_half)).await;
 }
+
+/// The tree may want to keep bytes that this site never had, such as a version that was overtaken on
+/// its way. The node that is being replaced will never say that it lacks them too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replacement_votes_without_bytes_that_a_majority_never_had() {
+    let mut group = Group::start(3).await;
+    let nowhere = Content { id: hawser_model::ContentId([9; 32]), size: 10 };
+    create(&group.site(0), "nowhere", nowhere).await.unwrap();
+    let (content, _) = save(&group.site(0), "a", 100_000).await;
+    group.stop(2).await;
+    let node = group.add_node().await;
+    assert!(holds(&group.site(node), content));
+}
