@@ -180,6 +180,7 @@ impl<'a> Injector<'a> {
         let (lab, first) = (self.lab, &groups[0]);
         match planned.kind {
             Stop => {
+                ongoing.fault.targets.iter().filter_map(|node| lab.pid(node)).for_each(await_handler);
                 for error in groups.iter().filter_map(|who| lab.stop(who).err()) {
                     // An exit that is not clean breaks a promise. The run goes on, to find what else.
                     let mut exit = self.begin(Exit, &ongoing.fault.targets, error.to_string());
@@ -253,6 +254,21 @@ impl<'a> Injector<'a> {
         pass.release_nodes();
         ongoing.finish();
         Ok(())
+    }
+}
+
+/// Gives a process that has only just been started a fair time to prepare for SIGTERM.
+fn await_handler(pid: u32) {
+    const SIGTERM_BIT: u64 = 1 << 14;
+    let is_ready = || {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let caught =
+            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigCgt:\t")?, 16).ok());
+        caught.is_none_or(|signals| signals & SIGTERM_BIT != 0)
+    };
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while !is_ready() && Instant::now() < deadline {
+        sleep(Duration::from_millis(10));
     }
 }
 

@@ -37,7 +37,7 @@ pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -
     if kinds.len() < 3 {
         kinds = allowed.to_vec();
     }
-    let mean_gap_ms = *[2000, 3500, 6000].choose(&mut rng).expect("some paces");
+    let mean_gap_ms = *[2000, 2000, 3500, 3500, 6000, 12_000].choose(&mut rng).expect("some paces");
     let weight = |kind: &FaultKind| match kind {
         Kill | PowerLoss | Partition => 3,
         Pause | Isolate => 2,
