@@ -54,6 +54,14 @@ const FAULTS: [(&str, Fault, Fault); 3] = [
     ("cut off", Lab::isolate, Lab::heal),
 ];
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Load {
+    /// Clients on every node, without a pause.
+    Peak,
+    /// Clients on all nodes but the victim, who think between saves.
+    Steady,
+}
+
 struct Office<'a> {
     lab: Lab,
     arguments: &'a Arguments,
@@ -95,7 +103,7 @@ impl Office<'_> {
     /// Returns the worst call, in milliseconds.
     fn fail_over(&self) -> Result<f64> {
         let (lab, length) = (&self.lab, Duration::from_secs(self.arguments.seconds));
-        self.phase("no fault", &self.pick(false)?, Duration::ZERO, || {
+        self.phase("no fault", &self.pick(false)?, Load::Peak, || {
             sleep(length);
             Ok(())
         })?;
@@ -103,7 +111,7 @@ impl Office<'_> {
         for (fate, begin, end) in FAULTS.repeat(self.arguments.repeats) {
             for (role, leader) in [("leader", true), ("follower", false)] {
                 let victim = self.pick(leader)?;
-                let felt = self.phase(&format!("{role} {fate}"), &victim, Duration::ZERO, || {
+                let felt = self.phase(&format!("{role} {fate}"), &victim, Load::Peak, || {
                     sleep(Duration::from_secs(1));
                     begin(lab, &victim)?;
                     sleep(length);
@@ -137,16 +145,19 @@ impl Office<'_> {
         let victim = &self.pick(false)?;
         lab.wipe(victim)?;
         sleep(Duration::from_secs(3));
-        let quiet = self.phase("quiet", victim, THINKING, || {
+        let idle = || {
             sleep(Duration::from_secs(3 * self.arguments.seconds));
             Ok(())
-        })?;
-        let rebuilding = self.phase("rebuilding", victim, THINKING, || {
+        };
+        let quiet = self.phase("quiet", victim, Load::Steady, idle)?;
+        let rebuilding = self.phase("rebuilding", victim, Load::Steady, || {
             stage("rebuilding an empty node", || {
                 lab.launch(victim)?;
                 Ok(lab.wait_ready(victim, RECOVERY)?)
             })
         })?;
+        // For comparison: how much of the difference is only that there are three nodes again.
+        self.phase("rebuilt", victim, Load::Steady, idle)?;
         stage("reading it all on that node", || {
             (0..count).into_par_iter().try_for_each(|file| {
                 ensure!(fs::read(path(victim, file))? == content(file), "file {file} is wrong at {victim}");
@@ -161,12 +172,13 @@ impl Office<'_> {
         &self,
         name: &str,
         victim: &str,
-        thinking: Duration,
+        load: Load,
         event: impl FnOnce() -> Result<()>,
     ) -> Result<Experience> {
         let (lab, done, started) = (&self.lab, &AtomicBool::new(false), Instant::now());
         let (mut all, mut nodes) = (Experience::default(), lab.nodes(SITE));
-        nodes.retain(|node| lab.is_running(node));
+        nodes.retain(|node| load == Load::Peak || node != victim);
+        let thinking = if load == Load::Peak { Duration::ZERO } else { THINKING };
         thread::scope(|scope| {
             let mut clients = Vec::new();
             for node in &nodes {
