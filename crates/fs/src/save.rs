@@ -155,8 +155,8 @@ impl FileSystem {
             ino: state.item.ino,
             content,
             mtime: unsaved.mtime,
-            // Nobody else at this site can have saved to an inode that is not shown.
-            built_on: built_on.filter(|_| state.shown),
+            // Also if the inode is not shown: another node's save may have brought it back since.
+            built_on,
             basis: unsaved.basis.or(Some(state.item.seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,

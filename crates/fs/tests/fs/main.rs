@@ -4,4 +4,5 @@ mod attributes;
 mod files;
 mod listing;
 mod nodes;
+mod sites;
 mod support;

@@ -1,0 +1,55 @@
+//! Programs whose open files another site changes.
+
+use std::time::Duration;
+
+use hawser_fs::FileSystem;
+use hawser_model::FleetChange;
+use hawser_replica::{Command, Exchange};
+use hawser_site::testing::Group;
+use hawser_tree::Ino;
+
+use crate::support::*;
+
+/// Seals the drafts of both sites, and trades logs until each has the other's.
+async fn trade(groups: [&Group; 2]) {
+    let (now, sites) = (Duration::ZERO, groups.map(|group| group.site(0)));
+    let ids = groups.map(|group| group.credentials().site());
+    let mut exchanges = groups.map(|group| Exchange::new(group.credentials().signing_key(), now));
+    for (from, to) in [(0, 1), (1, 0)] {
+        sites[from].execute(Command::Seal).await.unwrap();
+        exchanges[from].handle_connected(now, ids[to]);
+    }
+    let mut busy = true;
+    while std::mem::take(&mut busy) {
+        for (from, to) in [(0, 1), (1, 0)] {
+            let Some(message) = exchanges[from].poll_message(now, &sites[from].view().log(), ids[to]) else {
+                continue;
+            };
+            busy = true;
+            let batch = exchanges[to].handle_message(&sites[to].view().log(), ids[from], message).unwrap();
+            if let Some(batch) = batch {
+                sites[to].execute(Command::Ingest(batch)).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_nodes_that_bring_back_a_file_at_once_both_keep_their_lines() {
+    let (shore, [a, b, _]) = site().await;
+    let vessel = shore.start_other("skarv", 1).await;
+    let admit = FleetChange::Admit(vessel.credentials().member(Vec::new()));
+    shore.site(0).execute(Command::Fleet(admit)).await.unwrap();
+    a.put("log", "").await;
+    let (first, second) = (a.open_name("log", APPEND).await, b.open_name("log", APPEND).await);
+    trade([&shore, &vessel]).await;
+    FileSystem::new(vessel.site(0)).unlink(USER, Ino::ROOT, b"log").await.unwrap();
+    trade([&shore, &vessel]).await;
+    assert!(b.lookup(Ino::ROOT, b"log").await.is_err());
+
+    a.append(first, "a").await;
+    b.append(second, "b").await;
+    tokio::try_join!(a.sync(first), b.sync(second)).unwrap();
+    let log = a.get("log").await;
+    assert!(log == "ab" || log == "ba", "{log}");
+}
