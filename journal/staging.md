@@ -41,6 +41,8 @@ old bytes. We therefore count a drop only when the handle that asked for it come
 - **`flock -n` failed against a program that had exited.** Its lock ends at the release, which `close` does not wait for. A refused
   lock now waits for this node's releases, and briefly for others'.
 - **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The save now keeps the time of the write.
+- **A refused write stayed readable on its node for good.** The promise checker found it, on a full disk. I had taken it that the
+  kernel discards a page whose write fails; this one does not. A refusal now counts as a change, so the next open drops the pages.
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 

@@ -213,6 +213,15 @@ impl FileSystem {
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
+        let edited = self.try_edit(&handle, edit, drop_set_id).await;
+        if edited.is_err() {
+            // The kernel puts a write in its cache before it asks, and leaves it there when refused.
+            handle.file.state.lock().await.pages.changes += 1;
+        }
+        edited
+    }
+
+    async fn try_edit(&self, handle: &Handle, edit: Edit, drop_set_id: bool) -> Result<()> {
         let file = &handle.file;
         let turn = file.turn.lock().await;
         self.drop_privileges(handle.uid, file, drop_set_id).await?;
@@ -228,12 +237,12 @@ impl FileSystem {
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
         }
-        match self.stage(&handle, &mut state, &edit) {
+        match self.stage(handle, &mut state, &edit) {
             Err(Errno::NOSPC) => drop(state),
             staged => return staged,
         }
         self.0.site.make_room().await;
-        self.stage(&handle, &mut *file.state.lock().await, &edit)
+        self.stage(handle, &mut *file.state.lock().await, &edit)
     }
 
     /// The caller has the file's turn.

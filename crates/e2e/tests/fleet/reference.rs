@@ -187,3 +187,24 @@ fn a_directory_that_another_site_moved_can_be_used_under_its_new_path_at_once() 
         "plan\nplan\n"
     );
 }
+
+#[test]
+fn a_write_that_is_refused_does_not_stay_in_the_kernels_cache() {
+    // The largest size is the easiest way to a refusal, and it takes the same path as a full disk.
+    const END: u64 = 1 << 43;
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen"]);
+    let path = lab.mount("bergen").join("model");
+    File::create(&path).unwrap().write_all_at(b"saved", END - 5).unwrap();
+    let tail = || {
+        let mut tail = [0; 5];
+        File::open(&path).unwrap().read_exact_at(&mut tail, END - 5).map(|()| tail).unwrap()
+    };
+    lab.settle(PATIENCE).unwrap();
+    assert_eq!(&tail(), b"saved");
+    let refused = File::options().write(true).open(&path).unwrap().write_at(b"too long", END - 5);
+    assert_eq!(refused.unwrap_err().raw_os_error(), Some(libc::EFBIG));
+    assert_eq!(&tail(), b"saved");
+}

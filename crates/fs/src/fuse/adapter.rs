@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::cache::KernelCache;
-use super::calls::Nature::{Change, Closing, LockWait, Query};
+use super::calls::Nature::{Change, Irrevocable, LockWait, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno};
 use super::node_ids::{Directories, Place, ino, is_second};
@@ -423,7 +423,7 @@ impl fuser::Filesystem for Adapter {
             fs.edit(handle, edit, drop_set_id).await?;
             if sync { fs.sync(handle).await } else { Ok(()) }
         };
-        self.run(req, Change, work, reply, move |reply, ()| reply.written(len))
+        self.run(req, Irrevocable, work, reply, move |reply, ()| reply.written(len))
     }
 
     fn fallocate(
@@ -463,7 +463,7 @@ impl fuser::Filesystem for Adapter {
     fn flush(&self, req: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let fs = self.fs.clone();
         let work = async move { fs.close(HandleId(fh.0), owner.0).await };
-        self.run(req, Closing, work, reply, done)
+        self.run(req, Irrevocable, work, reply, done)
     }
 
     fn fsync(&self, req: &Request, _: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
@@ -484,7 +484,7 @@ impl fuser::Filesystem for Adapter {
     ) {
         let fs = self.fs.clone();
         let work = async move { fs.release(HandleId(fh.0)).await };
-        self.run(req, Closing, work, reply, done)
+        self.run(req, Irrevocable, work, reply, done)
     }
 
     fn opendir(&self, _: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {

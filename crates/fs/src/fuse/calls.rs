@@ -32,8 +32,8 @@ pub(super) enum Nature {
     Query,
     /// It may be in the site log already, so once begun it runs to its end.
     Change,
-    /// Like a change, but it must begin too: the kernel never sends it again.
-    Closing,
+    /// Like a change, but it must begin too: the kernel has acted on it already, and never sends it again.
+    Irrevocable,
     /// It waits for another program, so any signal drops it.
     LockWait,
 }
@@ -66,7 +66,7 @@ impl Calls {
     ) {
         let _context = self.runtime.enter();
         let mut work = Box::pin(work);
-        let mut begun = nature == Nature::Closing || *self.stragglers.borrow() == 0;
+        let mut begun = nature == Nature::Irrevocable || *self.stragglers.borrow() == 0;
         // Most calls never wait, and are spared two switches of thread by being tried right here.
         if begun && let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return answer(result);
@@ -92,7 +92,7 @@ impl Calls {
             calls.waiting.lock().remove(&id);
             match result {
                 Some(result) => answer(result),
-                None if begun && matches!(nature, Nature::Change | Nature::Closing) => {
+                None if begun && matches!(nature, Nature::Change | Nature::Irrevocable) => {
                     calls.stragglers.send_modify(|count| *count += 1);
                     answer(Err(Errno::INTR));
                     if let Ok(value) = work.await {
