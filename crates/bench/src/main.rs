@@ -8,6 +8,7 @@ mod floor;
 mod fresh_reads;
 mod link;
 mod measure;
+mod replay;
 mod testbed;
 mod workload;
 
@@ -41,6 +42,8 @@ enum Benchmark {
     FreshReads(fresh_reads::Arguments),
     /// One node of three fails at peak load, and an empty one is rebuilt.
     Failover(failover::Arguments),
+    /// The log alone: two replicas on real stores trade a long separation's entries, with no link or content.
+    Replay(replay::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -66,6 +69,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
+        Benchmark::Replay(arguments) => replay::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

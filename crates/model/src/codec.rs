@@ -24,26 +24,39 @@ pub enum DecodeError {
 
 /// Encodes `record`.
 pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
+    let mut bytes = Vec::with_capacity(192);
     bytes.push(VERSION);
-    postcard::to_extend(record, bytes).expect("records have known lengths, and a Vec cannot fill up")
+    put_field(&mut bytes, record);
+    bytes
 }
 
 /// Decodes exactly one record. Safe on hostile input: it allocates in proportion to `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     let malformed = |reason: &str| DecodeError::Malformed(reason.to_owned());
-    match bytes {
-        [] => Err(malformed("it is empty")),
-        [VERSION, record @ ..] => match postcard::take_from_bytes(record) {
-            Ok((record, [])) => Ok(record),
-            Ok(_) => Err(malformed("bytes follow its end")),
-            Err(error) => {
-                let reason = REASON.take().filter(|_| error == postcard::Error::SerdeDeCustom);
-                Err(DecodeError::Malformed(reason.unwrap_or_else(|| error.to_string())))
-            }
-        },
-        [version, ..] => Err(DecodeError::Version(*version)),
+    match bytes.split_first() {
+        None => Err(malformed("it is empty")),
+        Some((&VERSION, mut rest)) => {
+            let record = take_field(&mut rest)?;
+            if rest.is_empty() { Ok(record) } else { Err(malformed("bytes follow its end")) }
+        }
+        Some((&version, _)) => Err(DecodeError::Version(version)),
     }
+}
+
+/// Appends part of a record, for a format that lays its fields out by itself.
+pub fn put_field<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, field: &T) {
+    *bytes = postcard::to_extend(field, std::mem::take(bytes))
+        .expect("lengths are known, and a Vec cannot fill up");
+}
+
+/// Takes what [`put_field`] wrote off the front of `bytes`.
+pub fn take_field<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+    let (field, rest) = postcard::take_from_bytes(bytes).map_err(|error| {
+        let reason = REASON.take().filter(|_| error == postcard::Error::SerdeDeCustom);
+        DecodeError::Malformed(reason.unwrap_or_else(|| error.to_string()))
+    })?;
+    *bytes = rest;
+    Ok(field)
 }
 
 thread_local! {

@@ -3,12 +3,12 @@
 //! Every node runs a [`Wan`], but only the site's leader, as its *gateway*, holds links. A gateway
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
-mod compress;
 mod fetch;
 mod gateway;
 mod log;
 mod mark;
 mod wait;
+pub mod wire;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -158,8 +158,8 @@ impl Wan {
 enum LinkError {
     #[error(transparent)]
     Closed(#[from] hawser_net::LinkClosed),
-    #[error("its data cannot be unpacked: {0}")]
-    Unpack(#[from] std::io::Error),
+    #[error("its compressor failed: {0}")]
+    Pack(#[from] std::io::Error),
     #[error("it sent nonsense: {0}")]
     Decode(#[from] codec::DecodeError),
     #[error("it broke the protocol: {0}")]

@@ -4,15 +4,15 @@
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{SiteId, codec};
+use hawser_model::SiteId;
 use hawser_net::{Lane, LaneReceiver, LaneSender};
-use hawser_replica::{Command, Exchange, Log, MAX_MESSAGE_BYTES};
+use hawser_replica::{Command, Exchange, Log};
 use hawser_site::Site;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::LinkError;
-use crate::compress::{Packer, Unpacker};
+use crate::wire::{Decoder, Encoder};
 
 /// How often the exchange is told the time.
 const TICK: Duration = Duration::from_millis(100);
@@ -74,21 +74,21 @@ impl Trader {
     }
 
     async fn send(&self, peer: SiteId, lane: LaneSender) -> Result<(), LinkError> {
-        let (mut packer, mut stirred) = (Packer::new()?, self.stirred.subscribe());
+        let (mut encoder, mut stirred) = (Encoder::new()?, self.stirred.subscribe());
         loop {
             let slot = lane.ready().await?;
             stirred.mark_unchanged();
             match self.with(|exchange, now, log| exchange.poll_message(now, log, peer)) {
-                Some(message) => slot.send(packer.pack(&codec::encode(&message))?),
+                Some(message) => slot.send(encoder.encode(&message)?),
                 None => drop(stirred.changed().await),
             }
         }
     }
 
     async fn receive(&self, peer: SiteId, mut lane: LaneReceiver) -> Result<(), LinkError> {
-        let mut unpacker = Unpacker::new()?;
+        let mut decoder = Decoder::new()?;
         loop {
-            let message = codec::decode(&unpacker.unpack(&lane.recv().await?, MAX_MESSAGE_BYTES)?)?;
+            let message = decoder.decode(&lane.recv().await?)?;
             if let Some(batch) = self.with(|exchange, _, log| exchange.handle_message(log, peer, message))? {
                 self.site.execute_remote(Command::Ingest(batch)).await.map_err(LinkError::Refused)?;
             }

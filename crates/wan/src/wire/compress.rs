@@ -13,12 +13,14 @@ const LEVEL: i32 = 12;
 const WINDOW_LOG: u32 = 20;
 const TABLE_LOG: u32 = 18;
 
-pub(crate) struct Packer(Encoder<'static, Vec<u8>>);
+const OWN_BLOCK_BYTES: usize = 200;
 
-pub(crate) struct Unpacker(Decoder<'static>);
+pub(super) struct Packer(Encoder<'static, Vec<u8>>);
+
+pub(super) struct Unpacker(Decoder<'static>);
 
 impl Packer {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub(super) fn new() -> io::Result<Self> {
         let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
         encoder.set_parameter(CParameter::WindowLog(WINDOW_LOG))?;
         encoder.set_parameter(CParameter::HashLog(TABLE_LOG))?;
@@ -26,22 +28,28 @@ impl Packer {
         Ok(Self(encoder))
     }
 
-    pub(crate) fn pack(&mut self, message: &[u8]) -> io::Result<Bytes> {
-        self.0.write_all(message)?;
+    /// Packs one message. Each of its parts that is long enough to repay it gets its own statistics.
+    pub(super) fn pack(&mut self, parts: &[Vec<u8>]) -> io::Result<Bytes> {
+        for part in parts {
+            self.0.write_all(part)?;
+            if part.len() >= OWN_BLOCK_BYTES {
+                self.0.flush()?;
+            }
+        }
         self.0.flush()?;
         Ok(std::mem::take(self.0.get_mut()).into())
     }
 }
 
 impl Unpacker {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub(super) fn new() -> io::Result<Self> {
         let mut decoder = Decoder::new()?;
         decoder.set_parameter(DParameter::WindowLogMax(WINDOW_LOG))?;
         Ok(Self(decoder))
     }
 
     /// Gives up as soon as the message passes `limit` bytes.
-    pub(crate) fn unpack(&mut self, packed: &[u8], limit: usize) -> io::Result<Vec<u8>> {
+    pub(super) fn unpack(&mut self, packed: &[u8], limit: usize) -> io::Result<Vec<u8>> {
         let (mut input, mut message) = (InBuffer::around(packed), Vec::new());
         loop {
             message.reserve(message.len().max(4096));
@@ -66,15 +74,15 @@ mod tests {
         let (mut packer, mut unpacker) = (Packer::new().unwrap(), Unpacker::new().unwrap());
         let noise: Vec<u8> = (0..300_000).map(|_| rand::random()).collect();
         for length in [1, 4096, 8192, 300_000, 17] {
-            let packed = packer.pack(&noise[..length]).unwrap();
+            let packed = packer.pack(&[noise[..length].to_vec()]).unwrap();
             assert_eq!(unpacker.unpack(&packed, 300_000).unwrap(), noise[..length]);
         }
-        assert!(packer.pack(&noise[299_000..]).unwrap().len() < 50);
+        assert!(packer.pack(&[noise[299_000..].to_vec()]).unwrap().len() < 50);
     }
 
     #[test]
     fn a_small_message_cannot_unpack_into_a_huge_one() {
-        let bomb = Packer::new().unwrap().pack(&vec![0; 10 << 20]).unwrap();
+        let bomb = Packer::new().unwrap().pack(&[vec![0; 10 << 20]]).unwrap();
         assert!(Unpacker::new().unwrap().unpack(&bomb, 1 << 20).is_err());
     }
 }

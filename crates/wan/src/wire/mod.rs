@@ -1,0 +1,74 @@
+//! The log's messages as they cross a link.
+//!
+//! A batch is split into [`columns`] of like fields, each coded against what the link has carried
+//! before, and the columns go through one [`compress`]ed stream. Both ends keep state, so a message
+//! can be read only after all those before it.
+
+mod columns;
+mod compress;
+mod read;
+mod recent;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::io;
+
+use bytes::Bytes;
+use hawser_model::codec::{self, DecodeError};
+use hawser_replica::{MAX_MESSAGE_BYTES, Message};
+
+use compress::{Packer, Unpacker};
+use recent::Recent;
+
+/// Starts a batch in columns. Any other message is an ordinary record, which starts with its version.
+const COLUMNS: u8 = 0x80 | codec::VERSION;
+
+/// The sending end of one link's log lane.
+pub struct Encoder {
+    packer: Packer,
+    recent: Recent,
+}
+
+/// The receiving end of one link's log lane.
+pub struct Decoder {
+    unpacker: Unpacker,
+    recent: Recent,
+}
+
+impl Encoder {
+    /// For a new link.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { packer: Packer::new()?, recent: Recent::default() })
+    }
+
+    /// The bytes for the next message.
+    pub fn encode(&mut self, message: &Message) -> io::Result<Bytes> {
+        match message {
+            Message::Batch(batch) => {
+                self.packer.pack(&write::batch(batch, &mut self.recent).into_parts(COLUMNS))
+            }
+            other => self.packer.pack(&[codec::encode(other)]),
+        }
+    }
+}
+
+impl Decoder {
+    /// For a new link.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { unpacker: Unpacker::new()?, recent: Recent::default() })
+    }
+
+    /// The next message. After an error the link is of no further use.
+    pub fn decode(&mut self, packed: &[u8]) -> Result<Message, DecodeError> {
+        let bytes = self.unpacker.unpack(packed, MAX_MESSAGE_BYTES).map_err(malformed)?;
+        match bytes.split_first() {
+            Some((&COLUMNS, columns)) => read::batch(columns, &mut self.recent).map(Message::Batch),
+            _ => codec::decode(&bytes),
+        }
+    }
+}
+
+fn malformed(reason: impl ToString) -> DecodeError {
+    DecodeError::Malformed(reason.to_string())
+}
