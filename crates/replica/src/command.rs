@@ -1,7 +1,7 @@
 //! Every way in which a replica changes.
 
 use hawser_model::{FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time};
-use hawser_tree::storage::{Changes, Rows};
+use hawser_tree::storage::{Changes, Remembered, Rows};
 use hawser_tree::{Call, CallError, Event, Item, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,7 @@ pub fn is_started(rows: &dyn Rows) -> bool {
 
 /// Works out what `command` does to `rows`. `now` is only ever shown to people.
 pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
+    let rows = &Remembered::new(rows);
     let unchanged =
         |reply| Executed { reply, changes: Changes::default(), events: Vec::new(), log_grew: false };
     let mut tree = match (command, is_started(rows)) {

@@ -76,7 +76,8 @@ impl Intake<'_, '_> {
         });
         // Another peer may have sent the start of it. If that differed, the signature will not match.
         for (id, sent) in all.skip((held.next().0 - commits.first.0) as usize) {
-            match (EntryRow::load(self.tree.rows(), id), sent) {
+            let is_held = id.seq <= OriginRow::load(self.tree.rows(), id.origin).held;
+            match (is_held.then(|| EntryRow::load(self.tree.rows(), id)).flatten(), sent) {
                 (Some(row), _) => self.writer.commit(self.tree, &row)?,
                 (None, Some(entry)) if entry.id == id => {
                     self.admit(entry)?;

@@ -5,6 +5,7 @@
 
 mod key;
 mod memory;
+mod remembered;
 mod txn;
 
 use hawser_model::codec;
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 pub use key::Key;
 pub use memory::MemoryRows;
+pub use remembered::Remembered;
 pub use txn::{Changes, Txn};
 
 /// A separately ordered set of rows. The numbers are part of the format on disk.
