@@ -34,6 +34,9 @@ pub struct Branch {
     pub attrs: Attrs,
     /// Its newest version.
     pub head: Version,
+    /// While the head is not stored, the depth and id of the newest version before it that is.
+    /// For a fork with no such version, the one that it forked from.
+    pub fallback: Option<(u64, VersionId)>,
     /// How much of it has been deleted.
     pub dismissed: Option<Dismissal>,
     /// A modification time set on a superseded version, by a site that still showed it.
@@ -63,8 +66,6 @@ pub struct Version {
     pub stored: bool,
     /// Perhaps no site holds its bytes any more.
     pub dropped: bool,
-    /// Until it is stored, the nearest ancestor that was.
-    pub fallback: Option<VersionId>,
 }
 
 /// A version, and the branch that it is on.
@@ -162,7 +163,6 @@ impl Object {
             claim: Lamport(0),
             stored: true,
             dropped: false,
-            fallback: None,
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }
@@ -238,6 +238,7 @@ impl Branch {
             pinned_from: None,
             attrs,
             head,
+            fallback: None,
             dismissed: None,
             late_touch: None,
             notes,

@@ -21,7 +21,7 @@ pub trait Surroundings {
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion);
 
     /// The parent of a directory at this point in the order, deleted or not.
-    fn parent_of(&self, directory: ObjectId) -> Option<ObjectId>;
+    fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId>;
 }
 
 /// What an operation takes from its entry.
@@ -134,12 +134,12 @@ pub fn apply(
             Ok(Outcome::Applied)
         }
         Action::Stored => {
-            seen.version = Version { stored: true, dropped: false, fallback: None, ..seen.version };
+            seen.version = Version { stored: true, dropped: false, ..seen.version };
             if branch.head.id == seen.version.id {
-                branch.head = seen.version;
+                (branch.head, branch.fallback) = (seen.version, None);
             } else {
                 if !branch.head.stored {
-                    branch.head.fallback = Some(seen.version.id);
+                    branch.fallback = branch.fallback.max(Some((seen.version.depth, seen.version.id)));
                 }
                 around.keep_old_version(op.seen.object, seen);
             }
@@ -150,7 +150,6 @@ pub fn apply(
 
 fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, context: &Context) -> Version {
     let stored = context.ashore || body.bytes_apart().is_none();
-    let fallback = parent.and_then(|parent| if parent.stored { Some(parent.id) } else { parent.fallback });
     Version {
         id,
         depth: parent.map_or(0, |parent| parent.depth + 1),
@@ -161,12 +160,13 @@ fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, co
         claim: parent.map_or(Lamport(0), |parent| parent.claim),
         stored,
         dropped: false,
-        fallback: fallback.filter(|_| !stored),
     }
 }
 
 fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     let removal = branch.removal();
+    let old = branch.head.stored.then_some((branch.head.depth, branch.head.id));
+    branch.fallback = old.or(branch.fallback).filter(|_| !new.stored);
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
     branch.head = new;
     let Some(removal) = removal else { return Outcome::Applied };
@@ -180,6 +180,7 @@ fn fork(object: &mut Object, seen: &OldVersion, new: Version, context: &Context)
     let sibling = &object.branches[seen.branch];
     let mut fork = Branch::new(sibling.place.clone(), context.arrival, sibling.attrs.clone(), new);
     fork.fork = Some((fork.head.id, seen.position()));
+    fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
     if let Some(removal) = sibling.removal() {
         fork.note(NoteKind::DeleteMetEdit, removal.by);
     }
@@ -188,7 +189,11 @@ fn fork(object: &mut Object, seen: &OldVersion, new: Version, context: &Context)
 }
 
 /// Deleted ancestors count, because they are shown again as soon as something is in them.
-fn lies_in(mut inner: ObjectId, outer: ObjectId, around: &impl Surroundings) -> Result<bool, Inapplicable> {
+fn lies_in(
+    mut inner: ObjectId,
+    outer: ObjectId,
+    around: &mut impl Surroundings,
+) -> Result<bool, Inapplicable> {
     while inner != outer && inner != ObjectId::ROOT {
         inner = around.parent_of(inner).ok_or(Inapplicable::Unknown)?;
     }

@@ -1,46 +1,37 @@
 //! Rollback and replay, one object at a time.
 //!
 //! An object's state is a fold of the operations that name it. So for each object with tentative
-//! operations we keep its committed state, its *base*, and the queue of those operations. Then:
+//! operations we keep its committed state, its [`base`], and the [`queue`] of those operations. Then:
 //!
 //! - an operation that sorts last is applied on top, and nothing is redone;
 //! - an operation that commits from the front of its queue had that effect already, and is retired;
+//! - a commit that commutes with the whole queue is applied on top too;
 //! - anything else makes the object *stale*: it is folded again from its base, once for the batch.
 //!
-//! The exception is a directory's move, which depends on the moves of other directories. Those have
-//! one more queue in common, and when that is disturbed, the directories in it are folded together.
+//! Only the [`moves`] of directories depend on other objects, and may have to be folded together.
 //!
 //! Readers see only the result, since it is stored in the command's one transaction.
 
+mod base;
+mod moves;
 mod queue;
 
 use std::collections::BTreeMap;
 
 use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen};
-use hawser_tree::rules::{self, Context, Inapplicable, Surroundings};
-use hawser_tree::storage::{Key, Rows, Table, load};
+use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
+use hawser_tree::storage::{Key, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
-use serde::{Deserialize, Serialize};
 
-use queue::{Line, Queue, Rank};
-
-const MOVES_KEY: &[u8] = b"moves";
-
-/// One row of `Table::Bases`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Base {
-    /// `None` if its creation is tentative too.
-    object: Option<Object>,
-    queue: Queue,
-}
+use base::Base;
+use moves::Moves;
+use queue::{Line, Rank};
 
 /// The objects that a command has touched, until they are settled.
 #[derive(Default)]
 pub(crate) struct Replay {
     work: BTreeMap<ObjectId, Work>,
-    /// The queue of directory moves, once it has been read.
-    moves: Option<Queue>,
-    moves_stale: bool,
+    moves: Moves,
 }
 
 struct Work {
@@ -59,22 +50,32 @@ enum Layer {
     Shown,
 }
 
+/// What applying an operation came to.
+struct Step {
+    outcome: Outcome,
+    /// The branch that it named.
+    branch: usize,
+    /// The directories whose places it read.
+    walked: Vec<ObjectId>,
+}
+
 impl Replay {
     /// Adds a tentative entry at its place in timestamp order.
     pub fn add_tentative(&mut self, tree: &mut Tree, entry: &Entry) {
         for (index, op) in entry.ops.iter().enumerate() {
             let (id, context) = (op.seen.object, Context::new(entry, index, None));
-            let (rank, pending) = (Rank::of(&context), (op.clone(), context));
-            let work = self.work(tree, id);
-            let base =
-                work.base.get_or_insert_with(|| Base { object: work.shown.clone(), queue: Queue::default() });
-            work.stale |= !base.queue.insert(tree.txn(), Line::Object(id), rank, &pending);
-            if self.moves_directory(op) {
-                self.moves_stale |= !self.moves(tree).insert(tree.txn(), Line::Moves, rank, &id);
-                self.moves_stale |= self.work(tree, id).stale;
-                self.work(tree, id).stale |= self.moves_stale;
+            let rank = Rank::of(&context);
+            let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            let is_move = work.is_moved_by(op);
+            let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone()));
+            work.stale |= !base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
+            if is_move {
+                base.moves += 1;
+                work.stale |= !self.moves.insert(tree, rank, id);
             }
-            if !self.work(tree, id).stale {
+            if work.stale {
+                self.note_stale(id);
+            } else {
                 self.redo(tree, op, &context);
             }
         }
@@ -90,52 +91,69 @@ impl Replay {
     ) -> Result<(), Inapplicable> {
         for (index, op) in entry.ops.iter().enumerate() {
             let (id, context) = (op.seen.object, Context::new(entry, index, Some(csn)));
-            let rank = Rank::of(&context);
-            self.work(tree, id);
-            self.apply(tree, Layer::Committed, op, &context)?;
-
-            if self.moves_directory(op) {
-                let in_order = was_tentative && self.moves(tree).remove(tree.txn(), Line::Moves, rank);
-                self.moves_stale |= !in_order;
+            self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            let step = self.apply(tree, Layer::Committed, op, &context)?;
+            let work = self.work.get_mut(&id).expect("just read");
+            let is_move = work.is_moved_by(op);
+            match &mut work.base {
+                Some(_) if was_tentative => self.retire(tree, id, &context, is_move),
+                Some(base) if !work.stale && base.commutes_with(op, &step) => {
+                    self.apply(tree, Layer::Shown, op, &context)?;
+                }
+                Some(_) => self.note_stale(id),
+                None => {}
             }
-            let (is_move, moves_stale) = (self.moves_directory(op), self.moves_stale);
-            let work = self.work(tree, id);
-            let Some(base) = &mut work.base else { continue };
-            let in_order = was_tentative && base.queue.remove(tree.txn(), Line::Object(id), rank);
-            work.stale |= !in_order || is_move && moves_stale;
-            let moved_differently = is_move && work.stale;
-            if base.queue.is_empty() {
-                (work.shown, work.stale) = (work.base.take().and_then(|base| base.object), false);
-            } else if let Some(shown) = &mut work.shown {
-                shown.mark_committed(&context.arrival);
+            if is_move && !was_tentative {
+                self.moves.disturb(id);
             }
-            self.moves_stale |= moved_differently;
         }
         Ok(())
     }
 
+    /// Takes an operation that has just been applied to its object's base out of the queues.
+    fn retire(&mut self, tree: &mut Tree, id: ObjectId, context: &Context, is_move: bool) {
+        let (work, rank) = (self.work.get_mut(&id).expect("just read"), Rank::of(context));
+        let base = work.base.as_mut().expect("it has a tentative operation");
+        work.stale |= !base.queue.remove(tree.txn(), Line::Object(id), rank);
+        if is_move {
+            base.moves -= 1;
+            work.stale |= !self.moves.remove(tree, rank);
+        }
+        if work.stale && (is_move || base.moves > 0) {
+            self.moves.disturb(id);
+        }
+        if base.queue.is_empty() {
+            (work.shown, work.stale) = (work.base.take().and_then(|base| base.object), false);
+        } else if let Some(shown) = &mut work.shown {
+            shown.mark_committed(&context.arrival);
+        }
+    }
+
+    fn note_stale(&mut self, id: ObjectId) {
+        let work = self.work.get_mut(&id).expect("just read");
+        work.stale = true;
+        if work.has_moves() {
+            self.moves.disturb(id);
+        }
+    }
+
     /// Folds the stale objects again, and has the tree show the result.
     pub fn settle(&mut self, tree: &mut Tree) {
-        let is_stale_directory = |work: &Work| work.stale && work.is_directory();
-        let mut moved: Vec<ObjectId> = Vec::new();
-        if self.moves_stale || self.work.values().any(is_stale_directory) {
-            moved = self.moves(tree).read(tree.rows(), Line::Moves).collect();
-            moved.sort();
-            moved.dedup();
-            if !self.moves_stale && !moved.iter().any(|id| self.work.get(id).is_some_and(|work| work.stale)) {
-                moved.clear();
-            }
-        }
-        let stale = self.work.iter().filter(|(id, work)| work.stale && moved.binary_search(id).is_err());
-        for id in stale.map(|(id, _)| *id).collect::<Vec<_>>() {
+        let stale = self.work.iter().filter(|(_, work)| work.stale);
+        let (moved, unmoved): (Vec<_>, Vec<_>) =
+            stale.map(|(id, _)| *id).partition(|id| self.work[id].has_moves());
+        for id in unmoved {
             self.fold(tree, &[id]);
         }
-        self.fold(tree, &moved);
-
-        let Self { work, moves, .. } = std::mem::take(self);
-        if let Some(moves) = moves {
-            tree.txn().put(Table::Meta, MOVES_KEY, &moves);
+        // Most moved directories have nothing to do with each other, which shows as they are folded.
+        let apart = !self.moves.disturbs_others(tree) && moved.iter().all(|id| self.fold(tree, &[*id]));
+        if !apart {
+            let all = self.moves.directories(tree);
+            self.fold(tree, &all);
         }
+
+        let Self { work, moves } = std::mem::take(self);
+        moves.finish(tree);
         for (id, work) in work {
             match &work.base {
                 Some(base) => tree.txn().put(Table::Bases, Key::of(id), base),
@@ -148,22 +166,33 @@ impl Replay {
         }
     }
 
-    /// Rolls `objects` back to their bases, and redoes their tentative operations in one order.
-    fn fold(&mut self, tree: &mut Tree, objects: &[ObjectId]) {
+    /// Rolls `objects`, which are sorted, back to their bases, and redoes their tentative operations in
+    /// one order. Gives up if one of those reads a directory that has moves of its own and is not among them.
+    fn fold(&mut self, tree: &mut Tree, objects: &[ObjectId]) -> bool {
         let mut pending: Vec<(Op, Context)> = Vec::new();
-        for id in objects {
-            let work = self.work(tree, *id);
-            let base = work.base.as_ref().expect("only an object with tentative operations is folded");
-            (work.shown, work.stale) = (base.object.clone(), false);
-            pending.extend(base.queue.read::<(Op, Context)>(tree.rows(), Line::Object(*id)));
+        for &id in objects {
+            let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            let base = work.base.as_mut().expect("only an object with tentative operations is folded");
+            (work.shown, work.stale) = (base.roll_back(), false);
+            pending.extend(base.queue.read::<(Op, Context)>(tree.rows(), Line::Object(id)));
         }
         pending.sort_by_key(|(_, context)| Rank::of(context));
-        pending.iter().for_each(|(op, context)| self.redo(tree, op, context));
+        pending.iter().all(|(op, context)| {
+            let walked = self.redo(tree, op, context);
+            walked
+                .iter()
+                .all(|id| objects.binary_search(id).is_ok() || !self.inspect(tree, *id, Work::has_moves))
+        })
     }
 
-    fn redo(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
-        let applied = self.apply(tree, Layer::Shown, op, context);
-        debug_assert_eq!(applied, Ok(()), "all that an entry names is held, and sorts before it");
+    /// Applies a tentative operation on top, and returns the directories whose places it read.
+    fn redo(&mut self, tree: &mut Tree, op: &Op, context: &Context) -> Vec<ObjectId> {
+        // It fails only if its author lied about its timestamp, or in a fold that is then given up.
+        let Ok(step) = self.apply(tree, Layer::Shown, op, context) else { return Vec::new() };
+        let base = self.work.get_mut(&op.seen.object).and_then(|work| work.base.as_mut());
+        base.expect("it has a tentative operation").note(op, &step);
+        self.moves.cross(tree, &step.walked);
+        step.walked
     }
 
     fn apply(
@@ -172,38 +201,31 @@ impl Replay {
         layer: Layer,
         op: &Op,
         context: &Context,
-    ) -> Result<(), Inapplicable> {
+    ) -> Result<Step, Inapplicable> {
         let mut work = self.work.remove(&op.seen.object).expect("an object is read before it is changed");
-        let outcome =
-            rules::apply(work.state(layer), op, context, &mut Around { tree, others: &self.work, layer });
+        let state = work.state(layer);
+        let forked = state.as_ref().filter(|object| object.branches.len() > 1);
+        let branch =
+            forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
+        let mut around = Around { tree, replay: self, layer, walked: Vec::new() };
+        let outcome = rules::apply(state, op, context, &mut around);
+        let walked = around.walked;
         self.work.insert(op.seen.object, work);
-        outcome.map(drop)
+        Ok(Step { outcome: outcome?, branch, walked })
     }
 
-    /// Whether `op`, whose object has been read, could close a cycle.
-    fn moves_directory(&self, op: &Op) -> bool {
-        matches!(&op.action, Action::Move { from, to, .. } if from != to)
-            && self.work[&op.seen.object].is_directory()
-    }
-
-    fn work(&mut self, tree: &Tree, id: ObjectId) -> &mut Work {
-        self.work.entry(id).or_insert_with(|| Work::load(tree, id))
-    }
-
-    fn moves(&mut self, tree: &Tree) -> &mut Queue {
-        self.moves.get_or_insert_with(|| load(tree.rows(), Table::Meta, MOVES_KEY).unwrap_or_default())
+    /// Looks at an object without taking it into the work.
+    fn inspect<T>(&self, tree: &Tree, id: ObjectId, look: impl FnOnce(&Work) -> T) -> T {
+        match self.work.get(&id) {
+            Some(work) => look(work),
+            None => look(&Work::load(tree, id)),
+        }
     }
 }
 
 /// The state of an object after the committed entries alone.
 pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Option<Object> {
     Base::load(rows, id).map_or_else(|| view.object(id), |base| base.object)
-}
-
-impl Base {
-    fn load(rows: &dyn Rows, id: ObjectId) -> Option<Self> {
-        load(rows, Table::Bases, Key::of(id))
-    }
 }
 
 impl Work {
@@ -224,15 +246,22 @@ impl Work {
         base.map_or(&self.shown, |base| &base.object).as_ref().map(|object| object.trunk().place.parent)
     }
 
-    fn is_directory(&self) -> bool {
-        self.shown.as_ref().is_some_and(Object::is_directory)
+    /// Whether `op` moves this, and so could close a cycle.
+    fn is_moved_by(&self, op: &Op) -> bool {
+        matches!(&op.action, Action::Move { from, to, .. } if from != to)
+            && self.shown.as_ref().is_some_and(Object::is_directory)
+    }
+
+    fn has_moves(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.moves > 0)
     }
 }
 
 struct Around<'t, 'a> {
     tree: &'t mut Tree<'a>,
-    others: &'t BTreeMap<ObjectId, Work>,
+    replay: &'t Replay,
     layer: Layer,
+    walked: Vec<ObjectId>,
 }
 
 impl Surroundings for Around<'_, '_> {
@@ -244,10 +273,8 @@ impl Surroundings for Around<'_, '_> {
         self.tree.keep_old_version(object, &old);
     }
 
-    fn parent_of(&self, directory: ObjectId) -> Option<ObjectId> {
-        match self.others.get(&directory) {
-            Some(work) => work.parent(self.layer),
-            None => Work::load(self.tree, directory).parent(self.layer),
-        }
+    fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId> {
+        self.walked.push(directory);
+        self.replay.inspect(self.tree, directory, |work| work.parent(self.layer))
     }
 }

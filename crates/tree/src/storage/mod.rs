@@ -66,15 +66,18 @@ pub enum Table {
     Runs = 21,
     /// Not used by the replica: for whoever runs it to keep state in the same transactions.
     Host = 22,
+    /// Directory → when a tentative move last depended on where it is.
+    Crossed = 23,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 24] = {
         use Table::*;
         [
             Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
             Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
+            Crossed,
         ]
     };
 }

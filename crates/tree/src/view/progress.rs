@@ -129,7 +129,8 @@ impl View<'_> {
             if line.head.stored {
                 return Some(Position { branch, depth: line.head.depth });
             }
-            Some(self.find(&object, Seen { version: line.head.fallback?, ..seen })?.position())
+            let fallback = self.find(&object, Seen { version: line.fallback?.1, ..seen })?;
+            fallback.version.stored.then(|| fallback.position())
         });
         found.version.stored
             || object.is_dismissed(found.position())
@@ -165,8 +166,8 @@ impl View<'_> {
             }));
         }
         needs.extend(record.incoming().map(|branch| (branch.head.body.clone(), Need::Wanted)));
-        let fallbacks = record.unstored().filter_map(|branch| branch.head.fallback);
-        let fallbacks = fallbacks.filter_map(|version| self.old_version(Seen { object: id, version }));
+        let fallbacks = record.unstored().filter_map(|branch| branch.fallback);
+        let fallbacks = fallbacks.filter_map(|(_, version)| self.old_version(Seen { object: id, version }));
         needs.extend(fallbacks.map(|old| (old.version.body, Need::Fallback)));
         needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()
     }
