@@ -31,6 +31,10 @@ pub(crate) enum Command {
     Conflicts(Query),
     /// Wait until what has been saved is committed and readable here
     Wait(Wait),
+    /// Load a directory, or a tar stream, into the tree
+    ///
+    /// It never replaces a file. If it is interrupted, run it again: what is there already is skipped.
+    Import(Import),
     /// List a site's nodes, or remove one
     #[command(subcommand)]
     Node(Node),
@@ -121,6 +125,17 @@ pub(crate) struct Join {
     /// Every node of the site is lost: start the site again from this one
     #[arg(long)]
     pub(crate) rebuild: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Import {
+    #[command(flatten)]
+    pub(crate) node: Running,
+    /// A directory whose contents to load, or - for a tar stream on standard input
+    pub(crate) source: PathBuf,
+    /// The directory of the tree to load into, by default its root. It is made if it is missing
+    #[arg(long, value_name = "PATH")]
+    pub(crate) to: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]

@@ -117,12 +117,12 @@ fn ask(data: &Path, request: Request) -> Result<Response> {
     }
 }
 
-fn unexpected(response: Response) -> anyhow::Error {
+pub(crate) fn unexpected(response: Response) -> anyhow::Error {
     anyhow!("the node gave an answer that does not fit: {response:?}")
 }
 
 /// The data directory that was named, or else that of the mount which we are in.
-fn find(node: Running) -> Result<PathBuf> {
+pub(crate) fn find(node: Running) -> Result<PathBuf> {
     if let Some(data) = node.data {
         return Ok(data);
     }
@@ -131,7 +131,7 @@ fn find(node: Running) -> Result<PathBuf> {
 }
 
 /// A data directory and a path in its tree. A path inside a mount says both.
-fn find_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
+pub(crate) fn find_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
     let (data, inside) = match (hawser_fs::locate(path).ok().flatten(), node.data) {
         (Some(located), _) => (located.data_dir, located.inside),
         (None, Some(data)) => (data, path.to_owned()),

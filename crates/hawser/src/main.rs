@@ -2,6 +2,7 @@
 
 mod args;
 mod ask;
+mod import;
 mod print;
 mod run;
 
@@ -21,6 +22,7 @@ fn main() -> ExitCode {
         Command::Invite(args) => ask::invite(args),
         Command::Status(args) => ask::status(args),
         Command::Conflicts(args) => ask::conflicts(args),
+        Command::Import(args) => import::import(args),
         Command::Wait(args) => ask::wait(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),

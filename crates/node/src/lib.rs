@@ -17,6 +17,7 @@ mod status;
 
 pub use control::{Client, Request, Response};
 pub use error::Error;
+pub use hawser_import::Progress as ImportProgress;
 pub use hawser_wan::Goal;
 pub use report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
 pub use serve::{ServeOptions, serve};

@@ -35,6 +35,7 @@ pub(crate) struct Node {
     pub(crate) identity: Identity,
     pub(crate) site: Site,
     pub(crate) wan: Wan,
+    pub(crate) data: PathBuf,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -106,7 +107,13 @@ impl Node {
         };
         let site = Site::start(config, net.clone()).await.map_err(unusable)?;
         let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses };
-        Ok(Self { identity, wan: Wan::new(site.clone(), net.clone(), config), site, serving: false.into() })
+        Ok(Self {
+            identity,
+            wan: Wan::new(site.clone(), net.clone(), config),
+            site,
+            data: home.dir().into(),
+            serving: false.into(),
+        })
     }
 
     pub(crate) fn is_serving(&self) -> bool {

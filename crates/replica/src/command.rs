@@ -2,7 +2,7 @@
 
 use hawser_model::{FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time};
 use hawser_tree::storage::{Changes, Remembered, Rows};
-use hawser_tree::{Call, CallError, Event, Item, Tree};
+use hawser_tree::{Call, CallError, Event, Item, Shipment, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::ingest::{ingest, may_admit};
@@ -39,6 +39,13 @@ pub enum Command {
         /// The call.
         call: Call,
     },
+    /// Makes many files at once.
+    Import {
+        /// The user and group that ask.
+        owner: (u32, u32),
+        /// A few hundred things at most.
+        shipments: Vec<Shipment>,
+    },
     /// Time has passed for the drafts.
     Tick {
         /// How much, by a monotonic clock.
@@ -65,6 +72,8 @@ pub enum Reply {
     Done,
     /// What a call made, saved, moved or changed.
     Item(Item),
+    /// How it went for each thing in an import.
+    Imported(Vec<Result<(), CallError>>),
 }
 
 /// Why a command changed nothing.
@@ -161,6 +170,11 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::OpenEpoch => writer.open_epoch(tree)?,
         Command::Call { uid, call } => {
             return Ok(tree.call(*uid, call, writer)?.map_or(Reply::Done, Reply::Item));
+        }
+        Command::Import { owner, shipments } => {
+            return Ok(Reply::Imported(
+                shipments.iter().flat_map(|goods| tree.import(*owner, goods, writer)).collect(),
+            ));
         }
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),

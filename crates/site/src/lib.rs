@@ -189,7 +189,7 @@ async fn or_wait<T, E>(result: Result<T, E>) -> T {
 fn item_of(reply: Result<Reply, Refusal>) -> Result<Option<Item>, CallError> {
     match reply {
         Ok(Reply::Item(item)) => Ok(Some(item)),
-        Ok(Reply::Done) => Ok(None),
+        Ok(_) => Ok(None),
         Err(Refusal::Call(error)) => Err(error),
         Err(_) => Err(CallError::Invalid),
     }

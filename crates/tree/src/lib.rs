@@ -26,7 +26,7 @@ mod view;
 
 pub use call::{At, Call, CallError, Event, Ino, RenameMode, Save};
 pub use header::{Digest, Totals};
-pub use local::Journal;
+pub use local::{Imported, Journal, Shipment};
 pub use object::{Arrival, Branch, Dismissal, Note, NoteKind, Object, OldVersion, Position, Stamp, Version};
 pub use sketch::DraftId;
 pub use tree::Tree;

@@ -72,7 +72,7 @@ impl Replica {
     pub fn call(&mut self, call: Call) -> Result<Item> {
         match self.run(&Command::Call { uid: 1000, call })? {
             Reply::Item(item) => Ok(item),
-            Reply::Done => bail!("the call returned nothing"),
+            _ => bail!("the call returned nothing"),
         }
     }
 

@@ -9,6 +9,7 @@ mod data_directory;
 mod demo;
 mod editors;
 mod full_disk;
+mod import;
 mod interface;
 mod links;
 mod nodes;

@@ -11,15 +11,23 @@ use crate::serve::{Node, Starting};
 
 const STARTING: &str = "the node is starting, or looking for the other nodes of its site";
 
+pub(super) const ADMINISTRATORS_ONLY: &str = "only root, or the user who runs the node, may do that";
+
+fn opened(starting: &Starting) -> Result<&Node, String> {
+    starting.get().map(|node| &**node).ok_or_else(|| STARTING.to_owned())
+}
+
+pub(super) fn serving(starting: &Starting) -> Result<&Node, String> {
+    opened(starting).and_then(|node| node.is_serving().then_some(node).ok_or_else(|| node.why_starting()))
+}
+
 pub(super) async fn answer(
     starting: &Starting,
     caller: &Caller,
     request: Request,
     progress: &watch::Sender<Waiting>,
 ) -> Result<Response, String> {
-    let opened = || starting.get().ok_or_else(|| STARTING.to_owned());
-    let serving =
-        || opened().and_then(|node| node.is_serving().then_some(node).ok_or_else(|| node.why_starting()));
+    let (opened, serving) = (|| opened(starting), || serving(starting));
     match request {
         Request::Site => Ok(Response::Site(serving()?.site_report(caller).await)),
         Request::Nodes => Ok(Response::Nodes(opened()?.node_reports())),
@@ -33,9 +41,8 @@ pub(super) async fn answer(
             node.wan.wait(&sites, goal, progress).await.map_err(text)?;
             Ok(Response::Done)
         }
-        _ if !caller.is_administrator() => {
-            Err("only root, or the user who runs the node, may do that".to_owned())
-        }
+        _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
+        Request::Import { .. } => unreachable!("an import has a conversation of its own"),
         Request::Invite { site, lifetime } => {
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }

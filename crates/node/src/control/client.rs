@@ -25,6 +25,16 @@ impl Client {
         Ok(Self(stream))
     }
 
+    /// Sends all of `input` after the request, in the background.
+    pub fn feed(&self, mut input: impl Read + Send + 'static) -> io::Result<()> {
+        let mut stream = self.0.try_clone()?;
+        // If it fails, the node sees the stream end too soon, and says so.
+        std::thread::spawn(move || {
+            (io::copy(&mut input, &mut stream), stream.shutdown(std::net::Shutdown::Write))
+        });
+        Ok(())
+    }
+
     /// The next response, or `None` if it has not come within `limit`.
     pub fn next(&mut self, limit: Option<Duration>) -> Result<Option<Response>, Error> {
         match self.read(limit) {

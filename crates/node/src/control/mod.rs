@@ -5,6 +5,7 @@
 
 mod answer;
 mod client;
+mod import;
 mod socket;
 
 use std::fs::File;
@@ -57,6 +58,13 @@ pub enum Request {
     PlanRecovery,
     /// For administrators: carries on without the nodes that this plan gives up.
     Recover(RecoveryPlan),
+    /// For administrators. Answered with any number of [`Response::Importing`], then [`Response::Done`].
+    Import {
+        /// What to import. Without one, a tar stream follows the request.
+        directory: Option<PathBuf>,
+        /// The directory to import into.
+        to: Vec<Name>,
+    },
 }
 
 /// What a node answers.
@@ -66,6 +74,8 @@ pub enum Response {
     Done,
     /// What a wait is held up by, in words. More follows.
     Waiting(String),
+    /// How far an import has come. More follows.
+    Importing(hawser_import::Progress),
     /// The site's status.
     Site(SiteReport),
     /// The site's nodes.

@@ -15,7 +15,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
-use super::{Response, SOCKET, answer, frame, with_short_path};
+use super::{Request, Response, SOCKET, answer, frame, import, with_short_path};
 use crate::access::Caller;
 use crate::error::{Error, at};
 use crate::serve::Starting;
@@ -24,7 +24,7 @@ const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// So that one user cannot use up the node's file descriptors.
 const CONNECTIONS_PER_USER: usize = 256;
 /// How often a wait says what holds it up.
-const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+pub(super) const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Socket {
     listener: UnixListener,
@@ -72,13 +72,18 @@ impl Drop for Socket {
 }
 
 async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io::Result<()> {
+    let mut request = vec![0; stream.read_u32().await?.min(MAX_REQUEST_BYTES) as usize];
+    stream.read_exact(&mut request).await?;
+    let request = match codec::decode(&request) {
+        Ok(Request::Import { directory, to }) => {
+            return import::converse(stream, &caller, &node, directory, to).await;
+        }
+        other => other,
+    };
     let (mut reader, mut writer) = stream.split();
-    let mut request = vec![0; reader.read_u32().await?.min(MAX_REQUEST_BYTES) as usize];
-    reader.read_exact(&mut request).await?;
     let (progress, mut waiting) = watch::channel(Default::default());
     let mut answer = std::pin::pin!(async {
-        let request =
-            codec::decode(&request).map_err(|error| format!("the node is another version: {error}"))?;
+        let request = request.map_err(|error| format!("the node is another version: {error}"))?;
         answer::answer(&node, &caller, request, &progress).await
     });
     waiting.mark_changed();

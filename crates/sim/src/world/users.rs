@@ -135,7 +135,7 @@ impl World {
     fn call(&mut self, site: SiteIndex, uid: User, call: Call) -> Checked<Option<Item>> {
         Ok(match self.execute(site, Command::Call { uid, call })? {
             Ok(Reply::Item(item)) => Some(item),
-            Ok(Reply::Done) | Err(_) => None,
+            _ => None,
         })
     }
 

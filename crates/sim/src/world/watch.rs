@@ -92,7 +92,7 @@ impl World {
     ) -> Checked {
         let result = match reply {
             Ok(Reply::Item(item)) => Ok(Some(item)),
-            Ok(Reply::Done) => Ok(None),
+            Ok(_) => Ok(None),
             Err(Refusal::Call(error)) => Err(*error),
             Err(refusal) => return Err(Promise::Posix.broken(format!("{call:?} was refused: {refusal}"))),
         };

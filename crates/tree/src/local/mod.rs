@@ -6,6 +6,7 @@
 mod claim;
 mod draft;
 mod edit;
+mod import;
 mod namespace;
 mod replace;
 mod save;
@@ -16,6 +17,7 @@ use std::collections::BTreeSet;
 use hawser_model::Op;
 
 pub(crate) use draft::Draft;
+pub use import::{Imported, Shipment};
 
 use crate::{Call, CallError, DraftId, Ino, Item, Tree};
 

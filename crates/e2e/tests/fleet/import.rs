@@ -1,0 +1,74 @@
+//! `hawser import`.
+
+use std::process::Output;
+
+use hawser_e2e::{
+    Lab, Site, Topology, assert_same_tree, converge, fleet, fleet_of, hawser_binary, privileged, sh,
+};
+
+const OLD_SERVER: &str = r#"
+    mkdir -p a/b/c private empty many; chmod 700 private; chown 1234:99 private
+    echo one > a/one; head -c 3000000 /dev/urandom > a/b/large; : > a/b/c/nothing; ln a/one a/b/twin
+    ln -s ../one a/b/link; mkfifo a/pipe; printf x > 'a/sp ace Å'; touch -d '2001-02-03 04:05:06.789' a/one
+    for n in $(seq 700); do echo $n > many/$n; done
+"#;
+
+/// Runs `script` in `dir`, with `$import` as the command for the site `at`.
+fn import(lab: &Lab, at: &str, dir: &std::path::Path, script: &str) -> Output {
+    let mut command = lab.command(at, "bash");
+    let import = format!("{} import", hawser_binary().display());
+    command.args(["-c", script]).env("import", import).env("HAWSER_DATA", lab.data_dir(at)).current_dir(dir);
+    hawser_e2e::with_own_descriptors(|| command.output().unwrap())
+}
+
+fn errors(output: &Output) -> String {
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+#[test]
+fn a_directory_and_a_tar_stream_arrive_whole_at_every_node() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (
+        fleet(Topology::new([Site::new("shore"), Site::new("skarv").nodes(3)])),
+        tempfile::tempdir().unwrap(),
+    );
+    sh(old.path(), OLD_SERVER);
+    for (at, script) in
+        [("shore", "$import . --to old/dir"), ("skarv-2", "tar c --format=pax . | $import - --to tar")]
+    {
+        let output = import(&lab, at, old.path(), script);
+        assert!(output.status.success(), "{}", errors(&output));
+    }
+    converge(&lab);
+    assert_same_tree(&[
+        old.path().to_owned(),
+        lab.mount("skarv").join("old/dir"),
+        lab.mount("shore").join("tar"),
+    ]);
+}
+
+#[test]
+fn an_import_that_was_cut_short_carries_on_and_nothing_is_ever_replaced() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    sh(old.path(), OLD_SERVER);
+    let cut = import(&lab, "shore", old.path(), "tar c --format=pax many a | head -c 2500000 | $import -");
+    assert!(cut.status.code() == Some(1) && errors(&cut).contains("ends too soon"), "{}", errors(&cut));
+    assert!(!lab.mount("shore").join("a/b/large").exists());
+    let again = import(&lab, "shore", old.path(), "$import .");
+    assert!(again.status.success() && !errors(&again).contains(" 0 were there"), "{}", errors(&again));
+    converge(&lab);
+    assert_same_tree(&[old.path().to_owned(), lab.mount("shore")]);
+
+    sh(lab.mount("shore"), "echo edited > a/one");
+    let refused = import(&lab, "shore", old.path(), "$import .");
+    assert!(refused.status.code() == Some(1) && errors(&refused).contains("a/one: the name is taken"));
+    let hostile = import(&lab, "shore", old.path(), "cd a; tar cP ../many/1 | $import - --to a");
+    assert!(hostile.status.code() == Some(1) && errors(&hostile).contains("`..`"), "{}", errors(&hostile));
+    assert_eq!(import(&lab, "shore", old.path(), "echo not tar | $import -").status.code(), Some(1));
+    assert_eq!(sh(lab.mount("shore"), "cat a/one"), "edited\n");
+}

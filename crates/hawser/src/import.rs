@@ -1,0 +1,66 @@
+//! `hawser import`.
+
+use std::io::{IsTerminal, stderr, stdin};
+use std::path::Path;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use hawser_node::{Client, ImportProgress, Request, Response};
+
+use crate::args::Import;
+use crate::ask::{find, find_path, unexpected};
+
+pub(crate) fn import(args: Import) -> Result<()> {
+    let (data, to) = match &args.to {
+        Some(to) => find_path(args.node, to)?,
+        None => (find(args.node)?, Vec::new()),
+    };
+    let directory = (args.source != Path::new("-")).then(|| {
+        let path = args
+            .source
+            .canonicalize()
+            .map_err(|error| anyhow!("cannot read {}: {error}", args.source.display()))?;
+        ensure!(
+            path.is_dir(),
+            "{} is not a directory\nhint: give a tar file on standard input, as -",
+            path.display()
+        );
+        let inside =
+            hawser_fs::locate(&path)?.is_some_and(|mount| Some(mount.data_dir) == data.canonicalize().ok());
+        ensure!(!inside, "{} is in the tree already\nhint: use cp", path.display());
+        Ok(path)
+    });
+    let directory = directory.transpose()?;
+    let mut client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
+    if directory.is_none() {
+        client.feed(stdin())?;
+    }
+
+    let mut progress = ImportProgress::default();
+    let outcome = loop {
+        match client.next(None) {
+            Ok(Some(Response::Importing(news))) => progress = news,
+            Ok(Some(Response::Done) | None) => break Ok(()),
+            Ok(Some(other)) => break Err(unexpected(other)),
+            Err(error) => break Err(error.into()),
+        }
+        if stderr().is_terminal() {
+            eprint!("\r\x1b[K{}\r", summary(&progress));
+        }
+    };
+    eprintln!("{}", summary(&progress));
+    progress.problems.iter().for_each(|problem| eprintln!("  {problem}"));
+    if outcome.is_ok() && progress.failed > 0 {
+        bail!(
+            "{} could not be imported\nhint: an import never replaces a file; mend these and run it again",
+            progress.failed
+        );
+    }
+    outcome
+}
+
+fn summary(ImportProgress { imported, bytes, unchanged, failed, .. }: &ImportProgress) -> String {
+    format!(
+        "Imported {imported} ({:.1} MB); {unchanged} were there already; {failed} left out.",
+        *bytes as f64 / 1e6
+    )
+}

@@ -1,0 +1,72 @@
+//! An import's conversation, in which a tar stream may follow the request.
+
+use std::io;
+use std::path::PathBuf;
+
+use hawser_import::{Progress, Source};
+use hawser_model::Name;
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+use tokio_util::io::SyncIoBridge;
+
+use super::answer::{ADMINISTRATORS_ONLY, serving};
+use super::socket::PROGRESS_EVERY;
+use super::{Response, frame};
+use crate::access::Caller;
+use crate::serve::Starting;
+
+const PIPE_BYTES: usize = 1 << 20;
+
+pub(super) async fn converse(
+    mut stream: UnixStream,
+    caller: &Caller,
+    node: &Starting,
+    directory: Option<PathBuf>,
+    to: Vec<Name>,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = stream.split();
+    let (mut inlet, outlet) = tokio::io::duplex(PIPE_BYTES);
+    // The pipe closes when the caller's stream does, and so ends a read that the import is blocked in.
+    let mut feed = std::pin::pin!(async move {
+        let _ = tokio::io::copy(&mut reader, &mut inlet).await;
+        drop(inlet);
+        std::future::pending::<()>().await
+    });
+    let progress = watch::Sender::default();
+    let mut import = std::pin::pin!(import(node, caller, directory, outlet, to, &progress));
+    let mut beat = tokio::time::interval(PROGRESS_EVERY);
+    let report = || frame(&Ok::<_, String>(Response::Importing(progress.borrow().clone())));
+    loop {
+        tokio::select! {
+            outcome = &mut import => return writer.write_all(&[report(), frame(&outcome)].concat()).await,
+            () = &mut feed => {}
+            // This fails once the caller has gone, which stops the import.
+            _ = beat.tick() => writer.write_all(&report()).await?,
+        }
+    }
+}
+
+async fn import(
+    node: &Starting,
+    caller: &Caller,
+    directory: Option<PathBuf>,
+    tar: DuplexStream,
+    to: Vec<Name>,
+    progress: &watch::Sender<Progress>,
+) -> Result<Response, String> {
+    // An import sets owners, and reads with the node's own rights.
+    if !caller.is_administrator() {
+        return Err(ADMINISTRATORS_ONLY.to_owned());
+    }
+    let node = serving(node)?;
+    let source = match directory {
+        Some(path) => Source::Directory { path, data: node.data.clone() },
+        None => Source::Tar(Box::new(SyncIoBridge::new(tar))),
+    };
+    let owner = (caller.uid, caller.groups.last().copied().unwrap_or_default());
+    let outcome = hawser_import::import(&node.site, source, to, owner, progress).await;
+    outcome
+        .map(|()| Response::Done)
+        .map_err(|error| format!("{error}\nhint: run it again to carry on where it stopped"))
+}
