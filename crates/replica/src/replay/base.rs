@@ -52,7 +52,9 @@ impl Base {
     /// from the other side of a conflict, and the primary's word that it holds this side's.
     pub fn commutes_with(&self, op: &Op, step: &Step) -> bool {
         match op.action {
-            Action::Write { .. } => step.outcome == Outcome::Applied && !self.edited.contains(&step.branch),
+            Action::Write { .. } | Action::Claim => {
+                step.outcome == Outcome::Applied && !self.edited.contains(&step.branch)
+            }
             Action::Stored => !self.dropped,
             _ => false,
         }
