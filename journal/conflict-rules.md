@@ -43,8 +43,9 @@ One dependency is left: a directory's move reads the ancestors of its target.
   committed, after the delete.
 - **A move of something that was moved elsewhere and then deleted revives it at the mover's place.** In the other order
   the move holds and the delete is refused, so both orders now keep it, in the same place.
-- **Any local change at a contested name pins all the copies there.** Pinning only when the holder changes would save a
-  few operations, and needs a second rule for attribute changes that make two copies merge.
+- **Any local change at a contested name pins all the copies there**, except a save, which claims the name instead
+  ([claims.md](claims.md)). Pinning only when the holder changes would save a few operations, and needs a second rule
+  for attribute changes that make two copies merge.
 - **A pin is a real move**, and defeats a concurrent delete of the copy. We considered weak pins that give way. Then one
   site deleting the original and another deleting the copy would lose both.
 - **The modification time belongs to the version**, not the file. While new bytes are on their way, the old ones must not
@@ -55,12 +56,12 @@ One dependency is left: a directory's move reads the ancestors of its target.
 - **A full disk may drop a deleted version that a move later revives.** The rules cannot put the older version back by
   themselves, since a version made by a rule would exist in some orders and not in others. So the drop is logged, and
   the mover's site saves what it had on top, once the outcome is committed.
-- **A name waits for its fork.** A stale editor's entry is a fork plus a pin. The pin needs no bytes, so other sites
+- **A name waits for its fork.** A pin needs no bytes, so a site that lacked the holder's
   showed no file under the real name until the fork landed, or an older one if two editors had traded places. We weighed
   deriving the old place from the branch, which needs a second place in every branch and a move back on each local call.
   Instead the site freezes the object's faces as a draft does, and lets go when the fork lands or stops being wanted. A
   call on a frozen face is then exactly a call made before the entry arrived, which the rules already cover. It works
-  within one object only: a stale save that became a new object still leaves a gap.
+  within one object only. Since saves claim instead of pinning, this is seldom needed.
 
 ## The price
 

@@ -26,6 +26,6 @@ fn the_demo_plays_leaves_its_mounts_up_and_stops() {
         assert!(status.success(), "{}{}", String::from_utf8_lossy(stdout), String::from_utf8_lossy(stderr));
     }
     assert_eq!(explored.unwrap(), "launch in May\n");
-    assert!(String::from_utf8_lossy(&inside.stdout).contains("10.77.3.1"));
+    assert!(String::from_utf8_lossy(&inside.stdout).contains("10.42.3.1"));
     assert!(!dir.path().join("mnt").exists());
 }

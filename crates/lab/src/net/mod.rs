@@ -56,7 +56,7 @@ impl Network {
             for number in 1..=plan.machines() {
                 let namespace = Namespace::new()?;
                 devices.push(namespace.enter(|| sys::open_tun("wan0"))??);
-                let address = Ipv4Addr::new(10, 77, site as u8 + 1, number as u8);
+                let address = Ipv4Addr::new(10, 42, site as u8 + 1, number as u8);
                 machines.push(Machine { namespace, address, site });
             }
         }
@@ -86,7 +86,7 @@ impl Network {
                  address add {address}/24 dev lan0
                  link set lan0 up
                  link set wan0 up mtu 1500 txqueuelen 20000
-                 route add 10.77.0.0/16 dev wan0 src {address}"
+                 route add 10.42.0.0/16 dev wan0 src {address}"
             );
             namespace.configure(&lines, launcher)?;
         }

@@ -1,0 +1,47 @@
+# A save claims its name; it does not move the other versions away
+
+This changes the starting design, and keeps what it promised to users.
+
+## The problem
+
+The design had a stale editor's entry *move* the unseen version to its conflict name, and had every save at a contested
+name *pin* the copies, which is a move too. The simulator passed that, and so did tests with two editors taking turns.
+
+The promise checker did not. With four sites' editors saving the same twelve drawings, a drawing's name was missing in
+50 to 160 reads of each run, 3 to 15 superseded versions stayed behind as copies, and there were names such as
+`plan (conflict from terne …) (conflict from skarv …).dwg`.
+
+## What we tried
+
+1. **Hold the name until the fork lands** (a055924). Our guess was late bytes: the move needs none, so it arrives first.
+   That was one cause. The checker still saw 56 and 91 missing names in the next two runs.
+2. **Claims** (f822fca). The other cause was concurrency. Two sites each hold the name, each moves the other's version
+   off it, and both moves succeed. A third site's save then forks from a version that is at a conflict name by now, and
+   lands there. Moves do not commute, and a save should never have depended on one.
+
+   Now every version goes on wanting the name. A save at a contested name marks its version with its timestamp, and the
+   latest claim holds. That needs no order, so commits do not change it. The claim is on the version, so it takes effect
+   at a site when the bytes do. Whatever arrives in whatever order, something has the name. Three runs: no name missing.
+
+The calls still pin, as before. When a draft's net effect at a name is only a new version, one step undoes its pins and
+claims instead, provided that this leaves every shown name as it is. So `rm` and `mv` still fix the copies' names.
+
+## What that uncovered
+
+Those three runs still lost one save and left four needless copies. We found three causes (1d45b3e):
+
+- A save that took its name back through an open handle ignored what its process had read.
+- A save was never stale over a version from its own site, even one on the other side of a conflict.
+- An open used the inode's name at that moment, which another site could have taken since the lookup.
+
+Six runs without faults then passed.
+
+## What it costs
+
+A copy is labelled with whoever last saved or placed it, so its name changes if its author, still unaware, saves it on a
+later day. A claim made at sea can take a name from a committed file when the vessel returns, as the move could.
+
+## The lesson
+
+The simulator's editors were rarely stale at the same moment, and its reference shared the design's mistake. What found
+it was a check that knew only the promise: a file that nobody deleted has a name.
