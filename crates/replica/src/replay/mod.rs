@@ -187,7 +187,7 @@ impl Replay {
 
     /// Applies a tentative operation on top, and returns the directories whose places it read.
     fn redo(&mut self, tree: &mut Tree, op: &Op, context: &Context) -> Vec<ObjectId> {
-        // It fails only if its author lied about its timestamp, or in a fold that is then given up.
+        // All that it names sorts before it, so it can fail only in a fold that is then given up.
         let Ok(step) = self.apply(tree, Layer::Shown, op, context) else { return Vec::new() };
         let base = self.work.get_mut(&op.seen.object).and_then(|work| work.base.as_mut());
         base.expect("it has a tentative operation").note(op, &step);
