@@ -10,7 +10,8 @@ Undoing with a plain unlock would have been wrong: an interrupted upgrade must l
 **Waiters are not in the log.** A waiter watches its own node's rows, and tries again when the way looks clear. So cancelling needs
 no message, and a dead node leaves no queue. The price is that waiters are in no order, and deadlocks are not detected.
 
-**A silent node loses its locks after about 10 s**, and a restarted one at once. The leader counts missed roll calls instead of
+**A silent node loses its locks after about 10 s**, and a restarted one at once. So does one that answers but cannot apply the log,
+as on a disk that is kept full: at first it counted as present, and kept its locks and drafts for ever. The leader counts missed roll calls instead of
 reading a clock, or it would find everyone dead after its own pause. Its verdict names its era, so one that was queued on a leader
 that had been cut off is void.
 

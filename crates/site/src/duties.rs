@@ -11,7 +11,7 @@ use hawser_replica::Command;
 use tokio::time::{Instant, sleep};
 
 use crate::order::{self, Life, Order, Row};
-use crate::{Role, Site, or_wait};
+use crate::{Site, or_wait};
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -65,15 +65,14 @@ impl Site {
         loop {
             sleep(ROLL_CALL).await;
             let nodes = self.nodes();
-            let present =
-                |id: NodeId| nodes.iter().any(|node| node.member.id == id && node.role != Role::Down);
+            let present = |id: NodeId| nodes.iter().any(|node| node.member.id == id && node.applying);
             missed.retain(|&node, _| !present(node));
             let absent = Row::Life.all::<Life>(&self.view()).into_iter().map(|(node, _)| NodeId(node));
             for node in absent.filter(|&node| !present(node)) {
                 let count = missed.entry(node).or_default();
                 *count += 1;
                 if *count >= MISSED_ROLL_CALLS {
-                    tracing::warn!(%node, "a node is down: releasing its locks and open files");
+                    tracing::warn!(%node, "a node is down or stuck: releasing its locks and open files");
                     self.submit(Order::GiveUp { node, era }).await;
                     missed.remove(&node);
                 }

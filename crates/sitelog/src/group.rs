@@ -49,6 +49,8 @@ pub struct NodeStatus {
     pub role: Role,
     /// Whether it counts toward the majority.
     pub voter: bool,
+    /// Whether it is up and applying the log. One whose disk is full is not, and its calls are stuck.
+    pub applying: bool,
 }
 
 /// The site's nodes. This is a recent opinion: good for routing and for status, and no proof of

@@ -123,14 +123,15 @@ impl Node {
         let status = |mut member: Member| {
             let id = member.id.0;
             let voter = own.roster.voter_ids().any(|voter| voter == id);
-            let role = match if id == self.id() { Some(&own) } else { peers.report(id) } {
+            let report = if id == self.id() { Some(&own) } else { peers.report(id) };
+            let role = match report {
                 None => Role::Down,
                 Some(_) if leader == Some(id) => Role::Leader,
                 Some(report) if voter && is_fit(report) && report.serves => Role::Follower,
                 Some(_) => Role::CatchingUp,
             };
             member.address = peers.address(id).unwrap_or(member.address);
-            NodeStatus { member, role, voter }
+            NodeStatus { member, role, voter, applying: report.is_some_and(|report| report.ready) }
         };
         Group {
             leader: leader.map(NodeId),

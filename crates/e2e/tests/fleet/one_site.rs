@@ -166,6 +166,27 @@ fn a_paused_node_cannot_overwrite_what_the_next_holder_of_its_lock_saved() {
     assert_eq!(fs::read_to_string(mounts[0].join("ledger")).unwrap(), "new");
 }
 
+#[test]
+fn a_node_that_is_stuck_on_a_full_disk_loses_its_locks() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen").nodes(3).disk_mib(128)]));
+    fs::write(lab.mount("bergen-1").join("drawing"), "").unwrap();
+    with_own_descriptors(|| {
+        let [held, wanted] =
+            ["bergen-3", "bergen-2"].map(|node| open_to_edit(lab.mount(node).join("drawing")));
+        held.lock().unwrap();
+        // Dropped first, since closing `held` waits for room.
+        let mut filler = tempfile::tempfile_in(lab.disk_dir("bergen-3")).unwrap();
+        eventually("the lock to be released", || {
+            while filler.write_all(&[1; 1 << 16]).is_ok() {}
+            wanted.try_lock().is_ok()
+        });
+    });
+    converge(&lab);
+}
+
 /// Every node has just looked at what is about to change, so whatever can be cached is.
 fn change_and_look_everywhere(round: usize, writer: &Path, readers: &[PathBuf]) {
     let [old, new] = [round, round + 1].map(|round| PathBuf::from(format!("hulls/h-{round}")));
