@@ -10,7 +10,9 @@ use hawser_model::Content;
 
 use crate::blob::Node;
 use crate::cut::MAX_CHUNK_BYTES;
-use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Store};
+use crate::hint::{Base, Bearing};
+use crate::list::Child;
+use crate::{Blob, BlobId, Error, Hint, Pin, Purpose, Result, Store};
 
 /// What a list counts as against a limit of bytes: more than it weighs, since each brings wants.
 const LIST_COST_BYTES: u64 = 8 << 10;
@@ -25,12 +27,14 @@ pub struct Assembly {
     /// What to ask for, the most pressing last. It may name blobs that have come since.
     stack: Vec<BlobId>,
     asked: u64,
+    base: Option<Base>,
 }
 
 struct Need {
     /// What the parent says of it. Unknown for the top of a repair.
     size: Option<u64>,
     level: Option<u8>,
+    bearing: Bearing,
     parents: Vec<BlobId>,
     state: State,
 }
@@ -77,10 +81,57 @@ impl Assembly {
     }
 
     fn begin(store: &Store, root: BlobId, size: Option<u64>, purpose: Purpose) -> Self {
-        let need = Need { size, level: None, parents: Vec::new(), state: State::Wanted };
+        let need = Need {
+            size,
+            level: None,
+            bearing: Bearing::default(),
+            parents: Vec::new(),
+            state: State::Wanted,
+        };
         let (needs, stack) = (HashMap::from([(root, need)]), vec![root]);
         let pin = store.pin_blob(root);
-        Self { store: store.clone(), purpose, pin, needs, stack, asked: 0 }
+        Self { store: store.clone(), purpose, pin, needs, stack, asked: 0, base: None }
+    }
+
+    /// Names an earlier version of the file that this node holds, before anything is requested.
+    pub fn based_on(mut self, base: Content) -> Self {
+        let base = Base::new(&self.store, base);
+        for need in self.needs.values_mut() {
+            need.bearing = base.bearing_of_root(need.size.unwrap_or(0));
+        }
+        self.base = Some(base);
+        self
+    }
+
+    /// Stops giving hints, as when the earlier version cannot be read.
+    pub fn forget_base(&mut self) {
+        self.base = None;
+    }
+
+    /// What a needed blob probably resembles.
+    pub fn hint(&self, id: BlobId) -> Option<Hint> {
+        let need = self.needs.get(&id)?;
+        Some(self.base.as_ref()?.hint(need.bearing, need.size?))
+    }
+
+    /// A list that has arrived, but is not in the store until its children are.
+    pub fn waiting(&self, id: BlobId) -> Option<&Blob> {
+        match &self.needs.get(&id)?.state {
+            State::Waiting { blob, .. } => Some(blob),
+            _ => None,
+        }
+    }
+
+    /// The most that what has been requested, and has not come, is likely to weigh.
+    pub fn requested_bytes(&self) -> u64 {
+        let requested = self.needs.values().filter(|need| matches!(need.state, State::Requested(_)));
+        requested.map(Need::cost_bytes).sum()
+    }
+
+    /// How much of the file is not known to be here.
+    pub fn missing_bytes(&self) -> u64 {
+        let missing = self.needs.values().filter(|need| !matches!(need.state, State::Waiting { .. }));
+        missing.filter_map(|need| need.size).fold(0, u64::saturating_add)
     }
 
     /// Whether nothing more is needed.
@@ -154,23 +205,23 @@ impl Assembly {
         {
             return Err(Error::Invalid { blob: blob.id, reason: "it does not fit its place in the file" });
         }
-        let (mut pins, mut absent) = (Vec::new(), Vec::new());
-        if let Node::List(list) = &node {
-            for &child in list.children() {
-                pins.push(self.store.pin_blob(child.id));
-                if self.needs.contains_key(&child.id) || !self.store.has(child.id)? {
-                    absent.push(child);
-                }
-            }
-        }
+        let Node::List(list) = &node else { return self.store_upward(blob, &node) };
+        let bearing = need.bearing;
+        let pins = list.children().iter().map(|child| self.store.pin_blob(child.id)).collect();
+        let is_present = |child: &Child| Ok(!self.needs.contains_key(&child.id) && self.store.has(child.id)?);
+        let present = list.children().iter().map(is_present).collect::<Result<Vec<_>>>()?;
+        let absent: Vec<usize> = (0..present.len()).filter(|&child| !present[child]).collect();
         if absent.is_empty() {
             return self.store_upward(blob, &node);
         }
-        for child in absent.iter().rev() {
+        let bearings = self.base.as_mut().map(|base| base.bearings(&self.store, list, bearing, &present));
+        for &number in absent.iter().rev() {
+            let child = list.children()[number];
             let need = self.needs.entry(child.id).or_insert_with(|| {
                 self.stack.push(child.id);
-                let (size, level) = (Some(child.size), Some(node.level() - 1));
-                Need { size, level, parents: Vec::new(), state: State::Wanted }
+                let (size, level) = (Some(child.size), Some(list.level() - 1));
+                let bearing = bearings.as_ref().map_or(Bearing::default(), |bearings| bearings[number]);
+                Need { size, level, bearing, parents: Vec::new(), state: State::Wanted }
             });
             need.parents.push(blob.id);
         }

@@ -34,6 +34,11 @@ impl BlobId {
         }
         Self(blake3::Hasher::new_keyed(&LIST_KEY).update(&[level]).update(plain).finalize().into())
     }
+
+    /// The first eight bytes, for uses where a rare confusion costs only time or space.
+    pub fn prefix(self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|byte| self.0[byte]))
+    }
 }
 
 impl From<Content> for BlobId {
@@ -63,6 +68,21 @@ pub struct Blob {
     pub(crate) level: u8,
     pub(crate) compressed: bool,
     pub(crate) data: Bytes,
+}
+
+/// A [`Blob`] less its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nameless {
+    level: u8,
+    compressed: bool,
+    data: Bytes,
+}
+
+impl Nameless {
+    /// The blob, if `id` is its name.
+    pub fn named(self, id: BlobId) -> Blob {
+        Blob { id, level: self.level, compressed: self.compressed, data: self.data }
+    }
 }
 
 /// A blob that has been checked and taken apart.
@@ -112,14 +132,20 @@ impl Blob {
         self.data.len()
     }
 
+    /// Whether compressing it alone gained anything.
+    pub fn is_compressed(&self) -> bool {
+        self.compressed
+    }
+
+    /// For sending to someone who knows the name already.
+    pub fn without_name(self) -> Nameless {
+        Nameless { level: self.level, compressed: self.compressed, data: self.data }
+    }
+
     /// Checks it against its name. Safe on hostile input.
     pub(crate) fn open(&self) -> Result<Node> {
         let invalid = |reason| Error::Invalid { blob: self.id, reason };
-        if self.data.len() > MAX_BLOB_BYTES {
-            return Err(invalid("it is too long"));
-        }
-        let plain = if self.compressed { self.decompress() } else { Some(self.data.clone()) };
-        let plain = plain.ok_or(invalid("it does not decompress"))?;
+        let plain = self.plain()?;
         if plain.is_empty() || BlobId::of(self.level, &plain) != self.id {
             return Err(invalid("its bytes do not have that hash"));
         }
@@ -128,6 +154,13 @@ impl Blob {
         }
         let list = List::decode(self.level, &plain).ok_or(invalid("it is not a well-formed list"))?;
         Ok(Node::List(Arc::new(list)))
+    }
+
+    pub(crate) fn plain(&self) -> Result<Bytes> {
+        let plain = if self.compressed { self.decompress() } else { Some(self.data.clone()) };
+        plain
+            .filter(|_| self.data.len() <= MAX_BLOB_BYTES)
+            .ok_or(Error::Invalid { blob: self.id, reason: "it is too long, or does not decompress" })
     }
 
     fn decompress(&self) -> Option<Bytes> {

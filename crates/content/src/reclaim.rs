@@ -51,7 +51,7 @@ impl Marks<'_> {
             Some(Location { level: 1.., .. }) => self.mark_list(root),
             // If it is absent, it may be about to be put. Its children will then be pinned too.
             _ => {
-                self.chunks.insert(prefix(root));
+                self.chunks.insert(root.prefix());
                 Ok(())
             }
         }
@@ -68,7 +68,7 @@ impl Marks<'_> {
             Err(error) => return Err(error),
         };
         if list.level() == 1 {
-            self.chunks.extend(list.children().iter().map(|child| prefix(child.id)));
+            self.chunks.extend(list.children().iter().map(|child| child.id.prefix()));
             return Ok(());
         }
         list.children().iter().try_for_each(|child| self.mark_list(child.id))
@@ -79,12 +79,8 @@ impl Marks<'_> {
     }
 
     fn keeps(&self, id: BlobId) -> bool {
-        self.chunks.contains(&prefix(id)) || self.lists.contains(&id)
+        self.chunks.contains(&id.prefix()) || self.lists.contains(&id)
     }
-}
-
-fn prefix(id: BlobId) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|i| id.0[i]))
 }
 
 impl Store {
