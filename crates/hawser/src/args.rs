@@ -35,6 +35,8 @@ pub(crate) enum Command {
     ///
     /// It never replaces a file. If it is interrupted, run it again: what is there already is skipped.
     Import(Import),
+    /// Put what is incoming at or under a path before everything else, and wait for it
+    Fetch(Fetch),
     /// List a site's nodes, or remove one
     #[command(subcommand)]
     Node(Node),
@@ -183,6 +185,17 @@ pub(crate) struct Wait {
     /// Readable is enough: do not wait for the primary to commit
     #[arg(long)]
     pub(crate) readable: bool,
+    /// Exit with 1 after this long [default: wait for ever]
+    #[arg(long, value_name = "SECONDS", value_parser = duration)]
+    pub(crate) timeout: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Fetch {
+    /// A file or directory inside a mount or, with --data, a path from the root of the tree
+    pub(crate) path: PathBuf,
+    #[command(flatten)]
+    pub(crate) node: Running,
     /// Exit with 1 after this long [default: wait for ever]
     #[arg(long, value_name = "SECONDS", value_parser = duration)]
     pub(crate) timeout: Option<Duration>,

@@ -56,7 +56,16 @@ pub(crate) fn conflicts(args: args::Query) -> Result<()> {
 
 pub(crate) fn wait(args: args::Wait) -> Result<()> {
     let goal = if args.readable { Goal::Readable } else { Goal::Committed };
-    let mut client = Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?;
+    follow(Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?, args.timeout)
+}
+
+pub(crate) fn fetch(args: args::Fetch) -> Result<()> {
+    let (data, path) = find_path(args.node, &args.path)?;
+    follow(Client::ask(&data, &Request::Fetch(path))?, args.timeout)
+}
+
+/// Shows what a request is waiting for, until it is done.
+fn follow(mut client: Client, timeout: Option<Duration>) -> Result<()> {
     let show = |line: &str| {
         if stderr().is_terminal() {
             eprint!("\r\x1b[K{line}");
@@ -64,7 +73,7 @@ pub(crate) fn wait(args: args::Wait) -> Result<()> {
     };
     let (started, mut obstacle) = (Instant::now(), "the node to answer".to_owned());
     let outcome = loop {
-        let left = args.timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
+        let left = timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
         match client.next(left) {
             Ok(Some(Response::Waiting(news))) => obstacle = news,
             Ok(Some(Response::Done)) => break Ok(()),

@@ -23,6 +23,7 @@ fn main() -> ExitCode {
         Command::Status(args) => ask::status(args),
         Command::Conflicts(args) => ask::conflicts(args),
         Command::Import(args) => import::import(args),
+        Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),

@@ -45,11 +45,16 @@ impl Caller {
 
     /// Whether this caller could come upon `path` by listing directories from the root down.
     pub(crate) fn may_list(&self, view: &View, path: &[Name]) -> bool {
-        let listable = |item: &hawser_tree::Item| self.may(&item.attrs, READ | SEARCH);
+        let listable = |item: &hawser_tree::Item| self.may_browse(&item.attrs);
         let descend = |dir: hawser_tree::Item, name| view.lookup(dir.ino, name).ok().filter(listable);
         let parents = path.split_last().map_or(path, |(_, parents)| parents);
         let root = || view.stat(Ino::ROOT).ok().filter(listable);
         self.is_administrator() || root().and_then(|root| parents.iter().try_fold(root, descend)).is_some()
+    }
+
+    /// Whether this caller could list and enter a directory.
+    pub(crate) fn may_browse(&self, attrs: &Attrs) -> bool {
+        self.may(attrs, READ | SEARCH)
     }
 
     fn may(&self, attrs: &Attrs, rights: u16) -> bool {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use hawser_model::{Name, SiteId};
+use hawser_model::{Name, Seen, SiteId};
 use hawser_site::Role;
-use hawser_tree::{Conflict, View};
+use hawser_tree::{Conflict, Ino, View};
+use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
@@ -72,6 +73,32 @@ impl Node {
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
+    }
+
+    /// The versions that are incoming at or under `path`, as far as the caller could list them.
+    pub(crate) async fn incoming_at(
+        &self,
+        caller: &Caller,
+        path: &[Name],
+    ) -> Result<Vec<(Seen, u64)>, String> {
+        let rows = self.fresh().await?;
+        let find = || {
+            let view = rows.tree();
+            let shown = caller.resolve(&view, path).and_then(|ino| Ok(view.stat(ino)?));
+            let (dir, name) = match (&shown, path.split_last()) {
+                (Ok(item), _) if item.body.is_directory() => (item.ino, None),
+                (_, Some((name, parents))) => (caller.resolve(&view, parents)?, Some(name.clone())),
+                (_, None) => (Ino::ROOT, None),
+            };
+            if !caller.may_browse(&view.stat(dir)?.attrs) {
+                return Err(PathError::Denied);
+            }
+            let directories = view.members_of(dir)?.iter().map(|(seen, _)| seen.object).collect();
+            let incoming = Scope { directories, name }.incoming(&view, |attrs| caller.may_browse(attrs));
+            // A new file is not shown until it has arrived.
+            if incoming.is_empty() { shown.map(|_| incoming) } else { Ok(incoming) }
+        };
+        block_in_place(find).map_err(|error| format!("{}: {error}", spell(path)))
     }
 
     pub(crate) async fn conflicts(

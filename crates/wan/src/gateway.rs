@@ -19,7 +19,7 @@ pub(crate) struct Gateway {
     site: Site,
     links: Links,
     trader: Arc<Trader>,
-    fetcher: Fetcher,
+    pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
     primary_addresses: Vec<String>,
 }

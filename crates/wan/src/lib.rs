@@ -5,6 +5,7 @@
 
 mod fetch;
 mod gateway;
+mod hurry;
 mod log;
 mod mark;
 mod wait;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use hawser_model::{SiteId, codec};
+use hawser_model::{ObjectId, SiteId, codec};
 use hawser_net::{Net, Service};
 use hawser_replica::Vector;
 use hawser_site::Site;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use gateway::Gateway;
+pub use hurry::Scope;
 pub use wait::{Goal, UnknownSite, Waiting};
 
 /// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.
@@ -57,16 +59,19 @@ pub struct Contact {
 }
 
 /// What a node may ask of its site's gateway.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Question {
     Contact,
     Mark(SiteId),
+    Hurry(Vec<ObjectId>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Contact(Contact),
     Mark(Vector),
+    /// How many bytes of the files to hurry are here already.
+    Arrived(u64),
 }
 
 impl Wan {
@@ -143,6 +148,11 @@ impl Wan {
         let gateway = self.0.gateway.lock().upgrade()?;
         match question {
             Question::Contact => Some(Answer::Contact(gateway.contact())),
+            Question::Hurry(objects) => {
+                let fetcher = gateway.fetcher.clone();
+                drop(gateway);
+                tokio::time::timeout(QUESTION_LIMIT, fetcher.hurry(objects)).await.ok()?.map(Answer::Arrived)
+            }
             Question::Mark(site) => {
                 // Only the marks: holding the gateway would keep its links open after it is deposed.
                 let marks = gateway.marks.clone();

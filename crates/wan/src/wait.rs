@@ -41,6 +41,15 @@ pub enum Waiting {
     Incoming(usize),
     /// The bytes of this many files, on their way to the primary.
     Outgoing(usize),
+    /// Files that have been put before all others.
+    Fetching {
+        /// How many are left.
+        files: usize,
+        /// How much is here, whether or not it had to be sent.
+        done_bytes: u64,
+        /// Their size together.
+        total_bytes: u64,
+    },
 }
 
 impl fmt::Display for Waiting {
@@ -55,6 +64,12 @@ impl fmt::Display for Waiting {
             Self::Commits => write!(f, "the primary site to commit"),
             Self::Incoming(files) => write!(f, "the content of {files} file(s) to arrive"),
             Self::Outgoing(files) => write!(f, "the content of {files} file(s) to reach the primary site"),
+            Self::Fetching { files, done_bytes, total_bytes } => {
+                const WIDTH: usize = 24;
+                let [done, total] = [done_bytes, total_bytes].map(|&bytes| bytes as f64 / 1e6);
+                let bar = "#".repeat((done / total * WIDTH as f64) as usize);
+                write!(f, "{files} file(s) [{bar:WIDTH$}] {done:.1} of {total:.1} MB")
+            }
         }
     }
 }

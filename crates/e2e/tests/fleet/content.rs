@@ -1,9 +1,11 @@
-//! File bytes between sites: interrupted transfers, and damage.
+//! File bytes between sites: deltas, order, interruptions and damage.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use hawser_e2e::{Lab, Link, Site, Topology, converge, eventually, fleet, fleet_of, noise, privileged};
+use hawser_e2e::{
+    Lab, Link, Site, Topology, converge, eventually, fleet, fleet_of, noise, privileged, seal, sh,
+};
 
 const MIB: usize = 1 << 20;
 
@@ -78,4 +80,64 @@ fn a_gateway_sends_a_neighbours_copy_in_place_of_its_own_damaged_one() {
     lab.heal("skarv").unwrap();
     converge(&lab);
     assert!(fs::read(lab.mount("bergen").join("model")).unwrap() == bytes);
+}
+
+#[test]
+fn fetch_brings_a_file_or_a_directory_past_a_backlog() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site::new("skarv").link(Link::new(8.0, 20, 0.0))]));
+    let (shore, vessel) = (lab.mount("bergen"), lab.mount("skarv"));
+    lab.cut("skarv").unwrap();
+    fs::create_dir_all(shore.join("hull/frames")).unwrap();
+    let wanted = ["lines", "hull/deck", "hull/frames/12"];
+    // In the middle, so that they are neither the oldest nor the newest.
+    for (seed, name) in (0..200).map(|file| file.to_string()).enumerate() {
+        let name = seed.checked_sub(120).and_then(|at| wanted.get(at)).map_or(name.as_str(), |name| name);
+        fs::write(shore.join(name), noise(seed as u64, MIB / 2)).unwrap();
+    }
+    lab.heal("skarv").unwrap();
+    let announced = lab.status("bergen").unwrap().committed_csn;
+    eventually("the log", || lab.status("skarv").unwrap().committed_csn >= announced);
+
+    let fetch = |path: &str| lab.hawser("skarv", &["fetch", vessel.join(path).to_str().unwrap()]).unwrap();
+    for path in ["lines", "hull"] {
+        let output = fetch(path);
+        assert!(output.status.success(), "{output:?}");
+    }
+    for (at, name) in wanted.iter().enumerate() {
+        assert!(fs::read(vessel.join(name)).unwrap() == noise(120 + at as u64, MIB / 2));
+    }
+    assert!(!vessel.join("100").exists(), "they only came in their turn");
+    assert_eq!(fetch("no-such-file").status.code(), Some(1));
+}
+
+#[test]
+fn an_edit_crosses_as_a_delta_however_it_is_saved() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen", "skarv"]);
+    let (shore, mut bytes) = (lab.mount("bergen"), noise(1, 20 * MIB));
+    fs::write(shore.join("model"), &bytes).unwrap();
+    converge(&lab);
+    for (seed, script) in
+        [(2, "cat new > model; rm new"), (3, "mv new model"), (4, "mv model model.bak; mv new model")]
+    {
+        let before = lab.wire("skarv").received_bytes;
+        lab.cut("skarv").unwrap();
+        for place in 1..20 {
+            bytes.splice(place * MIB..place * MIB, noise(seed * 100 + place as u64, 1000));
+        }
+        fs::write(shore.join("new"), &bytes).unwrap();
+        sh(&shore, script);
+        // Or the removal of `new` would still be a draft, and `new` a file to fetch.
+        seal(&lab, "bergen");
+        lab.heal("skarv").unwrap();
+        converge(&lab);
+        // Whole chunks would come to well over a megabyte.
+        let received = lab.wire("skarv").received_bytes - before;
+        assert!(received < 200_000, "`{script}` cost {received} bytes");
+    }
 }

@@ -41,6 +41,11 @@ pub(super) async fn answer(
             node.wan.wait(&sites, goal, progress).await.map_err(text)?;
             Ok(Response::Done)
         }
+        Request::Fetch(path) => {
+            let node = serving()?;
+            node.wan.hurry(node.incoming_at(caller, &path).await?, progress).await;
+            Ok(Response::Done)
+        }
         _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
         Request::Import { .. } => unreachable!("an import has a conversation of its own"),
         Request::Invite { site, lifetime } => {

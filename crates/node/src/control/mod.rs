@@ -45,6 +45,8 @@ pub enum Request {
         /// How far they must have come.
         goal: Goal,
     },
+    /// Hurries what is incoming at or under a path. Answered as [`Self::Wait`] is.
+    Fetch(Vec<Name>),
     /// For administrators. Answered with [`Response::Token`].
     Invite {
         /// The site that the new node is to belong to.

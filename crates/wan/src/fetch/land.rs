@@ -8,8 +8,9 @@ use hawser_content::Purpose;
 use hawser_replica::Command;
 use tokio::sync::mpsc;
 
+use super::Shared;
+use super::driver::Input;
 use super::puller::Arrival;
-use super::{Input, Shared};
 
 /// Few enough that a local save never queues long behind one command.
 const MAX_BATCH: usize = 256;

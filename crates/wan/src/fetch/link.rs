@@ -1,30 +1,39 @@
 //! Content over one link, in both directions at once.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser_content::Store;
+use bytes::Bytes;
 use hawser_model::codec;
 use hawser_net::{Lane, LaneReceiver, LaneSender, LinkClosed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
 
-use super::message::{Answer, Request};
-use super::queue::AskQueue;
-use super::{FetchError, Input, LinkId, Shared, blocking};
+use super::class::Way;
+use super::driver::{Input, LinkId, Output};
+use super::message::{MAX_MESSAGE_BYTES, Request};
+use super::parcel::{Opener, Parceller};
+use super::queue::{AskQueue, Pending, Search};
+use super::supply::Supplier;
+use super::{FetchError, Shared, blocking};
+use crate::wire::compress::{Packer, Unpacker};
 
-/// A message is closed once it is this long, so that what is asked for next need not wait long.
-const MESSAGE_BYTES: u64 = 32 << 10;
-
-/// What an answer weighs besides its blob.
-const ANSWER_BYTES: u64 = 40;
-
-/// How many messages of answers may be waiting for the disk.
+/// How many parcels may be waiting for the disk.
 const MAX_UNSTORED: usize = 32;
 
-/// The least time between two pieces of news, in either direction.
+/// How many blobs are sought at once among the site's other nodes.
+const MAX_BORROWED: usize = 32;
+
+/// How many of them may be waiting for the link before more are sought.
+const MAX_IN_MEMORY: usize = 64;
+
+/// The least time between two pieces of news.
 const NEWS_PAUSE: Duration = Duration::from_millis(100);
+
+/// The round trip is the least of this many, since one may meet a lost packet.
+const PINGS: usize = 3;
 
 type Ended = Result<Infallible, FetchError>;
 
@@ -32,103 +41,214 @@ struct Link<'a> {
     shared: &'a Shared,
     id: LinkId,
     queue: Arc<Mutex<AskQueue>>,
-    asked: Notify,
+    express_queued: Notify,
+    bulk_queued: Notify,
     /// The peer has been told that something is lacking, and has had no news since.
     lacked: Notify,
+    pinged: Notify,
+    ponged: Notify,
+    has_news: Notify,
 }
 
 pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result<(), FetchError> {
-    let link = Link { shared, id, queue: Arc::default(), asked: Notify::new(), lacked: Notify::new() };
-    let (requests, outbox) = mpsc::unbounded_channel();
-    shared.tell(Input::Connected(id, requests));
+    let [express_queued, bulk_queued, lacked, pinged, ponged, has_news] = Default::default();
+    let link = Link {
+        shared,
+        id,
+        queue: Arc::default(),
+        express_queued,
+        bulk_queued,
+        lacked,
+        pinged,
+        ponged,
+        has_news,
+    };
+    // Both are bounded by what may be unanswered on a link, in one direction or the other.
+    let (outputs, outbox) = mpsc::unbounded_channel();
+    let (unmet, to_borrow) = mpsc::unbounded_channel();
+    let sender = RequestSender { lane: wants.tx, stream: Packer::new()?.into() };
+    shared.tell(Input::Connected(id, outputs));
     let Err(error) = tokio::try_join!(
-        send_requests(outbox, &wants.tx),
+        link.carry_out(outbox, &sender),
         link.take_answers(bulk.rx),
         link.take_requests(wants.rx),
-        link.answer(&bulk.tx),
-        link.send_news(&wants.tx),
+        link.answer(Way::Express, &sender.lane, |parcel| sender.pack(&Request::Express(parcel)), &unmet),
+        link.answer(Way::Bulk, &bulk.tx, Ok, &unmet),
+        link.borrow(to_borrow),
+        link.send_news(&sender),
+        link.take_news(),
+        link.measure(&sender),
+        link.return_pings(&sender),
     );
     Err(error)
 }
 
-async fn send_requests(mut outbox: mpsc::UnboundedReceiver<Request>, lane: &LaneSender) -> Ended {
-    loop {
-        // The outbox closes when a newer link to the same peer takes over.
-        let request = outbox.recv().await.ok_or(LinkClosed)?;
-        lane.send(codec::encode(&request).into()).await?;
+struct RequestSender {
+    lane: LaneSender,
+    stream: Mutex<Packer>,
+}
+
+impl RequestSender {
+    async fn send(&self, request: &Request) -> Result<(), FetchError> {
+        let slot = self.lane.ready().await?;
+        slot.send(self.pack(request)?);
+        Ok(())
+    }
+
+    /// The result must be sent before anything else is packed.
+    fn pack(&self, request: &Request) -> io::Result<Bytes> {
+        self.stream.lock().pack(&[codec::encode(request)])
     }
 }
 
 impl Link<'_> {
+    async fn carry_out(&self, mut outbox: mpsc::UnboundedReceiver<Output>, sender: &RequestSender) -> Ended {
+        loop {
+            // The outbox closes when a newer link to the same peer takes over.
+            match outbox.recv().await.ok_or(LinkClosed)? {
+                Output::Request(request) => sender.send(&request).await?,
+                Output::Returned(pending) => self.put_back(pending),
+            }
+        }
+    }
+
+    fn put_back(&self, pending: Pending) {
+        self.queue.lock().put_back(pending);
+        self.stir();
+    }
+
+    fn stir(&self) {
+        self.express_queued.notify_one();
+        self.bulk_queued.notify_one();
+    }
+
     async fn take_answers(&self, mut lane: LaneReceiver) -> Ended {
-        let room = Arc::new(Semaphore::new(MAX_UNSTORED));
+        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::new()?);
         loop {
             let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
-            let answers = codec::decode(&lane.recv().await?)?;
+            let answers = opener.open(&lane.recv().await?)?;
             self.shared.tell(Input::Answers(self.id, answers, permit));
         }
     }
 
     async fn take_requests(&self, mut lane: LaneReceiver) -> Ended {
+        let mut stream = Unpacker::new()?;
+        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::new()?);
         loop {
-            match codec::decode(&lane.recv().await?)? {
-                Request::Blobs(class, ids) => {
-                    self.queue.lock().push(class, ids)?;
-                    self.asked.notify_one();
+            match codec::decode(&stream.unpack(&lane.recv().await?, MAX_MESSAGE_BYTES)?)? {
+                Request::Blobs(class, asks) => {
+                    self.queue.lock().push(self.shared.now(), class, asks)?;
+                    self.stir();
                 }
-                Request::News => {
-                    self.shared.tell(Input::News);
-                    tokio::time::sleep(NEWS_PAUSE / 2).await;
+                Request::Hurry(file) => self.queue.lock().hurry(file),
+                Request::Cancel(file) => self.queue.lock().cancel(file),
+                Request::Coming => {
+                    if let Ok(permit) = Arc::clone(&room).try_acquire_owned() {
+                        self.shared.tell(Input::Coming(self.id, permit));
+                    }
                 }
+                Request::Express(parcel) => {
+                    let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
+                    self.shared.tell(Input::Answers(self.id, opener.open(&parcel)?, permit));
+                }
+                Request::News => self.has_news.notify_one(),
+                Request::Ping => self.pinged.notify_one(),
+                Request::Pong => self.ponged.notify_one(),
             }
         }
     }
 
-    async fn answer(&self, lane: &LaneSender) -> Ended {
+    async fn answer(
+        &self,
+        way: Way,
+        lane: &LaneSender,
+        wrap: impl Fn(Bytes) -> io::Result<Bytes>,
+        to_borrow: &mpsc::UnboundedSender<Pending>,
+    ) -> Ended {
+        let queued = if way == Way::Express { &self.express_queued } else { &self.bulk_queued };
+        let store = self.shared.site.content().clone();
+        let mut supplier = Supplier { peer: self.id.peer, store, parceller: Parceller::new(way) };
         loop {
-            while self.queue.lock().is_empty() {
-                self.asked.notified().await;
+            let rested = Instant::now();
+            while self.queue.lock().is_empty(way) {
+                queued.notified().await;
             }
-            let slot = lane.ready().await?;
-            let (store, queue) = (self.shared.site.content().clone(), Arc::clone(&self.queue));
-            let mut answers = blocking(move || next_answers(&store, &queue)).await;
-            self.borrow_lacking(&mut answers).await;
-            slot.send(codec::encode(&answers).into());
+            let (slot, started) = (lane.ready().await?, Instant::now());
+            let (queue, ledger, now) =
+                (Arc::clone(&self.queue), Arc::clone(&self.shared.ledger), self.shared.now());
+            let supplied;
+            (supplied, supplier) = blocking(move || (supplier.supply(now, &queue, &ledger), supplier)).await;
+            let supplied = supplied?;
+            supplier.parceller.handle_timing(started - rested, started.elapsed());
+            if let Some(message) = supplied.message {
+                slot.send(wrap(message.into())?);
+            }
+            if supplied.lacked {
+                self.lacked.notify_one();
+            }
+            for pending in supplied.unmet {
+                match pending.search {
+                    Search::NotBegun => self.shared.tell(Input::Unmet(self.id, pending)),
+                    _ => to_borrow.send(pending).map_err(|_| LinkClosed)?,
+                }
+            }
         }
     }
 
     /// The site may hold what this node does not: a save is only sure to be on a majority.
-    async fn borrow_lacking(&self, answers: &mut Vec<Answer>) {
-        let mut lacking = Vec::new();
-        answers.retain(|answer| match answer {
-            Answer::Blob(_) => true,
-            Answer::Lack(id) => {
-                lacking.push(*id);
-                false
+    async fn borrow(&self, mut unmet: mpsc::UnboundedReceiver<Pending>) -> Ended {
+        let mut batch = Vec::new();
+        while unmet.recv_many(&mut batch, MAX_BORROWED).await > 0 {
+            while self.queue.lock().blobs_in_memory() > MAX_IN_MEMORY {
+                tokio::time::sleep(Duration::from_millis(10)).await;
             }
-        });
-        if lacking.is_empty() {
-            return;
-        }
-        for blob in self.shared.site.borrow(&lacking).await {
-            if let Some(at) = lacking.iter().position(|&id| id == blob.id) {
-                lacking.swap_remove(at);
-                answers.push(Answer::Blob(blob));
+            let ids: Vec<_> = batch.iter().map(|pending| pending.ask.id).collect();
+            let blobs = self.shared.site.borrow(&ids).await;
+            for pending in batch.drain(..) {
+                let blob = blobs.iter().find(|blob| blob.id == pending.ask.id);
+                self.put_back(Pending {
+                    search: blob.cloned().map_or(Search::Failed, Search::Found),
+                    ..pending
+                });
             }
         }
-        if !lacking.is_empty() {
-            self.lacked.notify_one();
-        }
-        answers.extend(lacking.into_iter().map(Answer::Lack));
+        Err(LinkClosed.into())
     }
 
-    async fn send_news(&self, lane: &LaneSender) -> Ended {
+    async fn send_news(&self, sender: &RequestSender) -> Ended {
         let mut landed = self.shared.landed.subscribe();
         loop {
             self.lacked.notified().await;
             landed.changed().await.map_err(|_| LinkClosed)?;
-            lane.send(codec::encode(&Request::News).into()).await?;
+            sender.send(&Request::News).await?;
             tokio::time::sleep(NEWS_PAUSE).await;
+        }
+    }
+
+    async fn take_news(&self) -> Ended {
+        loop {
+            self.has_news.notified().await;
+            self.shared.tell(Input::News);
+            tokio::time::sleep(NEWS_PAUSE).await;
+        }
+    }
+
+    async fn measure(&self, sender: &RequestSender) -> Ended {
+        let mut least = Duration::MAX;
+        for _ in 0..PINGS {
+            let sent = Instant::now();
+            sender.send(&Request::Ping).await?;
+            self.ponged.notified().await;
+            least = least.min(sent.elapsed());
+            self.shared.tell(Input::RoundTrip(self.id, least));
+        }
+        std::future::pending().await
+    }
+
+    async fn return_pings(&self, sender: &RequestSender) -> Ended {
+        loop {
+            self.pinged.notified().await;
+            sender.send(&Request::Pong).await?;
         }
     }
 }
@@ -137,19 +257,4 @@ impl Drop for Link<'_> {
     fn drop(&mut self) {
         self.shared.tell(Input::Disconnected(self.id));
     }
-}
-
-fn next_answers(store: &Store, queue: &Mutex<AskQueue>) -> Vec<Answer> {
-    const MAX_LACKING: usize = 64;
-    let (mut answers, mut total_bytes, mut lacking) = (Vec::new(), 0, 0);
-    while total_bytes < MESSAGE_BYTES && lacking < MAX_LACKING {
-        let Some((class, id)) = queue.lock().pop() else { break };
-        let blob = store.get(id).ok();
-        let bytes = ANSWER_BYTES + blob.as_ref().map_or(0, |blob| blob.len() as u64);
-        queue.lock().charge(class, bytes);
-        total_bytes += bytes;
-        lacking += usize::from(blob.is_none());
-        answers.push(blob.map_or(Answer::Lack(id), Answer::Blob));
-    }
-    answers
 }

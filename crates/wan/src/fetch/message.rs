@@ -1,72 +1,114 @@
 //! What two gateways say to each other about content.
 //!
 //! The site that lacks bytes asks for blobs by name, many at a time and without waiting. Every ask
-//! gets exactly one answer. Neither end remembers anything of a link once it is gone.
+//! gets exactly one answer, under its *ticket*: its number among the asks on that link. Neither end
+//! remembers anything of a link once it is gone.
 
-use hawser_content::{Blob, BlobId};
+use bytes::Bytes;
+use hawser_content::{BlobId, Described, Hint, Nameless};
+use hawser_model::{Content, SiteId};
 use serde::{Deserialize, Serialize};
 
-/// The most asks of one class that may be unanswered on a link. More is a breach of protocol.
+use super::class::Class;
+
+/// The most asks of one class that a site leaves unanswered on a link.
 pub const MAX_ASKS: usize = 8192;
 
-/// Files of very different sizes wait in different queues, so that none is stuck behind another.
+/// The most sites that one answer refers to.
+pub const MAX_REFERRALS: usize = 32;
+
+/// The longest message of either kind, when unpacked.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u32);
+
+impl Ticket {
+    /// Returns this ticket, and moves on to the next.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self(self.0.wrapping_add(1)))
+    }
+}
+
+/// A short name for a file's content. It steers order and routes, never what is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Class {
-    Small,
-    Medium,
-    Large,
-}
+pub struct FileTag([u8; 8]);
 
-impl Class {
-    pub const ALL: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
-
-    pub fn of(size_bytes: u64) -> Self {
-        if size_bytes <= 256 << 10 {
-            Self::Small
-        } else if size_bytes <= 16 << 20 {
-            Self::Medium
-        } else {
-            Self::Large
-        }
+impl From<BlobId> for FileTag {
+    fn from(root: BlobId) -> Self {
+        Self(root.prefix().to_le_bytes())
     }
 }
 
-/// One `T` for each class.
-#[derive(Default)]
-pub struct ByClass<T>([T; Class::ALL.len()]);
-
-impl<T> ByClass<T> {
-    pub fn from_fn(make: impl FnMut(Class) -> T) -> Self {
-        Self(Class::ALL.map(make))
+impl From<Content> for FileTag {
+    fn from(content: Content) -> Self {
+        BlobId::from(content).into()
     }
 }
 
-impl<T> std::ops::Index<Class> for ByClass<T> {
-    type Output = T;
-
-    fn index(&self, class: Class) -> &T {
-        &self.0[class as usize]
-    }
-}
-
-impl<T> std::ops::IndexMut<Class> for ByClass<T> {
-    fn index_mut(&mut self, class: Class) -> &mut T {
-        &mut self.0[class as usize]
-    }
-}
-
-/// A message on the lane for wants.
+/// A message on the lane for wants, which is compressed as one stream.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Send these.
-    Blobs(Class, Vec<BlobId>),
+    Blobs(Class, Vec<Ask>),
+    /// What I have asked for this file has become urgent.
+    Hurry(FileTag),
+    /// I no longer want it. Answer what is left with [`Answer::Lack`].
+    Cancel(FileTag),
     /// Content has arrived here since I last said that I lacked some, so it is worth asking again.
     News,
+    /// I am still fetching what you are waiting for.
+    Coming,
+    /// A [`Parcel`] that must not wait for the bulk lane.
+    Express(Bytes),
+    /// Measures the round trip, which tells an office from a vessel.
+    Ping,
+    Pong,
 }
 
-/// A message on the bulk lane is a list of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub id: BlobId,
+    /// Absent if this blob is the top of the file.
+    pub part_of: Option<FileTag>,
+    pub hint: Option<Hint>,
+    pub approach: Approach,
+}
+
+impl Ask {
+    pub fn file(&self) -> FileTag {
+        self.part_of.unwrap_or(self.id.into())
+    }
+}
+
+/// How the asker came to ask this site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Approach {
+    /// By its own choice, and it may be referred elsewhere.
+    First,
+    /// It was referred here, and will wait for what is still on its way.
+    Referred,
+    /// It is not to be referred, usually because it has been in vain.
+    Insisting,
+}
+
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Blob(Blob),
-    Lack(BlobId),
+    /// The blob as it lies on the disk.
+    Stored(Nameless),
+    Described(Described),
+    Lack,
+    /// These sites asked for the file earlier; try the last of them first.
+    Refer(Vec<SiteId>),
+}
+
+/// A message on the bulk lane.
+#[derive(Serialize, Deserialize)]
+pub struct Parcel {
+    /// Which of two compressed streams it continues.
+    pub is_quick: bool,
+    /// The next piece of that stream: a list of answers, each with its ticket's distance
+    /// from the one before. Empty if there are none.
+    pub packed: Bytes,
+    /// What would gain nothing from the stream, or what there was no time to compress.
+    pub stored: Vec<(Ticket, Nameless)>,
 }

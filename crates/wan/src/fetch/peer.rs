@@ -3,26 +3,34 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use hawser_content::BlobId;
-
+use super::class::{ByClass, Class, Order};
 use super::job::Key;
-use super::message::{ByClass, Class, MAX_ASKS};
+use super::message::{Ask, MAX_ASKS, Ticket};
 
-/// The bytes that each class may have asked for and not received. It must exceed what the longest
-/// and fastest link holds, 1.5 MB, even for blobs that compress to a fifth of their size.
-const WINDOW_BYTES: u64 = 16 << 20;
+/// The bytes that one file may have asked for and not received. The longest and fastest link holds
+/// 1.5 MB, but these are counted before compression and deltas.
+pub const FILE_WINDOW_BYTES: u64 = 16 << 20;
+
+/// The same for a class whose files come one after another. Asking further ahead would only fix
+/// versions that may yet be superseded.
+const CLASS_WINDOW_BYTES: u64 = 64 << 20;
 
 /// A peer that has answered nothing for this long is passed over until it does.
 const MAX_SILENCE: Duration = Duration::from_secs(30);
+
+/// A round trip this long means a satellite link.
+const FAR_AWAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Peer {
     /// The jobs that may have something to ask of it, by turn.
     pub ready: ByClass<BTreeSet<(u64, Key)>>,
+    pub round_trip: Option<Duration>,
     pub is_silent: bool,
-    asked: HashMap<BlobId, (Class, u64)>,
+    pub heard_at: Duration,
+    asked: HashMap<Ticket, (Ask, Class, u64)>,
     load: ByClass<Load>,
-    heard_at: Duration,
+    next_ticket: Ticket,
 }
 
 #[derive(Default)]
@@ -32,36 +40,38 @@ struct Load {
 }
 
 impl Peer {
+    pub fn is_far(&self) -> bool {
+        self.round_trip >= Some(FAR_AWAY)
+    }
+
     /// How many more blobs, and bytes, may be asked for.
     pub fn room(&self, class: Class) -> Option<(usize, u64)> {
         let Load { asks, bytes } = self.load[class];
-        (asks < MAX_ASKS && bytes < WINDOW_BYTES).then(|| (MAX_ASKS - asks, WINDOW_BYTES - bytes))
+        let window = if class.order() == Order::InTurn { u64::MAX } else { CLASS_WINDOW_BYTES };
+        (asks < MAX_ASKS && bytes < window).then(|| (MAX_ASKS - asks, window - bytes))
     }
 
     pub fn asked_bytes(&self) -> u64 {
         Class::ALL.into_iter().map(|class| self.load[class].bytes).sum()
     }
 
-    /// Notes an ask, and returns whether it is a new one.
-    pub fn ask(&mut self, now: Duration, id: BlobId, class: Class, bytes: u64) -> bool {
+    /// Notes an ask. They must reach the peer in the order in which they are noted.
+    pub fn ask(&mut self, now: Duration, ask: Ask, class: Class, bytes: u64) {
         if self.asked.is_empty() {
             self.heard_at = now;
-        } else if self.asked.contains_key(&id) {
-            return false;
         }
-        self.asked.insert(id, (class, bytes));
+        self.asked.insert(self.next_ticket.take(), (ask, class, bytes));
         self.load[class].asks += 1;
         self.load[class].bytes += bytes;
-        true
     }
 
-    /// Notes an answer, and returns whether it was asked for.
-    pub fn answer(&mut self, now: Duration, id: BlobId) -> bool {
-        let Some((class, bytes)) = self.asked.remove(&id) else { return false };
+    /// Notes an answer, and returns what was asked.
+    pub fn answer(&mut self, now: Duration, ticket: Ticket) -> Option<Ask> {
+        let (ask, class, bytes) = self.asked.remove(&ticket)?;
         self.load[class].asks -= 1;
         self.load[class].bytes -= bytes;
         (self.heard_at, self.is_silent) = (now, false);
-        true
+        Some(ask)
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {

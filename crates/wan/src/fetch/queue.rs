@@ -1,61 +1,177 @@
-//! The order in which a peer's asks are answered: first come within a class, and an equal share of
-//! the bytes for each class that has any waiting.
+//! The order in which one peer's asks are answered. It is chosen as late as possible, so the peer
+//! can ask far ahead without putting anything in the way of what it asks for next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
-use hawser_content::BlobId;
+use hawser_content::{Blob, Hint};
 
 use super::FetchError;
-use super::message::{ByClass, Class, MAX_ASKS};
+use super::class::{ByClass, Class, Order, Way};
+use super::message::{Ask, FileTag, MAX_ASKS, Ticket};
+
+/// An ask that has not been answered yet.
+#[derive(Debug)]
+pub struct Pending {
+    pub ticket: Ticket,
+    pub class: Class,
+    pub ask: Ask,
+    pub since: Duration,
+    pub search: Search,
+}
+
+impl Pending {
+    fn is_found(&self) -> bool {
+        matches!(self.search, Search::Found(_))
+    }
+}
+
+/// How far the search for a blob has got.
+#[derive(Clone, Debug)]
+pub enum Search {
+    NotBegun,
+    /// It was not in the store, and there is no point in waiting any longer for it to arrive.
+    Waited,
+    Found(Blob),
+    Failed,
+}
 
 #[derive(Default)]
 pub struct AskQueue {
-    waiting: ByClass<VecDeque<BlobId>>,
-    /// The bytes sent for each class. An idle class does not save up a claim.
-    sent_bytes: ByClass<u64>,
+    lines: ByClass<Line>,
+    next_ticket: Ticket,
+    /// Also those that have left the queue to wait for their blob.
+    unanswered: usize,
+    /// How many of those in the queue have their blob with them.
+    found: usize,
+    arrivals: i64,
+}
+
+#[derive(Default)]
+struct Line {
+    /// By round, and then by arrival.
+    waiting: BTreeMap<(u64, i64), Pending>,
+    /// For files that take turns: the round of each one's last ask.
+    rounds: HashMap<FileTag, u64>,
+    /// Bytes sent, over the class's weight. An idle class does not save up a claim.
+    served: u64,
 }
 
 impl AskQueue {
-    pub fn push(&mut self, class: Class, ids: Vec<BlobId>) -> Result<(), FetchError> {
-        if self.waiting[class].len() + ids.len() > MAX_ASKS {
+    pub fn push(&mut self, now: Duration, class: Class, asks: Vec<Ask>) -> Result<(), FetchError> {
+        self.unanswered += asks.len();
+        let bounded = asks.iter().all(|ask| ask.hint.as_ref().is_none_or(Hint::is_bounded));
+        if self.unanswered > MAX_ASKS * Class::ALL.len() || !bounded {
             return Err(FetchError::TooManyAsks);
         }
-        if self.waiting[class].is_empty() {
-            self.sent_bytes[class] = self.next_class().map_or(0, |busy| self.sent_bytes[busy]);
+        for ask in asks {
+            let ticket = self.next_ticket.take();
+            self.put_back(Pending { ticket, class, ask, since: now, search: Search::NotBegun });
         }
-        self.waiting[class].extend(ids);
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.next_class().is_none()
+    /// Queues an ask that was taken out and not answered.
+    pub fn put_back(&mut self, pending: Pending) {
+        let class = pending.class;
+        let served = self.next_class(class.way()).map_or(0, |busy| self.lines[busy].served);
+        let line = &mut self.lines[class];
+        if line.waiting.is_empty() {
+            line.served = served;
+        }
+        self.arrivals += 1;
+        self.found += usize::from(pending.is_found());
+        let place = match class.order() {
+            Order::OldestFirst => (0, self.arrivals),
+            Order::NewestFirst => (0, -self.arrivals),
+            Order::InTurn => {
+                let current = line.waiting.first_key_value().map_or(0, |(&(round, _), _)| round);
+                let round = line.rounds.entry(pending.ask.file()).and_modify(|round| *round += 1);
+                (*round.or_insert(current), self.arrivals)
+            }
+        };
+        line.waiting.insert(place, pending);
     }
 
-    /// The ask to answer next. Tell [`Self::charge`] what the answer weighed.
-    pub fn pop(&mut self) -> Option<(Class, BlobId)> {
-        let class = self.next_class()?;
-        Some((class, self.waiting[class].pop_front()?))
+    pub fn hurry(&mut self, file: FileTag) {
+        for pending in self.take_out(file) {
+            self.put_back(Pending { class: Class::Urgent, ..pending });
+        }
     }
 
-    pub fn charge(&mut self, class: Class, bytes: u64) {
-        self.sent_bytes[class] += bytes;
+    pub fn cancel(&mut self, file: FileTag) {
+        for pending in self.take_out(file) {
+            self.put_back(Pending { class: Class::Urgent, search: Search::Failed, ..pending });
+        }
     }
 
-    fn next_class(&self) -> Option<Class> {
-        let busy = Class::ALL.into_iter().filter(|&class| !self.waiting[class].is_empty());
-        busy.min_by_key(|&class| self.sent_bytes[class])
+    fn take_out(&mut self, file: FileTag) -> Vec<Pending> {
+        let mut taken = Vec::new();
+        for class in Class::ALL.into_iter().filter(|&class| class.way() == Way::Bulk) {
+            let line = &mut self.lines[class];
+            line.rounds.remove(&file);
+            let asks = line.waiting.extract_if(.., |_, pending| pending.ask.file() == file);
+            taken.extend(asks.map(|(_, pending)| pending));
+        }
+        self.found -= taken.iter().filter(|pending| pending.is_found()).count();
+        taken
+    }
+
+    pub fn blobs_in_memory(&self) -> usize {
+        self.found
+    }
+
+    pub fn is_empty(&self, way: Way) -> bool {
+        self.next_class(way).is_none()
+    }
+
+    /// The ask to answer next. It must come back to [`Self::answered`] or [`Self::put_back`].
+    pub fn pop(&mut self, way: Way) -> Option<Pending> {
+        let class = self.next_class(way)?;
+        let line = &mut self.lines[class];
+        let ((round, _), pending) = line.waiting.pop_first()?;
+        if line.rounds.get(&pending.ask.file()) == Some(&round) {
+            line.rounds.remove(&pending.ask.file());
+        }
+        self.found -= usize::from(pending.is_found());
+        Some(pending)
+    }
+
+    pub fn answered(&mut self, class: Class, bytes: usize) {
+        self.unanswered -= 1;
+        self.lines[class].served += bytes as u64 * Class::Urgent.weight() / class.weight();
+    }
+
+    fn next_class(&self, way: Way) -> Option<Class> {
+        let busy = Class::ALL
+            .into_iter()
+            .filter(|&class| class.way() == way && !self.lines[class].waiting.is_empty());
+        busy.min_by_key(|&class| self.lines[class].served)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use hawser_content::BlobId;
+
+    use super::super::message::Approach;
     use super::*;
 
-    fn serve(queue: &mut AskQueue, answers: usize) -> Vec<Class> {
+    fn tag(file: u8) -> FileTag {
+        BlobId([file; 32]).into()
+    }
+
+    fn push(queue: &mut AskQueue, class: Class, file: u8, count: usize) -> Result<(), FetchError> {
+        let ask = Ask { id: BlobId([file; 32]), part_of: None, hint: None, approach: Approach::First };
+        queue.push(Duration::ZERO, class, vec![ask; count])
+    }
+
+    /// The files that the next answers are for.
+    fn serve(queue: &mut AskQueue, answers: usize) -> Vec<u8> {
         let mut serve_one = || {
-            let (class, _) = queue.pop().unwrap();
-            queue.charge(class, if class == Class::Large { 4000 } else { 1000 });
-            class
+            let pending = queue.pop(Way::Bulk).unwrap();
+            queue.answered(pending.class, 1000);
+            pending.ask.id.0[0]
         };
         (0..answers).map(|_| serve_one()).collect()
     }
@@ -63,18 +179,29 @@ mod tests {
     #[test]
     fn small_asks_overtake_large_ones_without_starving_them() {
         let mut queue = AskQueue::default();
-        queue.push(Class::Large, vec![BlobId([0; 32]); 500]).unwrap();
+        push(&mut queue, Class::Large, 1, 500).unwrap();
         serve(&mut queue, 100);
-        queue.push(Class::Small, vec![BlobId([1; 32]); 500]).unwrap();
-        let order = serve(&mut queue, 100);
-        assert_eq!(order[0], Class::Small);
-        assert_eq!(order.iter().filter(|&&class| class == Class::Large).count(), 20);
+        push(&mut queue, Class::Small, 2, 500).unwrap();
+        assert_eq!(serve(&mut queue, 7), [2, 1, 2, 2, 1, 2, 2]);
+    }
+
+    #[test]
+    fn large_files_take_turns_until_one_is_hurried() {
+        let mut queue = AskQueue::default();
+        push(&mut queue, Class::Large, 1, 500).unwrap();
+        serve(&mut queue, 100);
+        push(&mut queue, Class::Large, 2, 500).unwrap();
+        assert_eq!(serve(&mut queue, 4), [1, 2, 1, 2]);
+        queue.hurry(tag(2));
+        assert_eq!(serve(&mut queue, 66).iter().filter(|&&file| file == 1).count(), 2);
     }
 
     #[test]
     fn a_peer_cannot_queue_without_bound() {
         let mut queue = AskQueue::default();
-        queue.push(Class::Small, vec![BlobId([0; 32]); MAX_ASKS]).unwrap();
-        assert!(queue.push(Class::Small, vec![BlobId([0; 32])]).is_err());
+        push(&mut queue, Class::Small, 1, MAX_ASKS * Class::ALL.len()).unwrap();
+        // Not even by asking for what it then has to wait for.
+        queue.pop(Way::Bulk);
+        assert!(push(&mut queue, Class::Small, 1, 1).is_err());
     }
 }

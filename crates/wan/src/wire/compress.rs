@@ -8,28 +8,43 @@ use bytes::Bytes;
 use zstd::stream::raw::{CParameter, DParameter, Decoder, InBuffer, Operation, OutBuffer};
 use zstd::stream::write::Encoder;
 
+/// How hard a stream is compressed. Both ends must use the same.
+pub(crate) struct Strength {
+    level: i32,
+    window_log: u32,
+    table_log: u32,
+}
+
 /// Far faster than any link, and a few megabytes of memory for each.
-const LEVEL: i32 = 12;
-const WINDOW_LOG: u32 = 20;
-const TABLE_LOG: u32 = 18;
+const MESSAGES: Strength = Strength { level: 12, window_log: 20, table_log: 18 };
+
+/// For content: keeps up with the slower links, in some 30 MB for each.
+pub(crate) const STRONG: Strength = Strength { level: 17, window_log: 23, table_log: 21 };
+
+/// For content: ten times as fast, for about a tenth more bytes.
+pub(crate) const QUICK: Strength = Strength { level: 9, window_log: 22, table_log: 20 };
 
 const OWN_BLOCK_BYTES: usize = 200;
 
-pub(super) struct Packer(Encoder<'static, Vec<u8>>);
+pub(crate) struct Packer(Encoder<'static, Vec<u8>>);
 
-pub(super) struct Unpacker(Decoder<'static>);
+pub(crate) struct Unpacker(Decoder<'static>);
 
 impl Packer {
-    pub(super) fn new() -> io::Result<Self> {
-        let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
-        encoder.set_parameter(CParameter::WindowLog(WINDOW_LOG))?;
-        encoder.set_parameter(CParameter::HashLog(TABLE_LOG))?;
-        encoder.set_parameter(CParameter::ChainLog(TABLE_LOG))?;
+    pub(crate) fn new() -> io::Result<Self> {
+        Self::with(&MESSAGES)
+    }
+
+    pub(crate) fn with(strength: &Strength) -> io::Result<Self> {
+        let mut encoder = Encoder::new(Vec::new(), strength.level)?;
+        encoder.set_parameter(CParameter::WindowLog(strength.window_log))?;
+        encoder.set_parameter(CParameter::HashLog(strength.table_log))?;
+        encoder.set_parameter(CParameter::ChainLog(strength.table_log))?;
         Ok(Self(encoder))
     }
 
     /// Packs one message. Each of its parts that is long enough to repay it gets its own statistics.
-    pub(super) fn pack(&mut self, parts: &[Vec<u8>]) -> io::Result<Bytes> {
+    pub(crate) fn pack(&mut self, parts: &[Vec<u8>]) -> io::Result<Bytes> {
         for part in parts {
             self.0.write_all(part)?;
             if part.len() >= OWN_BLOCK_BYTES {
@@ -42,14 +57,18 @@ impl Packer {
 }
 
 impl Unpacker {
-    pub(super) fn new() -> io::Result<Self> {
+    pub(crate) fn new() -> io::Result<Self> {
+        Self::with(&MESSAGES)
+    }
+
+    pub(crate) fn with(strength: &Strength) -> io::Result<Self> {
         let mut decoder = Decoder::new()?;
-        decoder.set_parameter(DParameter::WindowLogMax(WINDOW_LOG))?;
+        decoder.set_parameter(DParameter::WindowLogMax(strength.window_log))?;
         Ok(Self(decoder))
     }
 
     /// Gives up as soon as the message passes `limit` bytes.
-    pub(super) fn unpack(&mut self, packed: &[u8], limit: usize) -> io::Result<Vec<u8>> {
+    pub(crate) fn unpack(&mut self, packed: &[u8], limit: usize) -> io::Result<Vec<u8>> {
         let (mut input, mut message) = (InBuffer::around(packed), Vec::new());
         loop {
             message.reserve(message.len().max(4096));

@@ -5,7 +5,7 @@
 //! can be read only after all those before it.
 
 mod columns;
-mod compress;
+pub(crate) mod compress;
 mod read;
 mod recent;
 #[cfg(test)]

@@ -1,0 +1,145 @@
+//! The puller with its surroundings: inputs from links and from the site, and outputs back to them.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hawser_model::{ObjectId, SiteId};
+use hawser_site::{Site, View};
+use hawser_tree::Want;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+use super::class::ByClass;
+use super::job::Wanted;
+use super::message::{Answer, Request, Ticket};
+use super::puller::{Arrival, Puller, Wants};
+use super::queue::Pending;
+
+/// How often timers and the store's list of damage are looked at.
+const TICK: Duration = Duration::from_millis(250);
+
+/// One link, among all that there have been to its peer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LinkId {
+    pub peer: SiteId,
+    pub serial: u64,
+}
+
+/// Whatever could come without limit holds a permit.
+pub enum Input {
+    Connected(LinkId, mpsc::UnboundedSender<Output>),
+    Disconnected(LinkId),
+    RoundTrip(LinkId, Duration),
+    Answers(LinkId, Vec<(Ticket, Answer)>, OwnedSemaphorePermit),
+    Coming(LinkId, OwnedSemaphorePermit),
+    Unmet(LinkId, Pending),
+    News,
+    /// The objects whose wants have changed, or `None` if that is not known.
+    Changed(Option<Vec<ObjectId>>, OwnedSemaphorePermit),
+    Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
+    Landed(Vec<Wanted>),
+}
+
+/// Something for a link to do.
+pub enum Output {
+    Request(Request),
+    Returned(Pending),
+}
+
+pub struct Driver {
+    site: Site,
+    puller: Puller,
+    links: HashMap<SiteId, (LinkId, mpsc::UnboundedSender<Output>)>,
+    arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
+    damaged: usize,
+}
+
+impl Driver {
+    pub fn new(site: Site, arrivals: ByClass<mpsc::UnboundedSender<Arrival>>) -> Self {
+        Self {
+            puller: Puller::new(site.content().clone()),
+            site,
+            links: HashMap::new(),
+            arrivals,
+            damaged: 0,
+        }
+    }
+
+    /// Blocks on the disk. Returns how long the next step may wait for input.
+    pub fn step(&mut self, now: Duration, inputs: Vec<Input>) -> Duration {
+        inputs.into_iter().for_each(|input| self.handle(now, input));
+        let damaged = self.site.content().damaged().len();
+        if std::mem::replace(&mut self.damaged, damaged) < damaged {
+            self.puller.handle_damage();
+        }
+        let actions = self.puller.poll(now, &self.site.view());
+        let requests = actions.requests.into_iter().map(|(peer, request)| (peer, Output::Request(request)));
+        let returned = actions.returned.into_iter().map(|(peer, pending)| (peer, Output::Returned(pending)));
+        // A send fails only if its link or this gateway is ending, which undoes the action anyway.
+        for (peer, output) in requests.chain(returned) {
+            let _ = self.links[&peer].1.send(output);
+        }
+        for arrival in actions.arrivals {
+            let _ = self.arrivals[arrival.class].send(arrival);
+        }
+        if !actions.to_share.is_empty() {
+            self.site.share(actions.to_share);
+        }
+        if actions.poll_again { Duration::ZERO } else { TICK }
+    }
+
+    fn handle(&mut self, now: Duration, input: Input) {
+        let puller = &mut self.puller;
+        match input {
+            Input::Connected(link, outputs) => {
+                self.links.insert(link.peer, (link, outputs));
+                puller.handle_connected(link.peer);
+            }
+            Input::Disconnected(link)
+            | Input::RoundTrip(link, _)
+            | Input::Answers(link, ..)
+            | Input::Coming(link, _)
+            | Input::Unmet(link, _)
+                if self.links.get(&link.peer).is_none_or(|(current, _)| *current != link) => {}
+            Input::Disconnected(link) => {
+                self.links.remove(&link.peer);
+                puller.handle_disconnected(link.peer);
+            }
+            Input::RoundTrip(link, round_trip) => puller.handle_round_trip(link.peer, round_trip),
+            Input::Answers(link, answers, _permit) => {
+                for (ticket, answer) in answers {
+                    puller.handle_answer(now, link.peer, ticket, answer);
+                }
+            }
+            Input::Coming(link, _permit) => puller.handle_coming(now, link.peer),
+            Input::Unmet(link, pending) => puller.handle_unmet(now, link.peer, pending),
+            Input::News => puller.handle_news(),
+            Input::Changed(Some(objects), _permit) => {
+                objects.into_iter().for_each(|object| puller.handle_changed(object))
+            }
+            Input::Changed(None, _permit) => puller.handle_unknown_changes(),
+            Input::Urgent(objects, reply, _permit) => {
+                let _ = reply.send(puller.arrived_bytes(&objects));
+                puller.handle_urgent(objects);
+            }
+            Input::Landed(landed) => landed.into_iter().for_each(|wanted| puller.handle_landed(wanted)),
+        }
+    }
+}
+
+impl Wants for View {
+    fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool) {
+        self.tree().wants(after).map(wanted).all(visit);
+    }
+
+    fn of(&self, object: ObjectId) -> Vec<Wanted> {
+        self.tree().wants_of(object).into_iter().map(wanted).collect()
+    }
+
+    fn primary(&self) -> SiteId {
+        self.tree().genesis().primary.id
+    }
+}
+
+fn wanted(Want { seen, content, base, author, stored, .. }: Want) -> Wanted {
+    Wanted { seen, content, base, author, stored }
+}

@@ -1,0 +1,218 @@
+//! Asking for a job's blobs, and acting on the answers.
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use hawser_content::{Blob, Error, MAX_BLOB_BYTES};
+use hawser_model::SiteId;
+
+use super::Puller;
+use crate::fetch::class::Class;
+use crate::fetch::job::Key;
+use crate::fetch::message::{Answer, Approach, Ask, MAX_REFERRALS, Request, Ticket};
+use crate::fetch::peer::FILE_WINDOW_BYTES;
+use crate::fetch::queue::Search;
+
+/// What an answer comes to.
+enum Outcome {
+    Blob(Blob),
+    Lack,
+    Refer(Vec<SiteId>),
+    /// It was a delta that could not be applied here.
+    NoBase,
+}
+
+impl Puller {
+    pub fn handle_answer(&mut self, now: Duration, from: SiteId, ticket: Ticket, answer: Answer) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let was_silent = peer.is_silent;
+        let Some(Ask { id, hint, approach, .. }) = peer.answer(now, ticket) else { return };
+        if was_silent {
+            self.handle_unknown_changes();
+        }
+        let keys = match self.in_flight.entry(id) {
+            Entry::Occupied(flight) if flight.get().0 == from => flight.remove().1,
+            _ => return,
+        };
+        let outcome = match answer {
+            Answer::Stored(blob) => Outcome::Blob(blob.named(id)),
+            Answer::Described(described) => match self.store.reconstruct(id, &described, hint.as_ref()) {
+                Ok(blob) => Outcome::Blob(blob),
+                Err(_) if hint.is_some() => Outcome::NoBase,
+                Err(_) => Outcome::Lack,
+            },
+            Answer::Refer(sites) if approach == Approach::First && sites.len() <= MAX_REFERRALS => {
+                Outcome::Refer(sites)
+            }
+            Answer::Refer(_) | Answer::Lack => Outcome::Lack,
+        };
+        for key in keys {
+            self.apply(now, from, key, &outcome);
+            self.go_on(key);
+        }
+    }
+
+    /// The peer has not answered, but is still working on it.
+    pub fn handle_coming(&mut self, now: Duration, from: SiteId) {
+        self.peers.entry(from).and_modify(|peer| peer.heard_at = now);
+    }
+
+    fn apply(&mut self, now: Duration, from: SiteId, key: Key, outcome: &Outcome) {
+        let Some(job) = self.jobs.get_mut(&key) else { return };
+        match outcome {
+            Outcome::Blob(blob) => match job.assembly.accept(blob) {
+                Ok(()) => {
+                    job.route.tried.clear();
+                    job.advanced_at = now;
+                    if job.wanted.is_some_and(|wanted| wanted.class() == Class::Large) {
+                        self.actions.to_share.push(blob.id);
+                    }
+                    let file = job.file;
+                    self.pass_on(file, blob);
+                }
+                Err(error @ Error::Invalid { .. }) => {
+                    tracing::warn!(peer = %from, %error, "a peer sent bad content");
+                    self.pass_over(key, from);
+                }
+                Err(error) => {
+                    job.assembly.retry();
+                    self.pause(now, &error);
+                }
+            },
+            Outcome::Lack => self.pass_over(key, from),
+            Outcome::Refer(sites) => {
+                job.assembly.retry();
+                if job.source() == Some(from) {
+                    job.route.referral = Some((from, sites.clone()));
+                    self.leave_source(key);
+                }
+            }
+            Outcome::NoBase => {
+                job.assembly.forget_base();
+                job.assembly.retry();
+            }
+        }
+    }
+
+    /// `peer` has failed to supply something that the job asked for.
+    fn pass_over(&mut self, key: Key, peer: SiteId) {
+        let Some(job) = self.jobs.get_mut(&key) else { return };
+        job.assembly.retry();
+        if job.source() != Some(peer) {
+            return self.go_on(key);
+        }
+        job.route.tried.push(peer);
+        self.leave_source(key);
+    }
+
+    fn leave_source(&mut self, key: Key) {
+        self.leave_line(key);
+        if let Some(job) = self.jobs.get_mut(&key) {
+            job.route.source = None;
+            // Whether it is safe to keep them waiting depends on the source.
+            let file = job.file;
+            self.release_parked(file, Search::NotBegun);
+        }
+        self.sourceless.push(key);
+    }
+
+    /// Stops counting on anything from `site`.
+    pub(super) fn withdraw_from(&mut self, site: SiteId) {
+        let lost = self.in_flight.extract_if(|_, (asked, _)| *asked == site).flat_map(|(_, (_, keys))| keys);
+        let its_own = self.jobs.iter().filter(|(_, job)| job.source() == Some(site)).map(|(&key, _)| key);
+        for key in lost.chain(its_own).collect::<BTreeSet<_>>() {
+            self.pass_over(key, site);
+        }
+    }
+
+    pub(super) fn pass_over_the_silent(&mut self, now: Duration) {
+        let overdue = self.peers.iter().filter(|(_, peer)| peer.is_overdue(now));
+        for site in overdue.map(|(&site, _)| site).collect::<Vec<_>>() {
+            tracing::debug!(peer = %site, "no answers about content for a while; asking others");
+            self.withdraw_from(site);
+            self.peers.entry(site).and_modify(|peer| peer.is_silent = true);
+        }
+    }
+
+    pub(super) fn find_source(&mut self, now: Duration, key: Key, primary: SiteId) {
+        let Some(job) = self.jobs.get_mut(&key).filter(|job| job.source().is_none()) else { return };
+        job.route.source = job.choose_source(&self.peers, primary);
+        if job.source().is_some() { self.go_on(key) } else { self.give_up(now, key) }
+    }
+
+    pub(super) fn ask_all(&mut self, now: Duration) {
+        let space = match self.store.space() {
+            Ok(space) => space,
+            Err(error) => return self.pause(now, &error),
+        };
+        let asked_bytes: u64 = self.peers.values().map(|peer| peer.asked_bytes()).sum();
+        let mut disk_bytes = space.incoming_bytes.saturating_sub(asked_bytes + MAX_BLOB_BYTES as u64);
+        let sites: Vec<SiteId> = self.peers.keys().copied().collect();
+        for class in Class::ALL {
+            for &site in &sites {
+                let mut asks = Vec::new();
+                if let Err(error) = self.ask(now, site, class, &mut disk_bytes, &mut asks) {
+                    self.pause(now, &error);
+                }
+                if !asks.is_empty() {
+                    self.actions.requests.push((site, Request::Blobs(class, asks)));
+                }
+            }
+        }
+    }
+
+    /// Fills one peer's window for one class. What the disk has no room for is not asked for.
+    fn ask(
+        &mut self,
+        now: Duration,
+        site: SiteId,
+        class: Class,
+        disk_bytes: &mut u64,
+        asks: &mut Vec<Ask>,
+    ) -> Result<(), Error> {
+        while let Some(peer) = self.peers.get_mut(&site)
+            && let Some((max_blobs, max_bytes)) = peer.room(class)
+            && let Some(&(turn, key)) = peer.ready[class].first()
+            && (*disk_bytes > 0 || matches!(key, Key::Repair(_)))
+        {
+            peer.ready[class].remove(&(turn, key));
+            let job = self.jobs.get_mut(&key).expect("a job leaves its line when it ends");
+            let (_, approach) = job.route.source.expect("a job is in line only for its source");
+            let window = FILE_WINDOW_BYTES.saturating_sub(job.assembly.requested_bytes());
+            let needed = job.assembly.request(max_blobs, max_bytes.min(window).min(*disk_bytes + 1));
+            if needed.is_empty() {
+                continue;
+            }
+            job.begun = true;
+            let mut result = Ok(());
+            for id in needed {
+                match job.assembly.find(id) {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) => result = Err(error),
+                }
+                let (_, keys) = self.in_flight.entry(id).or_insert_with(|| {
+                    let part_of = Some(job.file).filter(|&file| file != id.into());
+                    let (ask, bytes) = (
+                        Ask { id, part_of, hint: job.assembly.hint(id), approach },
+                        job.assembly.cost_bytes(id),
+                    );
+                    *disk_bytes = disk_bytes.saturating_sub(bytes);
+                    peer.ask(now, ask.clone(), class, bytes);
+                    asks.push(ask);
+                    (site, Vec::new())
+                });
+                if !keys.contains(&key) {
+                    keys.push(key);
+                }
+            }
+            if result.is_err() {
+                job.assembly.retry();
+            }
+            self.go_on(key);
+            result?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Answering one peer's asks from the store.
+
+use std::io;
+use std::time::Duration;
+
+use hawser_content::Store;
+use hawser_model::SiteId;
+use parking_lot::Mutex;
+
+use super::ledger::Ledger;
+use super::message::Answer;
+use super::parcel::Parceller;
+use super::queue::{AskQueue, Pending, Search};
+
+/// How many blobs may turn out not to be in the store before they are looked for elsewhere.
+const MAX_UNMET: usize = 64;
+
+pub struct Supplier {
+    pub peer: SiteId,
+    pub store: Store,
+    pub parceller: Parceller,
+}
+
+#[derive(Default)]
+pub struct Supplied {
+    pub message: Option<Vec<u8>>,
+    /// Not in the store. Each must go back into the queue with its search taken a step further.
+    pub unmet: Vec<Pending>,
+    /// The peer is being told that something is lacking.
+    pub lacked: bool,
+}
+
+impl Supplier {
+    /// Answers as many asks as make one parcel.
+    pub fn supply(
+        &mut self,
+        now: Duration,
+        queue: &Mutex<AskQueue>,
+        ledger: &Mutex<Ledger>,
+    ) -> io::Result<Supplied> {
+        let mut supplied = Supplied::default();
+        while !self.parceller.is_full() && supplied.unmet.len() < MAX_UNMET {
+            let Some(pending) = queue.lock().pop(self.parceller.way()) else { break };
+            let blob = match &pending.search {
+                Search::Found(blob) => Some(blob.clone()),
+                Search::Failed => None,
+                Search::NotBegun | Search::Waited => match self.store.get(pending.ask.id) {
+                    Ok(blob) => Some(blob),
+                    Err(_) => {
+                        supplied.unmet.push(pending);
+                        continue;
+                    }
+                },
+            };
+            let referrals =
+                blob.as_ref().map_or(Vec::new(), |_| ledger.lock().refer(now, self.peer, &pending));
+            supplied.lacked |= blob.is_none();
+            let Pending { ticket, class, ask, .. } = pending;
+            let bytes = match blob {
+                None => self.parceller.add(ticket, Answer::Lack),
+                Some(_) if !referrals.is_empty() => self.parceller.add(ticket, Answer::Refer(referrals)),
+                Some(blob) => self.parceller.add_blob(&self.store, ticket, blob, ask.hint.as_ref()),
+            };
+            queue.lock().answered(class, bytes);
+        }
+        if !self.parceller.is_empty() {
+            supplied.message = Some(self.parceller.close()?);
+        }
+        Ok(supplied)
+    }
+}

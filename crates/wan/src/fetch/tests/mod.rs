@@ -1,0 +1,6 @@
+//! The protocol's decisions, without sockets or real time.
+
+mod pulling;
+mod relaying;
+mod spending;
+mod world;

@@ -1,0 +1,79 @@
+//! Many sites wanting the same bytes.
+
+use super::world::*;
+
+const SIZE: usize = 20 * MIB;
+
+fn fleet() -> World {
+    let mut world = World::unlinked(8, None);
+    world.connect_all();
+    world
+}
+
+#[test]
+fn a_large_file_leaves_and_enters_each_site_once_and_is_pipelined() {
+    let mut world = fleet();
+    world.save_for_all(1, &noise(1, SIZE));
+    // Crossing one link takes 20 steps, and each further site adds a step or two.
+    world.finish_within(20 + 2 * 8);
+    for site in &world.sites {
+        assert!(site.sent_bytes.max(site.received_bytes) < SIZE + SIZE / 100);
+    }
+}
+
+#[test]
+fn a_relay_that_dies_costs_only_time() {
+    for dead in [PRIMARY, 4] {
+        let mut world = fleet();
+        world.save_for_all(1, &noise(1, SIZE));
+        world.run(15);
+        (0..8).filter(|&site| site != dead).for_each(|site| world.cut(dead, site));
+        world.sites[dead].tree.0.clear();
+        world.finish_within(30);
+        let lost_with_it = world.sites[dead].received_bytes - world.sites[dead].sent_bytes;
+        assert!(world.sites[AUTHOR].sent_bytes < SIZE + lost_with_it + SIZE / 100);
+    }
+}
+
+#[test]
+fn the_chain_survives_an_author_whose_link_flaps() {
+    let mut world = fleet();
+    world.save_for_all(1, &noise(1, SIZE));
+    for _ in 0..2 {
+        world.run(10);
+        (0..8).filter(|&site| site != AUTHOR).for_each(|site| world.cut(AUTHOR, site));
+        world.run(40);
+        (0..8).filter(|&site| site != AUTHOR).for_each(|site| world.connect(AUTHOR, site));
+    }
+    world.finish_within(30);
+    assert!(world.sites[AUTHOR].sent_bytes < SIZE + 2 * MIB);
+}
+
+#[test]
+fn an_office_does_not_fetch_through_a_vessel() {
+    let mut world = World::unlinked(5, None);
+    world.sites[HERE].round_trip_ms = 600;
+    world.connect_all();
+    world.save_for_all(1, &noise(1, SIZE));
+    world.finish_within(60);
+    assert!(world.sites[HERE].sent_bytes < 1000);
+}
+
+#[test]
+fn a_site_out_of_the_authors_reach_gets_the_file_while_it_is_still_coming() {
+    let mut world = World::unlinked(3, None);
+    world.connect(AUTHOR, PRIMARY);
+    world.connect(PRIMARY, HERE);
+    world.save_for_all(1, &noise(1, SIZE));
+    world.finish_within(26);
+}
+
+#[test]
+fn a_backlog_of_small_files_leaves_a_slow_site_about_once() {
+    let mut world = fleet();
+    world.sites[AUTHOR].rate_bytes = MIB / 4;
+    world.sites[PRIMARY].rate_bytes = 8 * MIB;
+    (1..=2000).for_each(|file| world.save_for_all(file, &noise(file, 4000)));
+    world.finish_within(60);
+    assert!(world.sites[AUTHOR].sent_bytes < 2000 * 4000 * 5 / 4);
+}

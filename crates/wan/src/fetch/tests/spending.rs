@@ -1,0 +1,103 @@
+//! How few bytes cross a link, and in what order.
+
+use super::world::*;
+
+fn text(seed: u64, lines: usize) -> Vec<u8> {
+    let numbers = noise(seed, lines);
+    let line = |(at, number)| format!("#{at}=CARTESIAN_POINT('frame',({number}.,0.,0.));\n");
+    numbers.iter().enumerate().map(line).collect::<String>().into_bytes()
+}
+
+/// What the author sends for the saves that `save` makes.
+fn cost(world: &mut World, save: impl FnOnce(&mut World)) -> usize {
+    let before = world.sites[AUTHOR].sent_bytes;
+    save(world);
+    world.finish_within(60);
+    world.sites[AUTHOR].sent_bytes - before
+}
+
+#[test]
+fn an_edit_costs_about_the_change() {
+    let mut world = World::new();
+    for (file, mut bytes) in [(1, text(1, 500)), (2, noise(2, 20 * MIB))] {
+        cost(&mut world, |world| _ = world.save(file, &bytes));
+        let middle = bytes.len() / 2;
+        bytes.splice(middle..middle + 10, noise(3, 100));
+        let cost = cost(&mut world, |world| _ = world.save(file, &bytes));
+        assert!(cost < 500, "the edit of file {file} cost {cost} bytes");
+    }
+}
+
+#[test]
+fn similar_files_are_compressed_together() {
+    let mut world = World::new();
+    let common = noise(0, 2000);
+    let save = |world: &mut World| {
+        (1..500).for_each(|file| _ = world.save(file, &[&noise(file, 20), &common[..]].concat()))
+    };
+    assert!(cost(&mut world, save) < 2000 + 500 * 30);
+}
+
+#[test]
+fn a_damaged_base_only_costs_the_delta() {
+    let mut world = World::new();
+    let mut bytes = noise(1, 10_000);
+    cost(&mut world, |world| _ = world.save(1, &bytes));
+    let packs = world.dir.path().join(format!("{HERE}/packs"));
+    std::fs::write(std::fs::read_dir(packs).unwrap().next().unwrap().unwrap().path(), "").unwrap();
+    bytes[0] ^= 1;
+    cost(&mut world, |world| _ = world.save(1, &bytes));
+}
+
+#[test]
+fn a_fresh_save_passes_a_backlog_of_its_own_size() {
+    for (size, backlog) in [(20_000, 1500), (300_000, 100)] {
+        let mut world = World::new();
+        (1..backlog).for_each(|file| _ = world.save(file, &noise(file, size)));
+        world.run(8);
+        let fresh = world.save(backlog, &noise(0, size));
+        world.run(3);
+        assert!(world.sites[HERE].landed.contains(&fresh), "a file of {size} bytes is stuck");
+        assert!(world.sites[HERE].tree.0.len() > backlog as usize / 2);
+    }
+}
+
+#[test]
+fn a_small_edit_of_a_large_file_passes_a_new_one() {
+    let mut world = World::new();
+    let mut bytes = noise(1, 17 * MIB);
+    cost(&mut world, |world| _ = world.save(1, &bytes));
+    world.save(2, &noise(2, 30 * MIB));
+    world.run(5);
+    bytes[MIB] ^= 1;
+    let edit = world.save(1, &bytes);
+    world.run(5);
+    assert_eq!(world.sites[HERE].landed.last(), Some(&edit));
+}
+
+#[test]
+fn a_file_that_somebody_asks_for_goes_first() {
+    let mut world = World::new();
+    (1..40).for_each(|file| _ = world.save(file, &noise(file, MIB)));
+    world.run(4);
+    world.sites[HERE].puller.handle_urgent(vec![object(20), object(21)]);
+    world.run(4);
+    assert!([20, 21].iter().all(|&file| !world.sites[HERE].tree.0.contains_key(&object(file))));
+    world.finish_within(40);
+    assert!(world.sites[AUTHOR].sent_bytes < 40 * MIB);
+}
+
+#[test]
+fn a_deleted_file_stops_coming_and_a_short_lived_one_never_starts_over_a_long_link() {
+    for (round_trip_ms, life_steps, most_bytes) in [(150, 5, 4 * MIB), (600, 3, 0)] {
+        let mut world = World::unlinked(3, None);
+        world.sites[HERE].round_trip_ms = round_trip_ms;
+        world.connect(HERE, AUTHOR);
+        world.save(1, &noise(1, 17 * MIB));
+        world.run(life_steps);
+        world.sites[HERE].tree.0.clear();
+        world.sites[HERE].puller.handle_changed(object(1));
+        world.run(20);
+        assert!(world.sites[AUTHOR].sent_bytes <= most_bytes);
+    }
+}

@@ -1,0 +1,78 @@
+//! `hawser fetch`: putting the incoming files under a path before all others, and waiting for them.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hawser_model::{Attrs, Name, ObjectId, Seen};
+use hawser_tree::View;
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use crate::{Answer, Question, Waiting, Wan};
+
+/// How many files the gateway is told of at a time. It is told again each round, so that a new
+/// gateway learns of them too.
+const FILES_PER_ROUND: usize = 1024;
+const ROUND: Duration = Duration::from_millis(250);
+
+/// A part of the tree.
+pub struct Scope {
+    /// The objects that show as one directory.
+    pub directories: Vec<ObjectId>,
+    /// One name in it, which need not be shown yet; or else all that is under it.
+    pub name: Option<Name>,
+}
+
+impl Scope {
+    /// The versions in it that are incoming, with their sizes, in directories that pass `may_list`.
+    pub fn incoming(&self, view: &View, may_list: impl Fn(&Attrs) -> bool) -> Vec<(Seen, u64)> {
+        let mut inside: HashMap<ObjectId, bool> = self.directories.iter().map(|&dir| (dir, true)).collect();
+        let mut is_inside = |mut dir: ObjectId| {
+            let mut path = Vec::new();
+            while !inside.contains_key(&dir) {
+                inside.insert(dir, false);
+                path.push(dir);
+                let branch = view.object(dir).and_then(|object| object.branches.into_iter().next());
+                if let Some(branch) = branch.filter(|branch| may_list(&branch.attrs)) {
+                    dir = branch.place.parent;
+                }
+            }
+            let verdict = inside[&dir];
+            inside.extend(path.into_iter().map(|dir| (dir, verdict)));
+            verdict
+        };
+        let wants = view.wants(None).filter(|want| match &self.name {
+            Some(name) => self.directories.contains(&want.place.parent) && want.place.name == *name,
+            None => is_inside(want.place.parent),
+        });
+        wants.map(|want| (want.seen, want.content.size)).collect()
+    }
+}
+
+impl Wan {
+    /// Returns once each of these versions, given with its size, is readable here.
+    pub async fn hurry(&self, mut versions: Vec<(Seen, u64)>, progress: &watch::Sender<Waiting>) {
+        let bytes = |versions: &[(Seen, u64)]| {
+            versions.iter().fold(0_u64, |sum, (_, size)| sum.saturating_add(*size))
+        };
+        let total_bytes = bytes(&versions);
+        while !versions.is_empty() {
+            let mut round = versions.split_off(versions.len().saturating_sub(FILES_PER_ROUND));
+            let rows = self.0.site.view();
+            block_in_place(|| round.retain(|&(seen, _)| !rows.tree().is_readable(seen)));
+            let objects: Vec<_> = round.iter().rev().map(|(seen, _)| seen.object).collect();
+            versions.extend(round);
+            if objects.is_empty() {
+                continue;
+            }
+            let partly = match self.ask(Question::Hurry(objects)).await {
+                Some(Answer::Arrived(bytes)) => bytes,
+                _ => 0,
+            };
+            let done_bytes = (total_bytes - bytes(&versions)).saturating_add(partly).min(total_bytes);
+            progress.send_replace(Waiting::Fetching { files: versions.len(), done_bytes, total_bytes });
+            tokio::time::sleep(ROUND).await;
+        }
+        self.0.site.settle().await;
+    }
+}

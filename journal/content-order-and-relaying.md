@@ -1,0 +1,50 @@
+# Which bytes go first, and by which way
+
+All timings are single runs on a machine that was shared and overloaded (load 130 to 270 on 32 cores).
+
+## The sender chooses, at the last moment
+
+To fill a long link the receiver must ask megabytes ahead, and at 2 Mbit/s that is minutes of queue. So the queue is at the
+sender, by class, and asking far ahead delays nothing.
+
+Telling a fresh save from a backlog needs no clock: the newest announcements get a small class of their own. The tail of a
+backlog passes through it too, but that drains in seconds.
+
+## Choosing well was not enough
+
+A 20 KB save behind 200 MB of small files still took many seconds to reach a vessel. The vessel was fetching from three
+peers, so each had a third of the link, and four parcels already in one lane's buffers took seconds to drain. We moved
+fresh small saves to the lane for requests, which overtakes content. Seconds at p95, over 25 or 30 saves:
+
+| Transport | Fresh saves go | Office, behind a large file | Vessel | Office, behind small files | Vessel |
+|---|---|---|---|---|---|
+| TCP with BBR | with the content | 1.49 | 3.71 | 1.88 | 10.88 |
+| TCP with BBR | on the request lane | 2.83 | 5.68 | 6.70 | 20.20 |
+| paced | with the content | 0.77 | 3.43 | 1.23 | 9.09 |
+| paced | **on the request lane** | 0.75 | 2.83 | 1.00 | 3.80 |
+
+Over TCP it made things worse, and we nearly took it out. We think that the light connection lost against the busy ones in
+a queue that overflowed; we did not confirm that. TCP is now only the fallback where UDP is blocked, and is slow to be fresh.
+
+## Relaying by referral
+
+A fixed tree of sites would need rates that nobody has configured, and repair when a site leaves. Instead the sender remembers
+who has asked for a file, and refers each newcomer to the one before. That one keeps the asks waiting until it has the blobs.
+With 20 sites and 20 MB from a vessel, over TCP, the file left the vessel 1.049 times and entered no site more than 1.085 times,
+headers and acknowledgements included.
+
+What went wrong on the way:
+
+- **Sites waited for each other in a circle.** When the author was cut off, relays that had part of the file referred to each
+  other, and nothing moved for a minute after the link returned. Now only a site that has the whole file refers, and waiting
+  asks are looked at again whenever their relay changes its source. The minute remains as a backstop.
+- **A deleted file kept coming.** Up to 16 MiB of asks were already at the sender. They are now cancelled.
+
+## Known costs
+
+- A chain is as slow as its slowest member so far. Round trips tell an office from a vessel, but not a fast office from a slow one.
+  A test with one site at 0.5 Mbit/s timed out, we believe for that reason. Fleets of three now form a chain only over a
+  satellite link; larger ones still have the weakness. The cure is to order the chain by measured rate.
+- Round trips are measured when a link opens, and not again.
+- A new file has no base. A temporary file that is fetched before it is renamed over its original comes as whole chunks.
+- Every site asks the author once for each small file, about 70 bytes, even when it is then referred elsewhere.
