@@ -1,7 +1,7 @@
 //! Measures bare links between sites on the lab's shaped network, with no tree on top. As root:
 //!
 //! ```sh
-//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [shared] [follow] [return] [idle]
+//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [both] [shared] [follow] [return] [idle]
 //! ```
 //!
 //! `--tcp` keeps UDP from the nodes, as a firewall might. The cases run side by side, for two minutes.
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_lab::{Lab, Link as Shape, Options, Site, Topology};
-use hawser_model::NodeId;
+use hawser_model::{NodeId, SiteId};
 use hawser_net::{Link, LinkClosed, Net, Route};
 use hawser_trust::Credentials;
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ const MESSAGE: &[u8] = &[0; 32 << 10];
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-/// What one site does on each of its links.
+/// What one site does on each link to or from `s0`.
 #[derive(Clone, Copy, Default)]
 struct Load {
     floods: bool,
@@ -53,7 +53,8 @@ struct Fleet {
 impl Fleet {
     fn start(shape: Shape, near: Load, far: Load, peers: usize) -> Self {
         let names: Vec<_> = (0..=peers).map(|number| format!("s{number}")).collect();
-        let sites = names.iter().map(|name| Site::new(name).link(if name == "s0" { shape } else { Shape::UNSHAPED }));
+        let sites =
+            names.iter().map(|name| Site::new(name).link(if name == "s0" { shape } else { Shape::UNSHAPED }));
         let lab = Lab::up(&Topology::new(sites), Options::network_only()).expect("this needs root");
         let primary = Credentials::found_fleet("s1".parse().unwrap());
         let credentials = |name: &str| primary.for_site(&name.parse().unwrap()).unwrap();
@@ -63,14 +64,15 @@ impl Fleet {
             vital: name == "s1",
         };
         let start = |name: &String| {
-            let (load, others) = if name == "s0" { (near, &names[1..]) } else { (far, &names[..1]) };
-            let (routes, tally) = (others.iter().map(route).collect(), Arc::<Tally>::default());
+            let (load, others) =
+                (if name == "s0" { near } else { far }, names.iter().filter(|other| *other != name));
+            let (routes, tally) = (others.map(route).collect(), Arc::<Tally>::default());
             let (address, identity) = (lab.address(name), credentials(name).identity(NodeId(1)));
             let runtime = lab.enter(name, || {
                 let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
                 let _firewall = std::env::args().any(|arg| arg == "--tcp").then(|| UdpSocket::bind(address));
                 let net = runtime.block_on(Net::bind(&address.to_string(), identity)).unwrap();
-                runtime.spawn(gateway(net, routes, load, tally.clone()));
+                runtime.spawn(gateway(net, credentials("s0").site(), routes, load, tally.clone()));
                 runtime
             });
             (tally, runtime.unwrap())
@@ -81,7 +83,8 @@ impl Fleet {
 
     /// Useful bytes into and out of `s0` during `period`, as percentages of its link's rate.
     fn use_over(&self, period: Duration) -> (f64, f64) {
-        let count = |tallies: &[Arc<Tally>]| tallies.iter().map(|tally| tally.bytes.load(Relaxed)).sum::<u64>();
+        let count =
+            |tallies: &[Arc<Tally>]| tallies.iter().map(|tally| tally.bytes.load(Relaxed)).sum::<u64>();
         let before = (count(&self.tallies[..1]), count(&self.tallies[1..]));
         sleep(period);
         let capacity = self.lab.link("s0").rate_mbit.unwrap() * 125_000.0 * period.as_secs_f64();
@@ -90,12 +93,13 @@ impl Fleet {
     }
 }
 
-async fn gateway(net: Net, routes: Vec<Route>, load: Load, tally: Arc<Tally>) {
-    let links = net.open_links();
+async fn gateway(net: Net, s0: SiteId, routes: Vec<Route>, load: Load, tally: Arc<Tally>) {
+    let links = net.open_links(None);
     links.set_routes(&routes);
     loop {
         let link = links.next().await;
         tally.links.fetch_add(1, Relaxed);
+        let load = if s0 == link.peer || s0 == net.site() { load } else { QUIET };
         tokio::spawn(work(link, load, tally.clone()));
     }
 }
@@ -122,13 +126,19 @@ const BUSY: Load = Load { floods: true, chats: true };
 const QUIET: Load = Load { floods: false, chats: false };
 
 fn full(mbit: f64, round_trip_ms: u64, loss: f64, both_ways: bool, peers: usize) -> String {
-    let fleet = Fleet::start(Shape::new(mbit, round_trip_ms, loss), if both_ways { BUSY } else { QUIET }, BUSY, peers);
+    let fleet = Fleet::start(
+        Shape::new(mbit, round_trip_ms, loss),
+        if both_ways { BUSY } else { QUIET },
+        BUSY,
+        peers,
+    );
     let (early, _) = fleet.use_over(WARM_UP);
     fleet.tallies[0].delays.lock().clear();
     let (wire, links) = (fleet.lab.wire("s0"), fleet.tallies[0].links.load(Relaxed));
     let (inward, outward) = fleet.use_over(MEASURED);
     let (wire, relinked) = (fleet.lab.wire("s0") - wire, fleet.tallies[0].links.load(Relaxed) - links);
-    let mut delays: Vec<_> = fleet.tallies[0].delays.lock().iter().map(|(_, delay)| delay.as_millis()).collect();
+    let mut delays: Vec<_> =
+        fleet.tallies[0].delays.lock().iter().map(|(_, delay)| delay.as_millis()).collect();
     delays.sort();
     let delay = |percent: usize| delays.get(delays.len() * percent / 100).copied().unwrap_or_default();
     let back = match both_ways {
@@ -181,7 +191,11 @@ fn idle(peers: usize) -> String {
     let opening = total();
     sleep(MEASURED + WARM_UP);
     let daily = (total() - opening) * 86_400.0 / (MEASURED + WARM_UP).as_secs_f64();
-    format!("idle with {peers} peer(s): {:.1} MB a day, after {:.0} kB to connect", daily / 1e6, opening / 1e3)
+    format!(
+        "idle with {peers} peer(s): {:.1} MB a day, after {:.0} kB to connect",
+        daily / 1e6,
+        opening / 1e3
+    )
 }
 
 fn main() {
@@ -192,8 +206,8 @@ fn main() {
         ("full", || full(20.0, 600, 1.0, false, 1)),
         ("full", || full(20.0, 600, 3.0, false, 1)),
         ("full", || full(20.0, 150, 0.0, false, 1)),
-        ("full", || full(2.0, 600, 1.0, true, 1)),
-        ("full", || full(20.0, 600, 1.0, true, 1)),
+        ("both", || full(2.0, 600, 1.0, true, 1)),
+        ("both", || full(20.0, 600, 1.0, true, 1)),
         ("shared", || full(2.0, 600, 1.0, false, 4)),
         ("shared", || full(2.0, 600, 1.0, true, 19)),
         ("shared", || full(20.0, 150, 0.0, true, 19)),

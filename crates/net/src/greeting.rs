@@ -6,11 +6,11 @@ use std::sync::Arc;
 use hawser_model::{NodeId, SiteId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, ClientConfig};
 
-use crate::link::Half;
 use crate::{Service, Stream, frame, violation};
 
 const MAX_GREETING_BYTES: usize = 256;
@@ -19,7 +19,7 @@ const MAX_GREETING_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     Calls { node: NodeId, service: Service },
-    Link { id: u64, half: Half },
+    Link,
     Join,
 }
 
@@ -57,22 +57,25 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
     violation(format!("{meaning} ({error})"))
 }
 
-pub(crate) async fn greet(stream: &mut Stream, purpose: Purpose) -> io::Result<()> {
+pub(crate) async fn greet(stream: &mut (impl AsyncWrite + Unpin), purpose: Purpose) -> io::Result<()> {
     frame::send(stream, &codec::encode(&purpose)).await
 }
 
-pub(crate) async fn answer(stream: &mut Stream, verdict: Result<(), Refusal>) -> io::Result<()> {
+pub(crate) async fn answer(
+    stream: &mut (impl AsyncWrite + Unpin),
+    verdict: Result<(), Refusal>,
+) -> io::Result<()> {
     frame::send(stream, &codec::encode(&verdict)).await
 }
 
-pub(crate) async fn purpose(stream: &mut Stream) -> io::Result<Purpose> {
+pub(crate) async fn purpose(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Purpose> {
     receive(stream).await
 }
 
-pub(crate) async fn welcome(stream: &mut Stream) -> io::Result<()> {
+pub(crate) async fn welcome(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
     receive::<Result<(), Refusal>>(stream).await?.map_err(io::Error::other)
 }
 
-async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
     codec::decode(&frame::read(stream, MAX_GREETING_BYTES).await.map_err(explain)?).map_err(violation)
 }

@@ -40,6 +40,7 @@ pub struct Net {
 struct Shared {
     identity: Identity,
     local_addr: SocketAddr,
+    udp: Option<Arc<link::Port>>,
     stopped: CancellationToken,
     callers: call::Callers,
     handlers: serve::Handlers,
@@ -51,9 +52,14 @@ impl Net {
     /// Listens on `listen`, which is `HOST:PORT`.
     pub async fn bind(listen: &str, identity: Identity) -> io::Result<Self> {
         let listener = socket::listen(listen).await?;
+        let local_addr = listener.local_addr()?;
+        let udp = link::Port::bind(local_addr, &identity).inspect_err(|error| {
+            tracing::warn!(%error, "cannot use UDP on {local_addr}, so links to other sites will use TCP");
+        });
         let shared = Arc::new(Shared {
             identity,
-            local_addr: listener.local_addr()?,
+            local_addr,
+            udp: udp.ok().map(Arc::new),
             stopped: CancellationToken::new(),
             callers: call::Callers::default(),
             handlers: serve::Handlers::default(),
@@ -82,6 +88,7 @@ impl Net {
     /// Closes the port and every connection, and drops the handlers.
     pub fn shutdown(&self) {
         self.shared.stopped.cancel();
+        self.shared.udp.iter().for_each(|port| port.close());
         let handlers = std::mem::take(&mut *self.shared.handlers.lock());
         let doorman = self.shared.doorman.lock().take();
         drop((handlers, doorman));
@@ -89,6 +96,10 @@ impl Net {
 }
 
 impl Shared {
+    fn gateway(&self) -> Option<Arc<link::Keeper>> {
+        self.gateway.lock().upgrade().filter(|keeper| !keeper.has_stopped())
+    }
+
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }

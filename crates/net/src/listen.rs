@@ -13,7 +13,8 @@ use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
-use crate::{Shared, Stream, join, serve, violation, within};
+use crate::link::Port;
+use crate::{Shared, Stream, join, serve, socket, violation, within};
 
 /// Connections that have not yet proved who they are. One more pushes the oldest out, so that
 /// strangers who connect and say nothing cannot keep members from the port.
@@ -21,12 +22,17 @@ const MAX_UNPROVEN: usize = 256;
 /// Long enough for a joining site's admission to be made durable over a slow link.
 const GREETING_LIMIT: Duration = Duration::from_secs(60);
 
+enum Arrival {
+    Tcp(TcpStream),
+    Quic(Arc<Port>, Box<quinn::Incoming>),
+}
+
 pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
     let complaints = Arc::new(Complaints::default());
     let mut unproven = VecDeque::<AbortHandle>::new();
     loop {
-        let (tcp, from) = match listener.accept().await {
-            Ok(connection) => connection,
+        let (arrival, from) = match next_arrival(&shared, &listener).await {
+            Ok(arrival) => arrival,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections");
                 tokio::time::sleep(Duration::from_secs(1)).await;
@@ -39,11 +45,44 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
         }
         let (shared, complaints) = (shared.clone(), complaints.clone());
         let task = tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
-            if let Err(error) = within(GREETING_LIMIT, admit(&shared, tcp)).await {
+            let admitted = match arrival {
+                Arrival::Tcp(tcp) => within(GREETING_LIMIT, admit(&shared, tcp)).await,
+                Arrival::Quic(port, incoming) => {
+                    within(GREETING_LIMIT, admit_link(&shared, port, *incoming)).await
+                }
+            };
+            if let Err(error) = admitted {
                 complaints.note(from, &error);
             }
         }));
         unproven.push_back(task.abort_handle());
+    }
+}
+
+async fn next_arrival(shared: &Shared, listener: &TcpListener) -> io::Result<(Arrival, SocketAddr)> {
+    let quic = async {
+        let port = shared.udp.clone()?;
+        let incoming = port.next().await?;
+        let from = incoming.remote_address();
+        Some((Arrival::Quic(port, incoming.into()), from))
+    };
+    tokio::select! {
+        tcp = listener.accept() => tcp.map(|(tcp, from)| (Arrival::Tcp(tcp), from)),
+        Some(arrival) = quic => Ok(arrival),
+    }
+}
+
+async fn admit_link(shared: &Shared, port: Arc<Port>, incoming: quinn::Incoming) -> io::Result<()> {
+    let Some(keeper) = shared.gateway() else {
+        incoming.refuse();
+        return Ok(());
+    };
+    match port.accept(incoming).await? {
+        (site, _) if site == shared.identity.me.site => Err(violation("a site does not link to itself")),
+        (site, wire) => {
+            keeper.adopt(site, site, wire);
+            Ok(())
+        }
     }
 }
 
@@ -64,13 +103,15 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
                 Refusal::Starting
             }
         }
-        (Purpose::Link { id, half }, Some(peer)) if peer.site != me.site => {
-            let gateway = shared.gateway.lock().upgrade();
-            match gateway {
-                Some(keeper) => return keeper.accept(peer.site, id, half, stream).await,
-                None => Refusal::NotGateway,
+        (Purpose::Link, Some(peer)) if peer.site != me.site => match shared.gateway() {
+            Some(keeper) => {
+                socket::tune_for_link(stream.get_ref().0)?;
+                greeting::answer(&mut stream, Ok(())).await?;
+                keeper.adopt(peer.site, peer.site, stream.into());
+                return Ok(());
             }
-        }
+            None => Refusal::NotGateway,
+        },
         (Purpose::Join, _) => {
             let doorman = shared.doorman.lock().clone();
             match doorman {

@@ -36,7 +36,7 @@ pub(crate) fn tune_for_site(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(3 * second))
 }
 
-/// Between sites the link watches over itself. The keep-alive is only there to hold a NAT's mapping.
+/// For a link that cannot use UDP. It watches over itself, so it needs no keep-alive.
 pub(crate) fn tune_for_link(stream: &TcpStream) -> io::Result<()> {
     static WARNING: Once = Once::new();
     let socket = SockRef::from(stream);
@@ -49,8 +49,5 @@ pub(crate) fn tune_for_link(stream: &TcpStream) -> io::Result<()> {
             );
         });
     }
-    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
-    let probes =
-        TcpKeepalive::new().with_time(Duration::from_secs(240)).with_interval(Duration::from_secs(5));
-    socket.set_tcp_keepalive(&probes)
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)
 }

@@ -117,7 +117,7 @@ async fn sites_that_dial_each_other_at_once_agree_on_one_link() {
     let (bergen, skarv) = fleet();
     let ((a, at_a), (b, at_b)) = (node(&bergen, 1).await, node(&skarv, 2).await);
     let (_follower, at_follower) = node(&skarv, 3).await;
-    let (links_a, links_b) = (a.open_links(), b.open_links());
+    let (links_a, links_b) = (a.open_links(None), b.open_links(None));
     links_a.set_routes(&route(&b, &[&at_follower.address, &at_b.address]));
     links_b.set_routes(&route(&a, &[&at_a.address]));
     let (to_b, to_a) = working(&links_a, &links_b).await;
@@ -132,7 +132,7 @@ async fn sites_that_dial_each_other_at_once_agree_on_one_link() {
 async fn a_lane_that_is_not_read_fills_up_and_holds_up_no_other() {
     let (bergen, skarv) = fleet();
     let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
-    let (links_a, links_b) = (a.open_links(), b.open_links());
+    let (links_a, links_b) = (a.open_links(None), b.open_links(None));
     links_b.set_routes(&route(&a, &[&at_a.address]));
     let (near, mut far) = working(&links_a, &links_b).await;
     let message = |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, 9 << 20][number % 4]]);
@@ -176,7 +176,7 @@ async fn a_link_that_falls_silent_is_noticed_and_replaced() {
             });
         }
     });
-    let (links_a, links_b) = (a.open_links(), b.open_links());
+    let (links_a, links_b) = (a.open_links(None), b.open_links(None));
     links_b.set_routes(&route(&a, &[&via]));
     let _old = working(&links_a, &links_b).await;
 

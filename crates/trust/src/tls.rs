@@ -35,7 +35,8 @@ impl Peer {
         Self::named_by(connection.peer_certificates()?.first()?)
     }
 
-    fn named_by(certificate: &CertificateDer<'_>) -> Option<Self> {
+    /// Whom a certificate names. Only a finished handshake shows that it is genuine.
+    pub fn named_by(certificate: &CertificateDer<'_>) -> Option<Self> {
         certificate::subject(certificate).map(|(site, node)| Self { site, node })
     }
 }

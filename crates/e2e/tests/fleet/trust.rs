@@ -160,7 +160,7 @@ async fn join_as_attacker(token: &str, address: &str) -> (Credentials, Genesis) 
 async fn relay(credentials: Credentials, routes: [Route; 2], lying: Arc<AtomicBool>) {
     let net = Net::bind("127.0.0.1:0", credentials.identity(NodeId(1))).await.unwrap();
     loop {
-        let links = net.open_links();
+        let links = net.open_links(None);
         links.set_routes(&routes);
         let (Link { log: a, control: _c, wants: _w, bulk: _b, .. }, b) =
             (links.next().await, links.next().await);

@@ -1,37 +1,53 @@
-//! Carries a link's lanes over two TCP connections.
+//! Carries a link's lanes over byte streams: one for each lane, or one for all.
 //!
-//! Content has one to itself, so that a packet lost from a large file never holds up a small message.
-//! The other lanes share the second in fragments, most urgent first. A frame is a tag byte, a 16-bit
-//! length and a payload.
+//! Messages go in fragments, most urgent lane first. A frame is a tag byte, a 16-bit length and a payload.
 
 use std::array;
 use std::io;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::cap::Throttle;
 use super::pulse::Pulse;
+use super::quic::Path;
 use super::{LANES, Lane, MAX_MESSAGE_BYTES};
 use crate::{Stream, violation};
 
-/// Fits one TLS record.
-const FRAGMENT_BYTES: usize = 16_000;
+/// Holds a more urgent message up for 33 ms at 2 Mbit/s.
+const TCP_FRAGMENT_BYTES: usize = 8 << 10;
 /// What a lane may have sent and not yet had read: several times what the longest, fastest link holds.
-const WINDOW_BYTES: usize = 8 << 20;
+const WINDOW_BYTES: usize = 16 << 20;
 /// Signals that wait to be written. A ping that finds no room is not needed.
 const QUEUED_SIGNALS: usize = 8;
-const LOG: usize = 2;
-const BULK: usize = 3;
+/// `control` and `wants`.
+const SMALL_LANES: usize = 2;
 
-/// One of a link's two connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Half {
-    Urgent,
-    Bulk,
+type Reader = Box<dyn AsyncRead + Send + Unpin>;
+type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// The streams of a link that has just opened.
+pub(crate) struct Wire {
+    pub(super) readers: Vec<Reader>,
+    pub(super) writers: Vec<Writer>,
+    /// `None` over TCP.
+    pub(super) path: Option<Path>,
+}
+
+impl From<Stream> for Wire {
+    fn from(stream: Stream) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self { readers: vec![Box::new(reader)], writers: vec![Box::new(writer)], path: None }
+    }
 }
 
 pub(super) enum Frame {
@@ -47,6 +63,8 @@ pub(super) enum Frame {
     },
     Ping,
     Pong,
+    /// The most bytes a second that the sender of this wants to receive.
+    Allowance(NonZeroU64),
 }
 
 impl Frame {
@@ -63,10 +81,11 @@ impl Frame {
             Self::Credit { lane, bytes } => frame(2, *lane, &bytes.to_be_bytes()),
             Self::Ping => frame(3, 0, &[]),
             Self::Pong => frame(4, 0, &[]),
+            Self::Allowance(rate) => frame(5, 0, &rate.get().to_be_bytes()),
         }
     }
 
-    async fn read(reader: &mut ReadHalf<Stream>) -> io::Result<Self> {
+    async fn read(reader: &mut BufReader<Reader>) -> io::Result<Self> {
         let tag = reader.read_u8().await?;
         let mut payload = vec![0; reader.read_u16().await?.into()];
         reader.read_exact(&mut payload).await?;
@@ -76,6 +95,12 @@ impl Frame {
             (2, &[a, b, c, d]) => Ok(Self::Credit { lane, bytes: u32::from_be_bytes([a, b, c, d]) }),
             (3, []) => Ok(Self::Ping),
             (4, []) => Ok(Self::Pong),
+            (5, rate)
+                if let Some(rate) =
+                    rate.try_into().ok().map(u64::from_be_bytes).and_then(NonZeroU64::new) =>
+            {
+                Ok(Self::Allowance(rate))
+            }
             _ => Err(violation("a frame of no known kind")),
         }
     }
@@ -88,58 +113,71 @@ fn charge(message: &Bytes) -> u32 {
 
 /// The state that one link's tasks share.
 pub(super) struct Carrier {
-    pub(super) pulse: Mutex<Pulse>,
+    pub(super) path: Option<Path>,
+    /// With the count of signs of life that it has been told of.
+    pulse: Mutex<(Pulse, u64)>,
+    /// Bytes of messages received, since the keeper last looked.
+    pub(super) received: AtomicU64,
     signals: mpsc::Sender<Frame>,
     may_send: [Semaphore; LANES],
     may_receive: [Semaphore; LANES],
-    /// Held while a log message is going out. Content, on the other connection, gives way to it.
-    right_of_way: tokio::sync::Mutex<()>,
+    site_cap: Arc<Mutex<Throttle>>,
+    allowance: Mutex<Throttle>,
 }
 
 impl Carrier {
-    /// Also returns the queue of signals, to be given to [`Self::run`].
-    pub(super) fn new() -> (Self, mpsc::Receiver<Frame>) {
-        let (signals, queued) = mpsc::channel(QUEUED_SIGNALS);
+    /// Also returns the work of carrying, which ends when a stream breaks, the peer misbehaves or a
+    /// lane is dropped.
+    pub(super) fn new(
+        Wire { readers, writers, path }: Wire,
+        lanes: [Lane; LANES],
+        dialled_here: bool,
+        site_cap: Arc<Mutex<Throttle>>,
+    ) -> (Arc<Self>, impl Future<Output = io::Result<()>> + Send) {
+        let (now, (signals, queued_signals)) = (Instant::now(), mpsc::channel(QUEUED_SIGNALS));
         let windows = || array::from_fn(|_| Semaphore::new(WINDOW_BYTES));
-        let (pulse, right_of_way) = (Pulse::new(Instant::now()).into(), Default::default());
-        (Self { pulse, signals, may_send: windows(), may_receive: windows(), right_of_way }, queued)
+        let carrier = Arc::new(Self {
+            path,
+            pulse: (Pulse::new(now, dialled_here), 0).into(),
+            received: 0.into(),
+            signals,
+            may_send: windows(),
+            may_receive: windows(),
+            site_cap,
+            allowance: Throttle::new(None, now).into(),
+        });
+        (carrier.clone(), async move {
+            let (fragments, queues): (Vec<_>, _) = (0..LANES).map(|_| mpsc::channel(1)).unzip();
+            // Bounded by `may_receive`.
+            let (inboxes, arrived): (Vec<_>, Vec<_>) = (0..LANES).map(|_| mpsc::unbounded_channel()).unzip();
+            let ends = lanes.into_iter().zip(arrived).enumerate();
+            let lanes =
+                try_join_all(ends.map(|(n, (lane, inbox))| carrier.lane(n, lane, &fragments[n], inbox)));
+            let reads = try_join_all(readers.into_iter().map(|reader| carrier.read(reader, &inboxes)));
+            let timing = try_join_all(carrier.path.iter().map(Path::keep_time));
+            tokio::try_join!(reads, timing, carrier.write(writers, queued_signals, queues), lanes).map(drop)
+        })
+    }
+
+    /// Lets `with` see or change the pulse. QUIC acknowledges by itself, so there any packet is an answer.
+    pub(super) fn pulse<T>(&self, with: impl FnOnce(&mut Pulse) -> T) -> T {
+        let signs = self.path.as_ref().map_or(0, Path::signs_of_life);
+        let (pulse, told) = &mut *self.pulse.lock();
+        if signs > *told {
+            *told = signs;
+            pulse.heard(Instant::now(), false);
+        }
+        with(pulse)
     }
 
     pub(super) fn ping(&self, now: Instant) {
-        self.pulse.lock().expect(now);
-        let _ = self.signals.try_send(Frame::Ping);
+        self.pulse(|pulse| pulse.expect(now));
+        self.signal(Frame::Ping);
     }
 
-    pub(super) fn pong(&self) {
-        let _ = self.signals.try_send(Frame::Pong);
-    }
-
-    /// Runs until a connection breaks, the peer misbehaves or a lane is dropped.
-    pub(super) async fn run(
-        &self,
-        [urgent, bulk]: [Stream; 2],
-        lanes: [Lane; LANES],
-        signals: mpsc::Receiver<Frame>,
-    ) -> io::Result<()> {
-        let ((urgent_reader, urgent_writer), (bulk_reader, bulk_writer)) =
-            (tokio::io::split(urgent), tokio::io::split(bulk));
-        let [control, wants, log, content] = array::from_fn(|_| mpsc::channel(1));
-        let fragments = [control.0, wants.0, log.0, content.0];
-        // Bounded by `may_receive`.
-        let [a, b, c, d] = array::from_fn(|_| mpsc::unbounded_channel());
-        let inboxes = [a.0, b.0, c.0, d.0];
-        let [lane_a, lane_b, lane_c, lane_d] = lanes;
-        tokio::try_join!(
-            self.read(urgent_reader, Half::Urgent, &inboxes),
-            self.read(bulk_reader, Half::Bulk, &inboxes),
-            self.write(urgent_writer, [signals, control.1, wants.1, log.1]),
-            self.write(bulk_writer, [content.1]),
-            self.lane(0, lane_a, &fragments[0], a.1),
-            self.lane(1, lane_b, &fragments[1], b.1),
-            self.lane(LOG, lane_c, &fragments[LOG], c.1),
-            self.lane(BULK, lane_d, &fragments[BULK], d.1),
-        )
-        .map(drop)
+    /// Returns whether there was room for it.
+    pub(super) fn signal(&self, frame: Frame) -> bool {
+        self.signals.try_send(frame).is_ok()
     }
 
     /// Cuts the lane's outgoing messages into fragments, and hands over its incoming ones.
@@ -153,12 +191,10 @@ impl Carrier {
         let send = async {
             while let Ok(mut message) = outbox.recv().await {
                 self.may_send[lane].acquire_many(charge(&message)).await.map_err(closed)?.forget();
-                let _right_of_way = if lane == LOG { Some(self.right_of_way.lock().await) } else { None };
                 loop {
-                    if lane == BULK {
-                        drop(self.right_of_way.lock().await);
-                    }
-                    let bytes = message.split_to(message.len().min(FRAGMENT_BYTES));
+                    let most =
+                        self.path.as_ref().map_or(TCP_FRAGMENT_BYTES, |path| path.governor.fragment_bytes());
+                    let bytes = message.split_to(message.len().min(most));
                     let last = message.is_empty();
                     fragments.send(Frame::Fragment { lane, last, bytes }).await.map_err(closed)?;
                     if last {
@@ -184,41 +220,68 @@ impl Carrier {
         tokio::try_join!(send, receive).map(drop)
     }
 
-    /// Writes frames, always from the first queue that has one.
-    async fn write<const N: usize>(
+    async fn write(
         &self,
-        mut writer: WriteHalf<Stream>,
-        mut queues: [mpsc::Receiver<Frame>; N],
+        mut writers: Vec<Writer>,
+        mut signals: mpsc::Receiver<Frame>,
+        mut queues: Vec<mpsc::Receiver<Frame>>,
     ) -> io::Result<()> {
         loop {
-            let next = std::future::poll_fn(|context| {
+            let frame = tokio::select! {
+                biased;
+                signal = signals.recv() => signal,
+                fragment = self.next_fragment(&mut queues) => fragment,
+            };
+            let frame = frame.ok_or_else(|| closed(()))?;
+            let (now, bytes) = (Instant::now(), frame.encode());
+            self.pulse(|pulse| pulse.sent(now, frame.expects_answer()));
+            self.site_cap.lock().charge(now, bytes.len());
+            self.allowance.lock().charge(now, bytes.len());
+            self.path.iter().for_each(|path| path.writing(bytes.len()));
+            let stream = if let Frame::Fragment { lane, .. } = frame { lane % writers.len() } else { 0 };
+            writers[stream].write_all(&bytes).await?;
+            writers[stream].flush().await?;
+        }
+    }
+
+    async fn next_fragment(&self, queues: &mut [mpsc::Receiver<Frame>]) -> Option<Frame> {
+        let most_urgent = async |queues: &mut [mpsc::Receiver<Frame>]| {
+            let poll = |context: &mut Context| {
                 let mut polls = queues.iter_mut().map(|queue| queue.poll_recv(context));
-                polls.find(|poll| poll.is_ready()).unwrap_or(std::task::Poll::Pending)
-            });
-            let frame = next.await.ok_or_else(|| closed(()))?;
-            self.pulse.lock().sent(Instant::now(), frame.expects_answer());
-            writer.write_all(&frame.encode()).await?;
-            writer.flush().await?;
+                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+            };
+            std::future::poll_fn(poll).await
+        };
+        // The lane that was just served gets the chance to offer its next fragment.
+        tokio::task::yield_now().await;
+        let free_at = self.site_cap.lock().free_at.max(self.allowance.lock().free_at);
+        if free_at > Instant::now() {
+            tokio::time::sleep_until(free_at.into()).await;
+        }
+        let Some(path) = &self.path else { return most_urgent(queues).await };
+        // QUIC itself sends the small lanes ahead of whatever is waiting.
+        let (small, large) = queues.split_at_mut(SMALL_LANES);
+        tokio::select! {
+            biased;
+            fragment = most_urgent(small) => fragment,
+            fragment = async { path.governor.room().await; most_urgent(large).await } => fragment,
         }
     }
 
     /// Never waits for a lane's reader, so that signs of life always get through.
-    async fn read(
-        &self,
-        mut reader: ReadHalf<Stream>,
-        half: Half,
-        inboxes: &[mpsc::UnboundedSender<Bytes>; LANES],
-    ) -> io::Result<()> {
-        let mut partial: [BytesMut; LANES] = Default::default();
+    async fn read(&self, reader: Reader, inboxes: &[mpsc::UnboundedSender<Bytes>]) -> io::Result<()> {
+        let (mut reader, mut partial) = (BufReader::new(reader), <[BytesMut; LANES]>::default());
         loop {
             let frame = Frame::read(&mut reader).await?;
-            self.pulse.lock().heard(Instant::now(), frame.expects_answer());
+            if self.path.is_none() {
+                self.pulse(|pulse| pulse.heard(Instant::now(), frame.expects_answer()));
+            }
             match frame {
                 Frame::Fragment { lane, last, bytes } => {
-                    let too_long = partial[lane].len() + bytes.len() > MAX_MESSAGE_BYTES;
-                    if too_long || (lane == BULK) != (half == Half::Bulk) {
-                        return Err(violation("a message is too long, or on the wrong connection"));
+                    if partial[lane].len() + bytes.len() > MAX_MESSAGE_BYTES {
+                        return Err(violation("a message is too long"));
                     }
+                    self.received.fetch_add(bytes.len() as u64, Relaxed);
                     partial[lane].extend_from_slice(&bytes);
                     if last {
                         let message = std::mem::take(&mut partial[lane]).freeze();
@@ -233,8 +296,9 @@ impl Carrier {
                     }
                     self.may_send[lane].add_permits(bytes as usize);
                 }
-                Frame::Ping => self.pong(),
-                Frame::Pong => {}
+                Frame::Allowance(rate) => self.allowance.lock().rate = Some(rate),
+                Frame::Ping if self.path.is_none() => drop(self.signal(Frame::Pong)),
+                Frame::Ping | Frame::Pong => {}
             }
         }
     }

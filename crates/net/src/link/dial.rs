@@ -1,5 +1,8 @@
 //! Opens links. Both ends dial, since either may be behind a NAT, and each of a site's addresses is
 //! tried by its own task.
+//!
+//! An attempt starts with a TCP connection. That costs 60 bytes if nobody is there, where QUIC would
+//! spend 1,200. If somebody is, the link goes over QUIC, or over that connection should UDP be blocked.
 
 use std::io;
 use std::sync::Arc;
@@ -9,14 +12,18 @@ use hawser_model::SiteId;
 use tokio::net::TcpStream;
 
 use super::Keeper;
-use super::carry::Half;
+use super::carry::Wire;
 use super::pulse::Health;
-use crate::greeting::{self, Purpose};
+use crate::greeting::{self, Purpose, Refusal};
 use crate::{socket, within};
 
 /// Short, because the kernel resends a connection request ever more slowly and a fresh one is prompt.
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const GREETING_LIMIT: Duration = Duration::from_secs(8);
+/// Enough to lose two packets of a handshake.
+const UDP_LIMIT: Duration = Duration::from_secs(5);
+/// How long a site that UDP did not reach is dialled without trying it.
+const UDP_GRUDGE: Duration = Duration::from_secs(600);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 const LONGEST_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(30);
@@ -36,16 +43,17 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
             let _ = beat.changed().await;
         }
         let started = *last_attempt.insert(Instant::now());
-        let connect = || socket::connect(&address, CONNECT_LIMIT);
-        let Ok(sockets) = tokio::try_join!(connect(), connect()) else {
+        let Ok(tcp) = socket::connect(&address, CONNECT_LIMIT).await else {
             refused_since = None;
             continue;
         };
+        // At most: the first request may have been lost.
+        let round_trip = started.elapsed().min(Duration::from_millis(700));
         if keeper.gateway_was_elsewhere(site, &address) {
             // A handshake costs kilobytes, so give the likelier node time to finish its own.
-            tokio::time::sleep(3 * started.elapsed().min(Duration::from_millis(700))).await;
+            tokio::time::sleep(2 * round_trip).await;
         }
-        if let Err(error) = within(GREETING_LIMIT, open(&keeper, site, &address, sockets)).await {
+        if let Err(error) = open(&keeper, site, &address, tcp, round_trip).await {
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
                 tracing::warn!(%site, address, %error, "cannot link to a site");
                 last_complaint = error.to_string();
@@ -60,27 +68,42 @@ async fn open(
     keeper: &Arc<Keeper>,
     site: SiteId,
     address: &str,
-    (urgent, bulk): (TcpStream, TcpStream),
+    tcp: TcpStream,
+    round_trip: Duration,
 ) -> io::Result<()> {
+    // A greeting makes the other end give up the link that it has, which may have recovered meanwhile.
     let needed = || keeper.pause_between_attempts(site, None).is_some();
-    if !needed() {
-        return Ok(());
-    }
-    let secure = async |tcp: TcpStream| {
-        socket::tune_for_link(&tcp)?;
-        greeting::secure(keeper.identity.client.clone(), site, tcp).await
+    let adopt = |wire: Wire| {
+        keeper.peers.lock().entry(site).or_default().gateway_address = Some(address.to_owned());
+        keeper.clone().adopt(site, keeper.identity.me.site, wire);
     };
-    let (mut urgent, mut bulk) = tokio::try_join!(secure(urgent), secure(bulk))?;
-    // The greeting makes the other end give up the link that it has, which may have recovered by now.
+    let udp_failed = keeper.peers.lock().entry(site).or_default().udp_failed;
+    let mut udp_error = None;
+    if let Some(port) =
+        keeper.udp.as_ref().filter(|_| needed() && udp_failed.is_none_or(|at| at.elapsed() > UDP_GRUDGE))
+    {
+        match within(UDP_LIMIT, port.connect(tcp.peer_addr()?, site, round_trip)).await {
+            Ok(path) if needed() => return within(GREETING_LIMIT, path.open()).await.map(adopt),
+            Ok(_) => return Ok(()),
+            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Refusal>()) => return Err(error),
+            Err(error) => udp_error = Some(error),
+        }
+    }
     if !needed() {
         return Ok(());
     }
-    let id = rand::random();
-    greeting::greet(&mut urgent, Purpose::Link { id, half: Half::Urgent }).await?;
-    greeting::greet(&mut bulk, Purpose::Link { id, half: Half::Bulk }).await?;
-    greeting::welcome(&mut urgent).await?;
-    keeper.peers.lock().entry(site).or_default().gateway_address = Some(address.to_owned());
-    keeper.clone().adopt(site, keeper.identity.me.site, [urgent, bulk]);
+    socket::tune_for_link(&tcp)?;
+    let mut stream =
+        within(GREETING_LIMIT, greeting::secure(keeper.identity.client.clone(), site, tcp)).await?;
+    if needed() {
+        greeting::greet(&mut stream, Purpose::Link).await?;
+        within(GREETING_LIMIT, greeting::welcome(&mut stream)).await?;
+        adopt(stream.into());
+        if let Some(error) = udp_error {
+            tracing::warn!(%site, address, %error, "UDP did not get through, so the link uses TCP, which is slower");
+            keeper.peers.lock().entry(site).or_default().udp_failed = Some(Instant::now());
+        }
+    }
     Ok(())
 }
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
@@ -11,13 +13,16 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::carry::{Carrier, Half};
+use super::cap::{self, Demand, Throttle};
+use super::carry::{Carrier, Frame, Wire};
+use super::pace::Pace;
 use super::pulse::{self, Health};
-use super::{Link, dial};
-use crate::greeting::{self, Refusal};
-use crate::{Net, Stream, socket};
+use super::{Link, Port, dial};
+use crate::Net;
 
 const BEAT: Duration = Duration::from_millis(200);
+/// Longer than a round trip, so that what a peer sends reflects what it was last told.
+const SHARE_OUT_EVERY: Duration = Duration::from_secs(2);
 /// Two links opened within this of each other were dialled from both ends at once.
 const CROSSING: Duration = Duration::from_secs(4);
 /// A link that ends sooner than this was probably closed for a reason that will recur.
@@ -46,6 +51,9 @@ pub struct Links {
 
 pub(crate) struct Keeper {
     pub(super) identity: Identity,
+    pub(super) udp: Option<Arc<Port>>,
+    cap: Option<NonZeroU64>,
+    outgoing: Arc<Mutex<Throttle>>,
     pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
     /// Ticks, and fires when a link ends, to make diallers look again.
     pub(super) beat: watch::Sender<()>,
@@ -55,8 +63,10 @@ pub(crate) struct Keeper {
 
 pub(super) struct PeerState {
     link: Option<Held>,
-    /// The first connection of a link that is being accepted.
-    first_half: Option<(u64, Half, Stream)>,
+    /// What was known of the path when a link was last well.
+    pace: Option<Pace>,
+    /// When TCP last got through where UDP had not.
+    pub(super) udp_failed: Option<Instant>,
     pub(super) last_well: Instant,
     pub(super) short_lives: u32,
     pub(super) gateway_address: Option<String>,
@@ -68,28 +78,51 @@ struct Held {
     dialler: SiteId,
     since: Instant,
     closed: CancellationToken,
+    /// The share of the cap that the peer has been told.
+    allowed: Option<u64>,
 }
 
 impl Default for PeerState {
     fn default() -> Self {
         let last_well = Instant::now();
-        Self { link: None, first_half: None, last_well, short_lives: 0, gateway_address: None, vital: false }
+        Self {
+            link: None,
+            pace: None,
+            udp_failed: None,
+            last_well,
+            short_lives: 0,
+            gateway_address: None,
+            vital: false,
+        }
+    }
+}
+
+impl Held {
+    fn allow(&mut self, share: u64) {
+        if NonZeroU64::new(share).is_some_and(|share| self.carrier.signal(Frame::Allowance(share))) {
+            self.allowed = Some(share);
+        }
     }
 }
 
 impl PeerState {
     pub(super) fn health(&self) -> Health {
-        self.link.as_ref().map_or(Health::Dead, |held| held.carrier.pulse.lock().health(Instant::now()))
+        self.link
+            .as_ref()
+            .map_or(Health::Dead, |held| held.carrier.pulse(|pulse| pulse.health(Instant::now())))
     }
 }
 
 impl Net {
-    /// Makes this node its site's gateway.
-    pub fn open_links(&self) -> Links {
+    /// Makes this node its site's gateway. `cap` bounds the bytes a second, each way, of all links together.
+    pub fn open_links(&self, cap: Option<NonZeroU64>) -> Links {
         let (opened, unclaimed) = mpsc::channel(UNCLAIMED_LINKS);
         let stopped = self.shared.stopped.child_token();
         let keeper = Arc::new(Keeper {
             identity: self.shared.identity.clone(),
+            udp: self.shared.udp.clone(),
+            cap,
+            outgoing: Arc::new(Throttle::new(cap, Instant::now()).into()),
             peers: Mutex::default(),
             beat: watch::Sender::new(()),
             opened,
@@ -134,37 +167,12 @@ impl Links {
 }
 
 impl Keeper {
-    /// Takes one connection of a link that `site` has dialled.
-    pub(crate) async fn accept(
-        self: Arc<Self>,
-        site: SiteId,
-        id: u64,
-        half: Half,
-        mut stream: Stream,
-    ) -> io::Result<()> {
-        if self.stopped.is_cancelled() {
-            return greeting::answer(&mut stream, Err(Refusal::NotGateway)).await;
-        }
-        socket::tune_for_link(stream.get_ref().0)?;
-        let mut streams = {
-            let mut peers = self.peers.lock();
-            let waiting = &mut peers.entry(site).or_default().first_half;
-            match waiting.take().filter(|first| first.0 == id && first.1 != half) {
-                Some((_, Half::Urgent, urgent)) => [urgent, stream],
-                Some((_, Half::Bulk, bulk)) => [stream, bulk],
-                None => {
-                    *waiting = Some((id, half, stream));
-                    return Ok(());
-                }
-            }
-        };
-        greeting::answer(&mut streams[0], Ok(())).await?;
-        self.adopt(site, site, streams);
-        Ok(())
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.stopped.is_cancelled()
     }
 
     /// Puts a new link in the place of the old. When two cross, both ends keep the same one.
-    pub(super) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, streams: [Stream; 2]) {
+    pub(crate) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, wire: Wire) {
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
@@ -175,13 +183,23 @@ impl Keeper {
         }
         let closed = self.stopped.child_token();
         let (link, lanes) = Link::open(site, 1, &closed);
-        let (carrier, signals) = Carrier::new();
-        let carrier = Arc::new(carrier);
-        peer.link = Some(Held { carrier: carrier.clone(), dialler, since: Instant::now(), closed });
+        if let (Some(path), Some(earlier)) = (&wire.path, &peer.pace) {
+            path.governor.resume(earlier);
+        }
+        let (carrier, carrying) = Carrier::new(wire, lanes, dialler != site, self.outgoing.clone());
+        let since = Instant::now();
+        let held = peer.link.insert(Held {
+            carrier: carrier.clone(),
+            dialler,
+            since,
+            closed: closed.clone(),
+            allowed: None,
+        });
+        self.cap.inspect(|cap| held.allow(cap.get()));
         drop(peers);
         let _ = self.opened.try_send(link);
         tokio::spawn(async move {
-            let ended = carrier.run(streams, lanes, signals).await;
+            let ended = closed.run_until_cancelled(carrying).await.unwrap_or(Ok(()));
             self.forget(site, &carrier, ended);
         });
     }
@@ -203,10 +221,31 @@ impl Keeper {
     }
 
     async fn keep_watch(self: Arc<Self>) {
+        let mut shared_out = Instant::now();
         loop {
             tokio::time::sleep(BEAT).await;
             self.take_pulses(Instant::now());
+            if let Some(cap) = self.cap.filter(|_| shared_out.elapsed() >= SHARE_OUT_EVERY) {
+                self.share_out(cap.get(), std::mem::replace(&mut shared_out, Instant::now()).elapsed());
+            }
             self.beat.send_replace(());
+        }
+    }
+
+    fn share_out(&self, cap: u64, period: Duration) {
+        let mut peers = self.peers.lock();
+        let demand = |held: &Held| Demand {
+            allowed: held.allowed.unwrap_or(cap),
+            used: (held.carrier.received.swap(0, Relaxed) as f64 / period.as_secs_f64()) as u64,
+        };
+        let links: Vec<_> = peers.values_mut().filter_map(|peer| peer.link.as_mut()).collect();
+        let demands: Vec<_> = links.iter().map(|held| demand(held)).collect();
+        let share = cap::fair_share(cap, &demands);
+        for (held, Demand { allowed, used }) in links.into_iter().zip(demands) {
+            // Telling costs bytes too, so a peer that is sending nothing is left with an old share.
+            if used > 0 && allowed.abs_diff(share) > share / 20 {
+                held.allow(share);
+            }
         }
     }
 
@@ -214,9 +253,10 @@ impl Keeper {
         let mut peers = self.peers.lock();
         for peer in peers.values_mut().filter(|peer| peer.health() == Health::Well) {
             peer.last_well = now;
+            peer.pace = peer.link.as_ref().and_then(|held| Some(held.carrier.path.as_ref()?.governor.pace()));
         }
         let links: Vec<_> = peers.values().filter_map(|peer| peer.link.as_ref()).collect();
-        let pulses: Vec<_> = links.iter().map(|held| *held.carrier.pulse.lock()).collect();
+        let pulses: Vec<_> = links.iter().map(|held| held.carrier.pulse(|pulse| *pulse)).collect();
         for index in pulse::due_for_ping(&pulses, now) {
             links[index].carrier.ping(now);
         }
@@ -224,7 +264,7 @@ impl Keeper {
             if pulse.health(now) == Health::Dead {
                 held.closed.cancel();
             } else if pulse.owes_answer(now) {
-                held.carrier.pong();
+                held.carrier.signal(Frame::Pong);
             }
         }
     }

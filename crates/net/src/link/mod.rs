@@ -1,13 +1,19 @@
 //! Links between sites.
 //!
-//! A [`Link`] is four lanes of messages, and says nothing of how they travel. `carry` moves them over
-//! TCP, `pulse` tells whether the other end is still there, `dial` opens links, and `keeper` holds one
-//! to each site.
+//! A [`Link`] is four lanes of messages, and says nothing of how they travel.
+//!
+//! - `keeper` holds one link to each site, and `dial` opens them.
+//! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked.
+//! - `pace` decides how fast to send (`governor` fits it into QUIC), `cap` how fast at most, and `pulse` whether the other end is there.
 
+mod cap;
 mod carry;
 mod dial;
+mod governor;
 mod keeper;
+mod pace;
 mod pulse;
+mod quic;
 
 use std::array;
 
@@ -16,9 +22,9 @@ use hawser_model::SiteId;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-pub(crate) use carry::Half;
 pub(crate) use keeper::Keeper;
 pub use keeper::{Links, Route};
+pub(crate) use quic::Port;
 
 /// The longest message on a lane. Sending a longer one closes the link.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;

@@ -1,0 +1,232 @@
+//! How fast to send: as fast as bytes arrive, corrected so as to keep a short queue in front of the link.
+//!
+//! Loss says little on a radio link, so the queue itself is measured. Several times a round trip the
+//! receiver reports when a packet arrived. The two clocks disagree, but by a constant, so any *transit*
+//! time above the shortest is time spent queueing. Neither that nor the rate of arrival depends on
+//! how the reports travel, so traffic in the other direction does not disturb this one.
+//!
+//! The wanted queue keeps the link busy, and makes the rate grow when there is room. It is longer for
+//! a slow sender, so that senders who share a link even out.
+//!
+//! Times are in seconds, and rates in bytes a second.
+
+use std::collections::VecDeque;
+
+const PACKET: f64 = 1350.0;
+/// These two are bytes in each round trip.
+const FIRST_RATE: f64 = 32.0 * PACKET;
+const LEAST_RATE: f64 = 2.0 * PACKET;
+/// Ten gigabits a second, whatever a peer reports.
+const MOST_RATE: f64 = 1.25e9;
+/// The least round trip that is reckoned with: timers and busy machines blur anything shorter.
+const LEAST_ROUND_TRIP: f64 = 0.05;
+/// Delay that says nothing of a queue.
+const NOISE: f64 = 0.004;
+/// How fast two clocks may drift apart.
+const DRIFT: f64 = 0.0002;
+/// More loss than this is taken to be our own doing.
+const TOLERATED_LOSS: f64 = 0.08;
+/// An error in the queue is corrected over this many round trips. Fewer would overshoot.
+const CORRECTION: f64 = 2.5;
+/// Sending at twice the link's rate for the round trip that it takes to notice just fills a usual buffer.
+const CLIMB_GAIN: f64 = 2.0;
+/// How long the shortest transit is trusted without being seen again.
+const BASE_LIFETIME: f64 = 30.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    /// Speeds up quickly, until a queue shows.
+    Climb,
+    /// Holds the queue at its wanted length.
+    Cruise,
+    /// Empties the queue, to see the shortest transit again. If that never shows, the path is longer now.
+    Drain {
+        /// When the transit last fell.
+        since: f64,
+        shortest: f64,
+    },
+}
+
+/// One packet's journey.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Report {
+    /// By our clock.
+    pub(super) left: f64,
+    /// By the receiver's.
+    pub(super) arrived: f64,
+    /// All the bytes sent before it.
+    pub(super) sent: u64,
+    /// How often, until then, the sender had fallen behind the pace for want of anything to send.
+    pub(super) lulls: u64,
+}
+
+impl Report {
+    fn transit(&self) -> f64 {
+        self.arrived - self.left
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    phase: Phase,
+    rate: Option<f64>,
+    round_trip: f64,
+    /// Those of the last round trip, and at least three.
+    reports: VecDeque<Report>,
+    /// The shortest transit, and when it was last seen.
+    base: (f64, f64),
+    /// Bytes acknowledged and lost since a time, and the overflow that the period before showed.
+    tally: (f64, f64, f64),
+    overflow: f64,
+    /// When the queue was last not too short, and not too long.
+    last_queued: f64,
+    last_bearable: f64,
+}
+
+impl Pace {
+    pub(super) fn new() -> Self {
+        Self {
+            phase: Phase::Climb,
+            rate: None,
+            round_trip: 0.6,
+            reports: VecDeque::new(),
+            base: (f64::MAX, 0.0),
+            tally: (0.0, 0.0, 0.0),
+            overflow: 0.0,
+            last_queued: 0.0,
+            last_bearable: 0.0,
+        }
+    }
+
+    pub(super) fn rate(&self) -> f64 {
+        self.rate.unwrap_or(FIRST_RATE / self.round_trip)
+    }
+
+    /// The most bytes to have in flight. It matters only when acknowledgements stop coming.
+    pub(super) fn window(&self) -> f64 {
+        2.0 * self.rate() * self.round_trip + 8.0 * PACKET
+    }
+
+    /// How many packets to send together. More fill them better, but a slow sender must spread its few out.
+    pub(super) fn burst_packets(&self) -> usize {
+        ((self.rate() * self.report_every() / PACKET) as usize).clamp(1, 6)
+    }
+
+    /// How often to ask for a report.
+    pub(super) fn report_every(&self) -> f64 {
+        self.round_trip / 6.0
+    }
+
+    /// Starts from half of what an earlier link to the same site had found, so that a link which comes
+    /// and goes does not spend its time speeding up.
+    pub(super) fn resume(&mut self, earlier: &Self) {
+        self.rate = earlier.rate.map(|rate| rate / 2.0).filter(|rate| *rate > self.rate());
+    }
+
+    pub(super) fn handle_loss(&mut self, bytes: u64) {
+        self.tally.1 += bytes as f64;
+    }
+
+    /// `round_trip` is smoothed.
+    pub(super) fn handle_ack(&mut self, now: f64, bytes: u64, round_trip: f64) {
+        self.round_trip = round_trip.max(LEAST_ROUND_TRIP);
+        self.tally.0 += bytes as f64;
+        let (delivered, lost, since) = self.tally;
+        if now - since >= self.round_trip {
+            let loss = lost / (lost + delivered);
+            self.overflow = if loss > TOLERATED_LOSS && lost > 3.0 * PACKET { loss } else { 0.0 };
+            if self.overflow > 0.0 {
+                // Reports may be lost with the rest, so this cannot wait for one.
+                let delivering = (delivered / (now - since)).max(self.rate() / 2.0);
+                self.rate = Some(self.rate().min(delivering).max(LEAST_RATE / self.round_trip));
+            }
+            self.tally = (0.0, 0.0, now);
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, now: f64, report: Report) {
+        let previous = self.reports.back().copied().unwrap_or(report);
+        if report.left < previous.left {
+            return;
+        }
+        self.reports.push_back(report);
+        while self.reports.len() > 3 && report.left - self.reports[1].left >= self.round_trip * 0.8 {
+            self.reports.pop_front();
+        }
+        self.note_transit(now, report.transit());
+
+        let first = self.reports[0];
+        if self.reports.len() < 3 || report.arrived <= first.arrived {
+            return;
+        }
+        let arriving =
+            (report.sent - first.sent) as f64 / (report.arrived - first.arrived) * (1.0 - self.overflow);
+        let queue = report.transit().min(previous.transit()) - self.base.0;
+        let wanted = wanted_queue(arriving, (self.round_trip - queue).max(LEAST_ROUND_TRIP));
+        let lulled = report.lulls != first.lulls && queue < 2.0 * wanted && self.overflow == 0.0;
+        if lulled {
+            // The sender, not the link, set that rate. It shows what the link can do, not what it cannot.
+            (self.last_queued, self.last_bearable) = (self.last_queued.max(now), now);
+        } else {
+            self.phase = self.next_phase(now, queue, wanted);
+        }
+        let toward = |wanted: f64| (1.0 + (wanted - queue) / (CORRECTION * self.round_trip)).clamp(0.5, 1.5);
+        let rate = match self.phase {
+            Phase::Climb => self.rate().max(arriving * CLIMB_GAIN),
+            Phase::Cruise => arriving * toward(wanted),
+            Phase::Drain { .. } => arriving * toward(-wanted / 2.0),
+        };
+        let least = if lulled { self.rate() } else { LEAST_RATE / self.round_trip };
+        self.rate = Some(rate.max(least).min(MOST_RATE));
+    }
+
+    fn note_transit(&mut self, now: f64, transit: f64) {
+        let (base, seen) = self.base;
+        if let Phase::Drain { since, shortest } = &mut self.phase {
+            *since = if transit < *shortest - 2.0 * NOISE { now } else { *since };
+            *shortest = shortest.min(transit);
+        }
+        let age = now - seen;
+        if transit - NOISE - DRIFT * age <= base {
+            self.base = (transit.min(base + DRIFT * age), now);
+            self.phase = if self.phase == Phase::Climb { Phase::Climb } else { Phase::Cruise };
+        }
+    }
+
+    fn next_phase(&mut self, now: f64, queue: f64, wanted: f64) -> Phase {
+        let round_trips_since = |then: f64| (now - then) / self.round_trip;
+        if queue > wanted / 4.0 {
+            self.last_queued = self.last_queued.max(now);
+        }
+        if self.overflow > 0.0 {
+            // A link with no room for a queue overflows instead. Do not soon take that for idleness.
+            self.last_queued = now + 10.0 * self.round_trip;
+        }
+        if queue < 1.5 * wanted {
+            self.last_bearable = now;
+        }
+        match self.phase {
+            Phase::Climb if queue > wanted / 4.0 || self.overflow > 0.0 => Phase::Cruise,
+            Phase::Cruise if round_trips_since(self.last_queued) > 4.0 => Phase::Climb,
+            Phase::Cruise
+                if now - self.base.1 > BASE_LIFETIME || round_trips_since(self.last_bearable) > 4.0 =>
+            {
+                Phase::Drain { since: now, shortest: f64::MAX }
+            }
+            Phase::Drain { since, shortest } if round_trips_since(since) > 4.0 => {
+                (self.base, self.last_bearable) = ((shortest, now), now);
+                Phase::Climb
+            }
+            phase => phase,
+        }
+    }
+}
+
+/// A tenth of the round trip, more or less, and some packets more.
+fn wanted_queue(rate: f64, round_trip: f64) -> f64 {
+    let packets = (rate * round_trip / PACKET).max(1.0);
+    round_trip * (0.08 + 1.0 / packets.sqrt()) + 2.0 * NOISE
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,221 @@
+//! Senders on a simulated link, packet by packet, with a clock that costs no time.
+
+use std::collections::VecDeque;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::link::quic::{ACK_EVERY, ACK_EVERY_PACKETS};
+
+const STEP: f64 = 0.001;
+
+#[derive(Clone, Copy, Debug)]
+struct Shape {
+    /// Each way.
+    mbit: [f64; 2],
+    round_trip: f64,
+    loss: f64,
+    /// The most queueing delay, in round trips.
+    buffer: f64,
+}
+
+const fn shape(mbit: f64, round_trip: f64, loss: f64) -> Shape {
+    Shape { mbit: [mbit; 2], round_trip, loss, buffer: 1.0 }
+}
+
+struct Flow {
+    way: usize,
+    pace: Pace,
+    in_flight: f64,
+    tokens: f64,
+    smoothed: f64,
+    last_report: f64,
+    sent: u64,
+    /// Each with whether it is timed, and whether it arrives.
+    packets: VecDeque<(Report, bool, bool)>,
+    /// The receiver's next acknowledgement, and when it falls due.
+    ack: (Ack, f64),
+    acks: VecDeque<(f64, Ack)>,
+    delivered: f64,
+}
+
+#[derive(Default)]
+struct Ack {
+    /// Each with whether the sender asked when it arrived.
+    packets: Vec<(Report, bool)>,
+    lost: u32,
+}
+
+struct Network {
+    now: f64,
+    busy_until: [f64; 2],
+    flows: Vec<Flow>,
+    random: StdRng,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    /// Of what each direction could deliver.
+    used: [f64; 2],
+    /// The slowest flow's bytes over the mean of its direction.
+    fairness: f64,
+    /// In round trips.
+    mean_queue: f64,
+    overflow: f64,
+}
+
+impl Network {
+    /// With so many flows each way.
+    fn new(flows: [usize; 2]) -> Self {
+        let flow = |way| Flow {
+            way,
+            pace: Pace::new(),
+            in_flight: 0.0,
+            tokens: 0.0,
+            sent: 0,
+            smoothed: 0.0,
+            last_report: -1.0,
+            packets: VecDeque::new(),
+            ack: (Ack::default(), f64::MAX),
+            acks: VecDeque::new(),
+            delivered: 0.0,
+        };
+        let flows = (0..2).flat_map(|way| (0..flows[way]).map(move |_| flow(way))).collect();
+        Self { now: 0.0, busy_until: [0.0; 2], flows, random: StdRng::seed_from_u64(1) }
+    }
+
+    fn run(&mut self, shape: Shape, seconds: f64) -> Outcome {
+        let steps = (seconds / STEP) as usize;
+        let (mut queued, mut sent, mut overflowed) = (0.0, 0.0, 0.0);
+        self.flows.iter_mut().for_each(|flow| flow.delivered = 0.0);
+        for _ in 0..steps {
+            self.now += STEP;
+            let now = self.now;
+            queued += (self.busy_until[0] - now).max(0.0) / shape.round_trip;
+            self.flows.rotate_left(1);
+            for flow in &mut self.flows {
+                if flow.sent == 0 {
+                    // As from the handshake.
+                    flow.smoothed = shape.round_trip;
+                    flow.pace.handle_ack(now, 0, shape.round_trip);
+                }
+                while let Some((packet, timed, arrives)) =
+                    flow.packets.pop_front_if(|packet| packet.0.arrived <= now)
+                {
+                    let (ack, due) = &mut flow.ack;
+                    *due = due.min(now + ACK_EVERY.as_secs_f64());
+                    ack.packets.extend(arrives.then_some((packet, timed)));
+                    ack.lost += u32::from(!arrives);
+                    flow.delivered += if arrives { PACKET } else { 0.0 };
+                }
+                if flow.ack.0.packets.len() as u32 >= ACK_EVERY_PACKETS || now >= flow.ack.1 {
+                    let arrival = self.busy_until[1 - flow.way].max(now) + shape.round_trip / 2.0;
+                    flow.acks
+                        .push_back((arrival, std::mem::replace(&mut flow.ack, (Ack::default(), f64::MAX)).0));
+                }
+                while let Some((_, ack)) = flow.acks.pop_front_if(|ack| ack.0 <= now) {
+                    flow.in_flight -= f64::from(ack.packets.len() as u32 + ack.lost) * PACKET;
+                    for (packet, timed) in ack.packets {
+                        flow.smoothed += (now - packet.left - flow.smoothed) / 32.0;
+                        flow.pace.handle_ack(now, PACKET as u64, flow.smoothed);
+                        if timed {
+                            // The receiver's clock is an hour behind, and gains 100 parts in a million.
+                            let arrived =
+                                packet.arrived * 1.0001 - 3600.0 + self.random.random_range(0.0..0.002);
+                            flow.pace.handle_report(now, Report { arrived, ..packet });
+                        }
+                    }
+                    flow.pace.handle_loss(u64::from(ack.lost) * PACKET as u64);
+                }
+                flow.tokens = (flow.tokens + flow.pace.rate() * STEP).min(12.0 * PACKET);
+                let due = flow.tokens > 0.0 && flow.in_flight < flow.pace.window();
+                for _ in 0..if due { flow.pace.burst_packets() } else { 0 } {
+                    let timed = now - flow.last_report >= flow.pace.report_every();
+                    flow.last_report = if timed { now } else { flow.last_report };
+                    let busy_until = &mut self.busy_until[flow.way];
+                    let fits = *busy_until - now <= shape.buffer * shape.round_trip;
+                    if fits {
+                        *busy_until = busy_until.max(now) + PACKET / (shape.mbit[flow.way] * 125_000.0);
+                    }
+                    let arrives = fits && !self.random.random_bool(shape.loss);
+                    let arrived = *busy_until + shape.round_trip / 2.0;
+                    flow.packets.push_back((
+                        Report { left: now, arrived, sent: flow.sent, lulls: 0 },
+                        timed,
+                        arrives,
+                    ));
+                    flow.sent += PACKET as u64;
+                    (flow.in_flight, flow.tokens) = (flow.in_flight + PACKET, flow.tokens - PACKET);
+                    (sent, overflowed) = (sent + 1.0, overflowed + f64::from(!fits));
+                }
+            }
+        }
+        let of_way = |way| self.flows.iter().filter(move |flow| flow.way == way).map(|flow| flow.delivered);
+        let mean = |way| of_way(way).sum::<f64>() / of_way(way).count() as f64;
+        Outcome {
+            used: [0, 1].map(|way| {
+                of_way(way).sum::<f64>() / (shape.mbit[way] * 125_000.0 * seconds * (1.0 - shape.loss))
+            }),
+            fairness: self.flows.iter().map(|flow| flow.delivered / mean(flow.way)).fold(1.0, f64::min),
+            mean_queue: queued / steps as f64,
+            overflow: overflowed / sent,
+        }
+    }
+}
+
+/// How a link does over a few minutes, once its senders have settled.
+fn settled(shape: Shape, flows: [usize; 2]) -> Outcome {
+    let mut network = Network::new(flows);
+    network.run(shape, 15.0);
+    network.run(shape, 200.0)
+}
+
+#[test]
+fn one_sender_fills_any_link_and_keeps_its_queue_short() {
+    for (mbit, round_trip, loss) in
+        [(2.0, 0.6, 0.01), (20.0, 0.6, 0.01), (20.0, 0.6, 0.05), (20.0, 0.15, 0.0)]
+    {
+        for buffer in [1.0, 10.0] {
+            let outcome = settled(Shape { buffer, ..shape(mbit, round_trip, loss) }, [1, 0]);
+            assert!(
+                outcome.used[0] > 0.98 && outcome.mean_queue < 0.3 && outcome.overflow < 0.005,
+                "{outcome:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_two_directions_do_not_disturb_each_other() {
+    for mbit in [[2.0, 2.0], [20.0, 20.0], [20.0, 2.0]] {
+        let outcome = settled(Shape { mbit, ..shape(0.0, 0.6, 0.01) }, [1, 1]);
+        assert!(outcome.used.iter().all(|used| *used > 0.98), "{outcome:?}");
+    }
+}
+
+#[test]
+fn senders_share_a_link_without_starving_one_or_filling_a_deep_buffer() {
+    for flows in [[4, 0], [4, 4], [19, 19]] {
+        let outcome = settled(Shape { buffer: 10.0, ..shape(2.0, 0.6, 0.01) }, flows);
+        assert!(outcome.used[0] > 0.97 && outcome.fairness > 0.25 && outcome.mean_queue < 3.0, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_link_with_next_to_no_buffer_is_filled_without_being_flooded() {
+    let outcome = settled(Shape { buffer: 0.05, ..shape(20.0, 0.6, 0.01) }, [1, 0]);
+    assert!(outcome.used[0] > 0.95 && outcome.overflow < TOLERATED_LOSS, "{outcome:?}");
+}
+
+#[test]
+fn a_change_of_rate_or_of_route_is_followed_within_seconds() {
+    let mut network = Network::new([1, 0]);
+    for (mbit, round_trip) in
+        [(2.0, 0.6), (20.0, 0.6), (2.0, 0.6), (5.0, 0.6), (20.0, 0.15), (20.0, 0.6), (2.0, 0.15)]
+    {
+        network.run(shape(mbit, round_trip, 0.01), 15.0);
+        let outcome = network.run(shape(mbit, round_trip, 0.01), 15.0);
+        assert!(outcome.used[0] > 0.95 && outcome.overflow < 0.01, "{mbit} {round_trip}: {outcome:?}");
+    }
+}
