@@ -1,6 +1,7 @@
 //! The command line. Its doc comments are the help text.
 
 use std::fmt;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -150,6 +151,9 @@ pub(crate) struct Serve {
     /// Serve /health and /metrics here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) http: Option<String>,
+    /// Cap the traffic with other sites, each way, such as 500kbit or 2mbit. Give all of a site's nodes the same
+    #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = bytes_a_second)]
+    pub(crate) max_rate: Option<NonZeroU64>,
     /// What to log on stderr: a level, or a filter such as `info,hawser_net=debug`
     #[arg(long, value_name = "FILTER", env = "HAWSER_LOG", default_value = "info")]
     pub(crate) log: String,
@@ -246,6 +250,14 @@ fn address(text: &str) -> Result<String, &'static str> {
     let (host, port) = text.rsplit_once(':').unwrap_or_default();
     let valid = (1..=255).contains(&host.len()) && port.parse::<std::num::NonZeroU16>().is_ok();
     valid.then(|| text.to_owned()).ok_or("expected HOST:PORT, such as bergen-1:7400")
+}
+
+fn bytes_a_second(text: &str) -> Result<NonZeroU64, &'static str> {
+    let text = text.to_ascii_lowercase();
+    let in_unit = |(unit, bits): (&str, f64)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
+    let bits = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9)].into_iter().find_map(in_unit);
+    let bytes = bits.filter(|bits| *bits >= 32e3).and_then(|bits| NonZeroU64::new((bits / 8.0) as u64));
+    bytes.ok_or("expected a rate such as 500kbit or 2mbit, and at least 32kbit")
 }
 
 fn duration(text: &str) -> Result<Duration, &'static str> {

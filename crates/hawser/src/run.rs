@@ -66,7 +66,12 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
                 _ = interrupt.recv() => {}
             }
         };
-        let options = ServeOptions { data: args.node.data, mount: args.mount, http: args.http };
+        let options = ServeOptions {
+            data: args.node.data,
+            mount: args.mount,
+            http: args.http,
+            max_rate: args.max_rate,
+        };
         Ok(hawser_node::serve(options, stop).await?)
     });
     // Everything durable has been synced, so there is no reason to wait for a stray blocking call.

@@ -1,12 +1,13 @@
 //! Measures bare links between sites on the lab's shaped network, with no tree on top. As root:
 //!
 //! ```sh
-//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [both] [shared] [follow] [return] [idle]
+//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [both] [shared] [follow] [return] [cap] [idle]
 //! ```
 //!
 //! `--tcp` keeps UDP from the nodes, as a firewall might. The cases run side by side, for two minutes.
 
 use std::net::UdpSocket;
+use std::num::NonZeroU64;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
@@ -33,6 +34,8 @@ struct Load {
     floods: bool,
     /// Sends a small, urgent message five times a second.
     chats: bool,
+    /// Bytes a second.
+    cap: Option<NonZeroU64>,
 }
 
 #[derive(Default)]
@@ -94,7 +97,7 @@ impl Fleet {
 }
 
 async fn gateway(net: Net, s0: SiteId, routes: Vec<Route>, load: Load, tally: Arc<Tally>) {
-    let links = net.open_links(None);
+    let links = net.open_links(load.cap);
     links.set_routes(&routes);
     loop {
         let link = links.next().await;
@@ -122,8 +125,8 @@ async fn work(mut link: Link, load: Load, tally: Arc<Tally>) -> Result<(), LinkC
     }
 }
 
-const BUSY: Load = Load { floods: true, chats: true };
-const QUIET: Load = Load { floods: false, chats: false };
+const BUSY: Load = Load { floods: true, chats: true, cap: None };
+const QUIET: Load = Load { floods: false, chats: false, cap: None };
 
 fn full(mbit: f64, round_trip_ms: u64, loss: f64, both_ways: bool, peers: usize) -> String {
     let fleet = Fleet::start(
@@ -184,6 +187,21 @@ fn comeback(load: Load, cuts: &[f64]) -> String {
     format!("in use after a cut ({}) of {}", if load.floods { "full" } else { "light" }, times.join(", "))
 }
 
+fn capped(peers: usize) -> String {
+    let near = Load { cap: NonZeroU64::new(125_000), ..BUSY };
+    let fleet = Fleet::start(Shape::new(2.0, 600, 1.0), near, BUSY, peers);
+    sleep(WARM_UP);
+    let before = fleet.lab.wire("s0");
+    sleep(MEASURED);
+    let (wire, mbit) =
+        (fleet.lab.wire("s0") - before, |bytes: u64| bytes as f64 / 125_000.0 / MEASURED.as_secs_f64());
+    format!(
+        "capped at 1 Mbit/s, {peers} peer(s): {:.2} in, {:.2} out",
+        mbit(wire.received_bytes),
+        mbit(wire.sent_bytes)
+    )
+}
+
 fn idle(peers: usize) -> String {
     let fleet = Fleet::start(Shape::new(2.0, 600, 1.0), QUIET, QUIET, peers);
     let total = || (fleet.lab.wire("s0").sent_bytes + fleet.lab.wire("s0").received_bytes) as f64;
@@ -199,7 +217,7 @@ fn idle(peers: usize) -> String {
 }
 
 fn main() {
-    const LIGHT: Load = Load { floods: false, chats: true };
+    const LIGHT: Load = Load { floods: false, chats: true, cap: None };
     type Case = (&'static str, fn() -> String);
     let cases: &[Case] = &[
         ("full", || full(2.0, 600, 1.0, false, 1)),
@@ -215,6 +233,8 @@ fn main() {
         ("follow", || follow([(20.0, 150), (20.0, 600), (20.0, 150), (2.0, 600)])),
         ("return", || comeback(BUSY, &[1.0, 2.5, 4.0, 6.3, 12.6, 40.9])),
         ("return", || comeback(LIGHT, &[1.0, 2.5, 4.0, 6.3, 12.6, 40.9])),
+        ("cap", || capped(1)),
+        ("cap", || capped(4)),
         ("idle", || idle(1)),
         ("idle", || idle(19)),
     ];

@@ -1,11 +1,15 @@
 //! Calls, links and joining, over loopback.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::{NodeId, Time};
-use hawser_net::{CallError, Link, Links, MAX_CALL_BYTES, Net, NodeAddr, Route, Service, ask_to_join};
+use hawser_net::{
+    CallError, LaneReceiver, LaneSender, Link, Links, MAX_CALL_BYTES, Net, NodeAddr, Route, Service,
+    ask_to_join,
+};
 use hawser_trust::Credentials;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -135,7 +139,7 @@ async fn a_lane_that_is_not_read_fills_up_and_holds_up_no_other() {
     let (links_a, links_b) = (a.open_links(None), b.open_links(None));
     links_b.set_routes(&route(&a, &[&at_a.address]));
     let (near, mut far) = working(&links_a, &links_b).await;
-    let message = |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, 9 << 20][number % 4]]);
+    let message = |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, 17 << 20][number % 4]]);
     let log = near.log.tx.clone();
     let flood = tokio::spawn(async move {
         for number in 0..40 {
@@ -155,7 +159,52 @@ async fn a_lane_that_is_not_read_fills_up_and_holds_up_no_other() {
 }
 
 #[tokio::test]
-async fn a_link_that_falls_silent_is_noticed_and_replaced() {
+async fn a_cap_holds_back_what_a_site_sends_and_what_it_is_sent() {
+    let (bergen, skarv) = fleet();
+    let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
+    let (links_a, links_b) = (a.open_links(None), b.open_links(NonZeroU64::new(100_000)));
+    links_b.set_routes(&route(&a, &[&at_a.address]));
+    let (mut ashore, mut aboard) = working(&links_a, &links_b).await;
+    let time = async |from: &LaneSender, to: &mut LaneReceiver| {
+        let started = Instant::now();
+        from.send(vec![0; 300_000].into()).await.unwrap();
+        soon(to.recv()).await.map(|_| started.elapsed()).unwrap()
+    };
+    let (inward, outward) =
+        tokio::join!(time(&ashore.bulk.tx, &mut aboard.bulk.rx), time(&aboard.bulk.tx, &mut ashore.bulk.rx));
+    assert!(inward.min(outward) > Duration::from_millis(2900), "{inward:?} {outward:?}");
+}
+
+#[tokio::test]
+async fn a_link_to_a_node_that_vanishes_is_noticed_and_opened_again() {
+    let (bergen, skarv) = fleet();
+    let (b, _) = node(&skarv, 2).await;
+    // A runtime that nobody drives is a machine that has lost its power: it does not say goodbye.
+    let (identity, (found, address)) = (bergen.identity(NodeId(1)), tokio::sync::oneshot::channel());
+    let (power, mut powered) = watch::channel(true);
+    std::thread::spawn(move || {
+        let machine = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let net = machine.block_on(Net::bind("127.0.0.1:0", identity)).unwrap();
+        let links = machine.block_on(async { net.open_links(None) });
+        found.send(net.local_addr().to_string()).unwrap();
+        while machine.block_on(powered.wait_for(|on| !on)).is_ok() {
+            while !*powered.borrow() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        drop(links);
+    });
+    let links = b.open_links(None);
+    links.set_routes(&[Route { site: bergen.site(), addresses: vec![address.await.unwrap()], vital: false }]);
+    let link = soon(links.next()).await;
+    power.send_replace(false);
+    soon(link.log.tx.closed()).await;
+    power.send_replace(true);
+    soon(links.next()).await;
+}
+
+#[tokio::test]
+async fn where_udp_is_blocked_a_link_uses_tcp_and_is_replaced_when_it_falls_silent() {
     let (bergen, skarv) = fleet();
     let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
     // A relay whose connections go dead for good, without closing, whenever the wire changes state.

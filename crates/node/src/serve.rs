@@ -1,5 +1,6 @@
 //! A node's life: starts its parts in order, runs them, and stops them in reverse.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -28,6 +29,8 @@ pub struct ServeOptions {
     pub mount: PathBuf,
     /// `HOST:PORT` for health checks and metrics.
     pub http: Option<String>,
+    /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
+    pub max_rate: Option<NonZeroU64>,
 }
 
 /// A node whose stores are open. It may still be catching up.
@@ -65,7 +68,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
         seeds = neighbours::find(&home, &identity, &net) => seeds,
         () = &mut stop => return Ok(()),
     };
-    let node = Arc::new(Node::open(&home, identity, &net, seeds).await?);
+    let node = Arc::new(Node::open(&home, identity, &net, seeds, options.max_rate).await?);
     starting.get_or_init(|| node.clone());
     let doorman = node.clone();
     net.serve_joins(move |request| {
@@ -92,6 +95,7 @@ impl Node {
         identity: Identity,
         net: &Net,
         seeds: Vec<hawser_net::NodeAddr>,
+        max_rate: Option<NonZeroU64>,
     ) -> Result<Self, Error> {
         let Identity { credentials, addresses, genesis, primary_addresses, .. } = identity.clone();
         let config = hawser_site::Config {
@@ -106,7 +110,7 @@ impl Node {
             reason: error.to_string(),
         };
         let site = Site::start(config, net.clone()).await.map_err(unusable)?;
-        let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses };
+        let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses, max_rate };
         Ok(Self {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),

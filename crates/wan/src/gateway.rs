@@ -27,7 +27,7 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub(crate) fn open(site: Site, net: &Net, config: &Config) -> Self {
         Self {
-            links: net.open_links(),
+            links: net.open_links(config.max_rate),
             trader: Trader::new(site.clone(), config.key.clone()).into(),
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), config.key.clone()).into(),

@@ -11,6 +11,7 @@ mod mark;
 mod wait;
 pub mod wire;
 
+use std::num::NonZeroU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub struct Config {
     pub key: SigningKey,
     /// Where the primary was when this site joined. The log has newer addresses, once it arrives.
     pub primary_addresses: Vec<String>,
+    /// The most bytes a second, each way, over all of the site's links together.
+    pub max_rate: Option<NonZeroU64>,
 }
 
 /// One node's part in its site's dealings with other sites. It needs a multi-threaded runtime.

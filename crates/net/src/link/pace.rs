@@ -163,19 +163,15 @@ impl Pace {
             (report.sent - first.sent) as f64 / (report.arrived - first.arrived) * (1.0 - self.overflow);
         let queue = report.transit().min(previous.transit()) - self.base.0;
         let wanted = wanted_queue(arriving, (self.round_trip - queue).max(LEAST_ROUND_TRIP));
-        let lulled = report.lulls != first.lulls && queue < 2.0 * wanted && self.overflow == 0.0;
-        if lulled {
-            // The sender, not the link, set that rate. It shows what the link can do, not what it cannot.
-            (self.last_queued, self.last_bearable) = (self.last_queued.max(now), now);
-        } else {
-            self.phase = self.next_phase(now, queue, wanted);
-        }
+        self.phase = self.next_phase(now, queue, wanted);
         let toward = |wanted: f64| (1.0 + (wanted - queue) / (CORRECTION * self.round_trip)).clamp(0.5, 1.5);
         let rate = match self.phase {
             Phase::Climb => self.rate().max(arriving * CLIMB_GAIN),
             Phase::Cruise => arriving * toward(wanted),
             Phase::Drain { .. } => arriving * toward(-wanted / 2.0),
         };
+        // If the sender, not the link, set the rate, that shows what the link can do but not what it cannot.
+        let lulled = report.lulls != first.lulls && queue < 2.0 * wanted && self.overflow == 0.0;
         let least = if lulled { self.rate() } else { LEAST_RATE / self.round_trip };
         self.rate = Some(rate.max(least).min(MOST_RATE));
     }
@@ -195,7 +191,8 @@ impl Pace {
 
     fn next_phase(&mut self, now: f64, queue: f64, wanted: f64) -> Phase {
         let round_trips_since = |then: f64| (now - then) / self.round_trip;
-        if queue > wanted / 4.0 {
+        let standing = self.reports.iter().map(Report::transit).fold(f64::MAX, f64::min) - self.base.0;
+        if standing > wanted / 4.0 {
             self.last_queued = self.last_queued.max(now);
         }
         if self.overflow > 0.0 {
@@ -206,7 +203,7 @@ impl Pace {
             self.last_bearable = now;
         }
         match self.phase {
-            Phase::Climb if queue > wanted / 4.0 || self.overflow > 0.0 => Phase::Cruise,
+            Phase::Climb if queue > wanted / 2.0 || self.overflow > 0.0 => Phase::Cruise,
             Phase::Cruise if round_trips_since(self.last_queued) > 4.0 => Phase::Climb,
             Phase::Cruise
                 if now - self.base.1 > BASE_LIFETIME || round_trips_since(self.last_bearable) > 4.0 =>

@@ -18,10 +18,12 @@ struct Shape {
     loss: f64,
     /// The most queueing delay, in round trips.
     buffer: f64,
+    /// The most by which a packet seems late for no reason.
+    jitter: f64,
 }
 
 const fn shape(mbit: f64, round_trip: f64, loss: f64) -> Shape {
-    Shape { mbit: [mbit; 2], round_trip, loss, buffer: 1.0 }
+    Shape { mbit: [mbit; 2], round_trip, loss, buffer: 1.0, jitter: 0.002 }
 }
 
 struct Flow {
@@ -121,8 +123,8 @@ impl Network {
                         flow.pace.handle_ack(now, PACKET as u64, flow.smoothed);
                         if timed {
                             // The receiver's clock is an hour behind, and gains 100 parts in a million.
-                            let arrived =
-                                packet.arrived * 1.0001 - 3600.0 + self.random.random_range(0.0..0.002);
+                            let arrived = packet.arrived * 1.0001 - 3600.0
+                                + self.random.random_range(0.0..shape.jitter);
                             flow.pace.handle_report(now, Report { arrived, ..packet });
                         }
                     }
@@ -206,6 +208,14 @@ fn senders_share_a_link_without_starving_one_or_filling_a_deep_buffer() {
 fn a_link_with_next_to_no_buffer_is_filled_without_being_flooded() {
     let outcome = settled(Shape { buffer: 0.05, ..shape(20.0, 0.6, 0.01) }, [1, 0]);
     assert!(outcome.used[0] > 0.95 && outcome.overflow < TOLERATED_LOSS, "{outcome:?}");
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    for (round_trip, jitter) in [(0.6, 0.1), (0.15, 0.03)] {
+        let outcome = settled(Shape { jitter, ..shape(20.0, round_trip, 0.01) }, [1, 0]);
+        assert!(outcome.used[0] > 0.9, "{outcome:?}");
+    }
 }
 
 #[test]
