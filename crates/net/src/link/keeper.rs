@@ -37,7 +37,7 @@ pub struct Route {
     pub site: SiteId,
     /// Its nodes, any of which may be its gateway.
     pub addresses: Vec<String>,
-    /// Whether to keep dialling it often, however long it has been away.
+    /// Whether to watch its link closely, and to keep dialling it often however long it has been away.
     pub vital: bool,
 }
 
@@ -253,6 +253,7 @@ impl Keeper {
         let mut peers = self.peers.lock();
         for peer in peers.values_mut().filter(|peer| peer.health() == Health::Well) {
             peer.last_well = now;
+            peer.link.iter().for_each(|held| held.carrier.pulse(|pulse| pulse.vital = peer.vital));
             peer.pace = peer.link.as_ref().and_then(|held| Some(held.carrier.path.as_ref()?.governor.pace()));
         }
         let links: Vec<_> = peers.values().filter_map(|peer| peer.link.as_ref()).collect();

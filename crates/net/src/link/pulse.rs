@@ -21,6 +21,8 @@ const ALL_LOST_AFTER: Duration = Duration::from_millis(4500);
 const SILENCE_PER_LINK: Duration = Duration::from_secs(3);
 /// But never after more than this, which is how long some NATs remember a UDP flow.
 const LONGEST_SILENCE: Duration = Duration::from_secs(25);
+/// A little less than [`ALL_QUIET_AFTER`], so that this ping serves as that one too.
+const VITAL_SILENCE: Duration = Duration::from_millis(2800);
 /// The end that was dialled waits this much longer, so that the two ends do not both ping.
 const COURTESY: Duration = Duration::from_secs(2);
 
@@ -33,6 +35,8 @@ pub(super) enum Health {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pulse {
+    /// It leads to the primary. Sites trade with each other only once both know that they have lost it.
+    pub(super) vital: bool,
     dialled_here: bool,
     heard: Instant,
     expecting_since: Option<Instant>,
@@ -41,7 +45,7 @@ pub(super) struct Pulse {
 
 impl Pulse {
     pub(super) fn new(now: Instant, dialled_here: bool) -> Self {
-        Self { dialled_here, heard: now, expecting_since: None, owing_since: None }
+        Self { vital: false, dialled_here, heard: now, expecting_since: None, owing_since: None }
     }
 
     pub(super) fn sent(&mut self, now: Instant, expects_answer: bool) {
@@ -83,7 +87,11 @@ pub(super) fn due_for_ping(pulses: &[Pulse], now: Instant) -> Vec<usize> {
         idle.max_by_key(silence).into_iter().collect()
     } else {
         let limit = LONGEST_SILENCE.min(SILENCE_PER_LINK * pulses.len() as u32);
-        let limit = |index: usize| if pulses[index].dialled_here { limit } else { limit + COURTESY };
+        let limit = |index: usize| match pulses[index] {
+            Pulse { vital: true, .. } => VITAL_SILENCE,
+            Pulse { dialled_here: true, .. } => limit,
+            _ => limit + COURTESY,
+        };
         idle.filter(|index| silence(index) >= limit(*index)).collect()
     }
 }
