@@ -1,0 +1,55 @@
+# Noticing a link come and go, cheaply
+
+## The problem
+
+A link that returns must be in use within 5 s. An idle vessel in a fleet of 20 may spend 20 MB a day, which is 12 bytes a
+second for each peer. Pinging each peer every 3 s would meet the first need and miss the second several times over. So would
+dialling each absent site every second.
+
+Leaving it to the transport does not work either. After an outage, TCP and QUIC both wait for about as long as the outage
+lasted before they try again.
+
+## What we do
+
+**Anything sent must draw an answer.** After 3 s without one a replacement is dialled, and the old link is kept if it
+recovers first. After 5 s it is closed.
+
+**One fast ping stands for all.** When a vessel loses one link it has usually lost them all. So only the link to the
+primary is pinged every 3 s, and the rest every 25 s, which also keeps a NAT's mapping. If nobody is heard for 4.5 s, all
+are pinged.
+
+**The site that is cut off does the dialling.** Its attempts are free while its link is down, and it may be the only one
+that can dial. The others try less and less often, down to once in two minutes. Everybody keeps trying the primary.
+
+**An attempt starts with a TCP SYN**, at 60 bytes, not with a QUIC handshake at over 1,200. It also tells a blocked UDP
+port from an absent site.
+
+## Figures
+
+From `cargo run --release -p hawser-net --example links -- return idle`, at 2 Mbit/s, 600 ms and 1% loss, on an overloaded
+machine with real-time priority. One run each.
+
+| Cut of | 1 s | 2.5 s | 4 s | 6.3 s | 12.6 s | 40.9 s |
+|---|---|---|---|---|---|---|
+| In use again after, lightly loaded | 1.1 s | 1.1 s | 1.3 s | 2.7 s | 2.5 s | 2.3 s |
+| The same, flooded both ways | 0.9 s | 1.1 s | 1.1 s | 3.5 s | 2.4 s | 2.3 s |
+| The same, flooded, over the TCP fallback | 6.6 s | 3.8 s | 5.1 s | 4.9 s | 4.5 s | 3.9 s |
+
+| Idle, scaled from 100 s | 1 peer | 19 peers |
+|---|---|---|
+| Bytes a day, both ways | 5.3 MB | 11.2 MB |
+| The same over the TCP fallback, before the primary's link had its own ping | 11.8 MB | 19.0 MB |
+| Connecting, with both ends dialling at once | 13 kB | 239 kB |
+
+## Wrong guesses
+
+- A silent link was at first kept for 20 s, on the view that keeping it cost nothing once a replacement was being dialled.
+  But anti-entropy and the fetcher go on counting on a link while it exists. Two sites that had lost the primary traded
+  nothing for 19.7 s.
+- The first idle figure for 19 peers was 94 MB a day. The benchmark had given each peer a link to the vessel only, so each
+  used that for its fast ping. A fleet in which many sites can reach only one vessel would really cost that.
+
+## Left open
+
+Connecting costs a handshake for each peer, so a vessel that returns to a fleet of 20 spends more than the 50 kB that we
+aim for. Meeting that means opening links to other sites than the primary only when they are needed.
