@@ -14,6 +14,9 @@ lasted before they try again.
 **Anything sent must draw an answer.** After 3 s without one a replacement is dialled, and the old link is kept if it
 recovers first. After 5 s it is closed.
 
+**The first doubt about the primary is acted on.** If a message to it is unacknowledged after a round trip and a half,
+the site starts to offer its entries to the others directly. A false alarm costs a few status messages.
+
 **One fast ping stands for all.** When a vessel loses one link it has usually lost them all. So only the link to the
 primary is pinged every 3 s, and the rest every 25 s, which also keeps a NAT's mapping. If nobody is heard for 4.5 s, all
 are pinged.

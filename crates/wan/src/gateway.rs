@@ -46,7 +46,7 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { trader.run().await });
         tasks.spawn(async move { fetcher.run().await });
-        tokio::join!(self.serve_links(), self.watch_fleet());
+        tokio::join!(self.serve_links(), self.watch_fleet(), self.watch_primary());
     }
 
     async fn serve_links(&self) {
@@ -64,6 +64,17 @@ impl Gateway {
                     tracing::debug!(site = name, %error, "stopped trading content");
                 }
             });
+        }
+    }
+
+    async fn watch_primary(&self) {
+        let (primary, mut lags) = (self.site.view().tree().genesis().primary.id, false);
+        loop {
+            if self.links.lags(primary) != lags {
+                lags = !lags;
+                self.trader.set_primary_lag(lags);
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 

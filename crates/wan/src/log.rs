@@ -35,6 +35,11 @@ impl Trader {
         self.exchange.lock().forks().collect()
     }
 
+    pub(crate) fn set_primary_lag(&self, lags: bool) {
+        self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
+        self.stirred.send_replace(());
+    }
+
     /// Passes on the time and the growth of the log, and lets a restarted primary commit again.
     pub(crate) async fn run(&self) {
         let stir = async {

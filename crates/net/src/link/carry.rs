@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use futures_util::future::try_join_all;
@@ -170,6 +170,11 @@ impl Carrier {
         with(pulse)
     }
 
+    pub(super) fn lags(&self) -> bool {
+        let round_trip = self.path.as_ref().map_or(Duration::from_secs(1), Path::round_trip);
+        self.pulse(|pulse| pulse.lags(Instant::now(), round_trip))
+    }
+
     pub(super) fn ping(&self, now: Instant) {
         self.pulse(|pulse| pulse.expect(now));
         self.signal(Frame::Ping);
@@ -234,7 +239,7 @@ impl Carrier {
             };
             let frame = frame.ok_or_else(|| closed(()))?;
             let (now, bytes) = (Instant::now(), frame.encode());
-            self.pulse(|pulse| pulse.sent(now, frame.expects_answer()));
+            self.pulse(|pulse| pulse.sent(now, matches!(frame, Frame::Fragment { .. })));
             self.site_cap.lock().charge(now, bytes.len());
             self.allowance.lock().charge(now, bytes.len());
             self.path.iter().for_each(|path| path.writing(bytes.len()));

@@ -159,6 +159,13 @@ impl Links {
         self.opened.lock().await.recv().await.expect("the keeper holds the sender")
     }
 
+    /// Whether a message to `site` should have been acknowledged by now. This is the first, and still
+    /// unreliable, sign that a link is lost.
+    pub fn lags(&self, site: SiteId) -> bool {
+        let peers = self.keeper.peers.lock();
+        peers.get(&site).and_then(|peer| peer.link.as_ref()).is_some_and(|held| held.carrier.lags())
+    }
+
     /// The sites that have a link which answers.
     pub fn connected(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();

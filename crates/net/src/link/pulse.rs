@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 /// How long a receiver may wait for something of its own to send, before it sends a bare answer.
 const ANSWER_AFTER: Duration = Duration::from_millis(500);
+/// For a delayed acknowledgement, and a busy machine.
+const LAG_MARGIN: Duration = Duration::from_millis(100);
 /// Without an answer for this long, a replacement is dialled. The link stays until one is ready.
 const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// Soon after, it is closed, so that its users turn to other sites. Reopening it costs only a handshake.
@@ -40,21 +42,33 @@ pub(super) struct Pulse {
     dialled_here: bool,
     heard: Instant,
     expecting_since: Option<Instant>,
+    /// The same, leaving pings out.
+    message_since: Option<Instant>,
     owing_since: Option<Instant>,
 }
 
 impl Pulse {
     pub(super) fn new(now: Instant, dialled_here: bool) -> Self {
-        Self { vital: false, dialled_here, heard: now, expecting_since: None, owing_since: None }
+        Self {
+            vital: false,
+            dialled_here,
+            heard: now,
+            expecting_since: None,
+            message_since: None,
+            owing_since: None,
+        }
     }
 
-    pub(super) fn sent(&mut self, now: Instant, expects_answer: bool) {
+    pub(super) fn sent(&mut self, now: Instant, is_message: bool) {
         self.owing_since = None;
-        self.expecting_since = self.expecting_since.or(expects_answer.then_some(now));
+        if is_message {
+            self.expect(now);
+            self.message_since.get_or_insert(now);
+        }
     }
 
     pub(super) fn heard(&mut self, now: Instant, expects_answer: bool) {
-        (self.heard, self.expecting_since) = (now, None);
+        (self.heard, self.expecting_since, self.message_since) = (now, None, None);
         self.owing_since = self.owing_since.or(expects_answer.then_some(now));
     }
 
@@ -65,6 +79,11 @@ impl Pulse {
 
     pub(super) fn owes_answer(&self, now: Instant) -> bool {
         self.owing_since.is_some_and(|since| now - since >= ANSWER_AFTER)
+    }
+
+    /// A lost ping does not count: on an idle link that would raise a false alarm every few minutes.
+    pub(super) fn lags(&self, now: Instant, round_trip: Duration) -> bool {
+        self.message_since.is_some_and(|since| now - since > round_trip * 3 / 2 + LAG_MARGIN)
     }
 
     pub(super) fn health(&self, now: Instant) -> Health {

@@ -131,6 +131,10 @@ impl Path {
         wire
     }
 
+    pub(super) fn round_trip(&self) -> Duration {
+        self.connection.rtt()
+    }
+
     /// Grows whenever the other end shows that it is there.
     pub(super) fn signs_of_life(&self) -> u64 {
         let frames = self.connection.stats().frame_rx;

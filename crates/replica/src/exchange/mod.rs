@@ -45,6 +45,7 @@ pub struct Exchange {
     started: Duration,
     peers: BTreeMap<SiteId, Peer>,
     forks: BTreeSet<SiteId>,
+    primary_lags: bool,
 }
 
 /// Why a link should be dropped.
@@ -96,7 +97,7 @@ enum Fork {
 impl Exchange {
     /// No links yet. `key` is the site's, and `now` is by a monotonic clock with any zero.
     pub fn new(key: SigningKey, now: Duration) -> Self {
-        Self { key, started: now, peers: BTreeMap::new(), forks: BTreeSet::new() }
+        Self { key, started: now, peers: BTreeMap::new(), forks: BTreeSet::new(), primary_lags: false }
     }
 
     /// There is a new link to `peer`, in place of any other.
@@ -107,6 +108,12 @@ impl Exchange {
     /// The link to `peer` is lost.
     pub fn handle_disconnected(&mut self, peer: SiteId) {
         self.peers.remove(&peer);
+    }
+
+    /// Says whether the primary is late in answering. It takes seconds to give a link up, and other
+    /// sites should not wait that long for this one's entries.
+    pub fn handle_primary_lag(&mut self, lags: bool) {
+        self.primary_lags = lags;
     }
 
     /// Takes one message, and returns the batch in it, if any, for [`crate::Command::Ingest`].
@@ -157,8 +164,8 @@ impl Exchange {
     /// The next message for a peer. Ask whenever its link has room, since nothing is queued here.
     pub fn poll_message(&mut self, now: Duration, log: &Log, site: SiteId) -> Option<Message> {
         let primary = log.view.genesis().primary.id;
-        let reaches_primary =
-            self.peers.get(&primary).is_some_and(|peer| peer.heard.is_some() && peer.fork.is_none());
+        let reaches_primary = !self.primary_lags
+            && self.peers.get(&primary).is_some_and(|peer| peer.heard.is_some() && peer.fork.is_none());
         let claimed: BTreeSet<News> =
             self.peers.values().flat_map(|peer| peer.claims.iter().copied()).collect();
         let peer = self.peers.get_mut(&site)?;
