@@ -67,6 +67,9 @@ simulator gave 99.9% both ways. It also made an estimate of quinn's unsent bytes
 
 - Nineteen senders on 2 Mbit/s get 84%, a little less than BBR. Each has five packets in flight, so acknowledgements and
   reports weigh more.
+- A link that is down for 30 s in every minute cost 10.7% and 11.7% more than the file's bytes, through real mounts
+  (`hawser-bench throughput --flap --seconds 60 --mbit 2`), against a target of 10%. Nearly half of that is headers and loss,
+  which a steady link pays too. The rest is what was in flight at each cut, or held behind a lost packet.
 - It gives way to traffic that fills the buffer, such as a large download with CUBIC. That was not measured.
 - Loss above 8% is taken for overflow, so a link that bad is underused.
 - It has met only the lab's links and the simulator's, never a real satellite.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 
 use super::Keeper;
 use super::carry::Wire;
@@ -20,10 +21,6 @@ use crate::{socket, within};
 /// Short, because the kernel resends a connection request ever more slowly and a fresh one is prompt.
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const GREETING_LIMIT: Duration = Duration::from_secs(8);
-/// Enough to lose two packets of a handshake.
-const UDP_LIMIT: Duration = Duration::from_secs(5);
-/// How long a site that UDP did not reach is dialled without trying it.
-const UDP_GRUDGE: Duration = Duration::from_secs(600);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 const LONGEST_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(30);
@@ -51,7 +48,7 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
         let round_trip = started.elapsed().min(Duration::from_millis(700));
         if keeper.gateway_was_elsewhere(site, &address) {
             // A handshake costs kilobytes, so give the likelier node time to finish its own.
-            tokio::time::sleep(2 * round_trip).await;
+            sleep(2 * round_trip).await;
         }
         if let Err(error) = open(&keeper, site, &address, tcp, round_trip).await {
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
@@ -73,37 +70,49 @@ async fn open(
 ) -> io::Result<()> {
     // A greeting makes the other end give up the link that it has, which may have recovered meanwhile.
     let needed = || keeper.pause_between_attempts(site, None).is_some();
-    let adopt = |wire: Wire| {
-        keeper.peers.lock().entry(site).or_default().gateway_address = Some(address.to_owned());
-        keeper.clone().adopt(site, keeper.identity.me.site, wire);
-    };
-    let udp_failed = keeper.peers.lock().entry(site).or_default().udp_failed;
-    let mut udp_error = None;
-    if let Some(port) =
-        keeper.udp.as_ref().filter(|_| needed() && udp_failed.is_none_or(|at| at.elapsed() > UDP_GRUDGE))
-    {
-        match within(UDP_LIMIT, port.connect(tcp.peer_addr()?, site, round_trip)).await {
-            Ok(path) if needed() => return within(GREETING_LIMIT, path.open()).await.map(adopt),
-            Ok(_) => return Ok(()),
-            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Refusal>()) => return Err(error),
-            Err(error) => udp_error = Some(error),
-        }
-    }
     if !needed() {
         return Ok(());
     }
-    socket::tune_for_link(&tcp)?;
-    let mut stream =
-        within(GREETING_LIMIT, greeting::secure(keeper.identity.client.clone(), site, tcp)).await?;
-    if needed() {
-        greeting::greet(&mut stream, Purpose::Link).await?;
-        within(GREETING_LIMIT, greeting::welcome(&mut stream)).await?;
-        adopt(stream.into());
-        if let Some(error) = udp_error {
-            tracing::warn!(%site, address, %error, "UDP did not get through, so the link uses TCP, which is slower");
-            keeper.peers.lock().entry(site).or_default().udp_failed = Some(Instant::now());
+    // QUIC gets a start that lets it lose two packets. Where it failed last time, it must keep up.
+    let blocked = keeper.udp.is_none() || keeper.peers.lock().entry(site).or_default().udp_blocked;
+    let lead = if blocked { Duration::ZERO } else { 2 * round_trip + Duration::from_millis(500) };
+    let to = tcp.peer_addr()?;
+    let quic = async {
+        match keeper.udp.as_ref()?.connect(to, site, round_trip).await {
+            Err(error) if !error.get_ref().is_some_and(|cause| cause.is::<Refusal>()) => None,
+            answer => Some(answer),
         }
+    };
+    let fallback = async {
+        sleep(lead).await;
+        socket::tune_for_link(&tcp)?;
+        let stream =
+            within(GREETING_LIMIT, greeting::secure(keeper.identity.client.clone(), site, tcp)).await?;
+        // A node that was only slow to answer has now seen both.
+        sleep(lead + round_trip / 4).await;
+        io::Result::Ok(stream)
+    };
+    let wire = tokio::select! {
+        Some(path) = quic => match path? {
+            path if needed() => within(GREETING_LIMIT, path.open()).await?,
+            _ => return Ok(()),
+        },
+        stream = fallback => match stream? {
+            mut stream if needed() => {
+                greeting::greet(&mut stream, Purpose::Link).await?;
+                within(GREETING_LIMIT, greeting::welcome(&mut stream)).await?;
+                Wire::from(stream)
+            }
+            _ => return Ok(()),
+        },
+    };
+    if wire.path.is_none() && !blocked {
+        tracing::warn!(%site, address, "UDP does not get through, so the link uses TCP, which is slower");
     }
+    keeper.peers.lock().entry(site).and_modify(|peer| {
+        (peer.gateway_address, peer.udp_blocked) = (Some(address.to_owned()), wire.path.is_none());
+    });
+    keeper.clone().adopt(site, keeper.identity.me.site, wire);
     Ok(())
 }
 

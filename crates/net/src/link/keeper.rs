@@ -65,8 +65,8 @@ pub(super) struct PeerState {
     link: Option<Held>,
     /// What was known of the path when a link was last well.
     pace: Option<Pace>,
-    /// When TCP last got through where UDP had not.
-    pub(super) udp_failed: Option<Instant>,
+    /// The last link that was dialled had to use TCP.
+    pub(super) udp_blocked: bool,
     pub(super) last_well: Instant,
     pub(super) short_lives: u32,
     pub(super) gateway_address: Option<String>,
@@ -88,7 +88,7 @@ impl Default for PeerState {
         Self {
             link: None,
             pace: None,
-            udp_failed: None,
+            udp_blocked: false,
             last_well,
             short_lives: 0,
             gateway_address: None,

@@ -120,7 +120,8 @@ impl Pace {
     /// Starts from half of what an earlier link to the same site had found, so that a link which comes
     /// and goes does not spend its time speeding up.
     pub(super) fn resume(&mut self, earlier: &Self) {
-        self.rate = earlier.rate.map(|rate| rate / 2.0).filter(|rate| *rate > self.rate());
+        let same_path = (0.4..1.5).contains(&(self.round_trip / earlier.round_trip));
+        self.rate = earlier.rate.map(|rate| rate / 2.0).filter(|rate| same_path && *rate > self.rate());
     }
 
     pub(super) fn handle_loss(&mut self, bytes: u64) {
@@ -146,7 +147,7 @@ impl Pace {
 
     pub(super) fn handle_report(&mut self, now: f64, report: Report) {
         let previous = self.reports.back().copied().unwrap_or(report);
-        if report.left < previous.left {
+        if report.left <= previous.left && !self.reports.is_empty() {
             return;
         }
         self.reports.push_back(report);
