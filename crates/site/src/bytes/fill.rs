@@ -17,9 +17,9 @@ use tokio::sync::Notify;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::MESSAGE_BYTES;
 use super::pull::{Goal, Trouble};
 use super::serve::{self, Keep};
-use super::{BytesError, MESSAGE_BYTES};
 use crate::{Change, Changes, Role, Site, address_of};
 
 /// Changes are collected for this long. Most bytes have arrived unasked by then.
@@ -168,9 +168,9 @@ impl Site {
             let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
             filled = filled.min(match self.pull_durably(goals, Vec::new(), None).await {
                 // A deleted file's bytes may be gone everywhere, and no sweep would bring them back.
-                Ok(_) | Err(Trouble::Certain(BytesError::Lost)) => Filled::Whole,
+                Ok(_) | Err(Trouble::Nowhere) => Filled::Whole,
                 Err(Trouble::Unlikely) => Filled::Enough,
-                Err(Trouble::Unreachable | Trouble::Certain(BytesError::Full)) => Filled::Short,
+                Err(Trouble::Unreachable | Trouble::Local(_)) => Filled::Short,
             });
         }
         filled

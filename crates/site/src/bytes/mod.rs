@@ -106,8 +106,8 @@ impl Site {
             self.suspect(content);
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
-                Err(Trouble::Certain(error)) => return Err(error),
-                Err(Trouble::Unreachable | Trouble::Unlikely) => tokio::time::sleep(RETRY).await,
+                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
+                Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
     }
@@ -118,8 +118,8 @@ impl Site {
         loop {
             match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
                 Ok(_) => return Ok(()),
-                Err(Trouble::Certain(error)) => return Err(error),
-                Err(Trouble::Unreachable | Trouble::Unlikely) => tokio::time::sleep(RETRY).await,
+                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
+                Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
     }

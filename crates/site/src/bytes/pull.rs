@@ -40,17 +40,28 @@ pub(super) enum Goal {
 pub(super) enum Trouble {
     /// A node that may have the bytes did not answer.
     Unreachable,
-    /// Trying again would not help.
-    Certain(BytesError),
+    /// This node could not store them.
+    Local(BytesError),
+    /// Every node says that it lacks them.
+    Nowhere,
     /// Some did not answer, but a majority lacks the bytes. So they were never secured, or are damaged.
     Unlikely,
 }
 
 impl Trouble {
+    /// What to tell a caller, unless it should wait for the nodes that did not answer.
+    pub fn verdict(self) -> Option<BytesError> {
+        match self {
+            Self::Local(error) => Some(error),
+            Self::Nowhere => Some(BytesError::Lost),
+            Self::Unreachable | Self::Unlikely => None,
+        }
+    }
+
     /// Of two troubles in one pull, the one that leaves more to gain by trying again.
     fn or(self, other: Self) -> Self {
         match (self, other) {
-            (Self::Unreachable, _) | (_, Self::Certain(_)) => self,
+            (Self::Unreachable, _) | (_, Self::Nowhere) => self,
             _ => other,
         }
     }
@@ -58,7 +69,7 @@ impl Trouble {
 
 impl From<content::Error> for Trouble {
     fn from(error: content::Error) -> Self {
-        Self::Certain(error.into())
+        Self::Local(error.into())
     }
 }
 
@@ -253,7 +264,7 @@ impl Site {
                         let unlikely = self.0.log.group().borrow().is_majority(&lacking);
                         return Err(if unlikely { Trouble::Unlikely } else { Trouble::Unreachable });
                     }
-                    None => return Err(Trouble::Certain(BytesError::Lost)),
+                    None => return Err(Trouble::Nowhere),
                 },
                 () = sleep(PATIENCE) => {}
             }

@@ -9,7 +9,7 @@ use hawser_content::{Blob, Purpose, Saved};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 
-use super::pull::{Goal, Trouble};
+use super::pull::Goal;
 use super::serve::{self, Keep};
 use super::{BytesError, RETRY};
 use crate::{Site, address_of, or_wait};
@@ -101,8 +101,8 @@ impl Site {
             };
             match reply {
                 Some(Ok(())) => return (node.id, Ok(())),
-                Some(Err(Trouble::Certain(error))) => return (node.id, Err(error)),
-                Some(Err(Trouble::Unreachable | Trouble::Unlikely)) | None => tokio::time::sleep(RETRY).await,
+                Some(Err(trouble)) if let Some(error) = trouble.verdict() => return (node.id, Err(error)),
+                Some(Err(_)) | None => tokio::time::sleep(RETRY).await,
             }
         }
     }

@@ -49,7 +49,7 @@ impl Site {
                 let goals: Vec<_> =
                     contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
                 let mut pulled = self.pull_durably(goals.clone(), offered, Some(from)).await;
-                if let (Err(Trouble::Certain(BytesError::Full)), Purpose::Save) = (&pulled, purpose) {
+                if let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose) {
                     self.make_room().await;
                     pulled = self.pull_durably(goals, Vec::new(), Some(from)).await;
                 }
