@@ -65,8 +65,12 @@ impl Edit<'_, '_> {
     pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
         let site = self.by.site;
         let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
-        basis
-            .filter(|basis| (foreign || self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode))
+        // Writers that have one inode open share it. Moved aside, it could never be released.
+        let shared =
+            slots.iter().any(|slot| self.slot(*slot).hold.is_some() && self.face(*slot).ino == inode.ino);
+        basis.filter(|basis| {
+            (foreign || !shared && self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode)
+        })
     }
 
     /// Whether `basis` is on another side of a conflict than the file in `slots`. Within a site the last
