@@ -2,7 +2,7 @@
 
 use hawser_model::{Body, Seen, Time};
 use hawser_replica::{Command, Executed, Log, Refusal, Reply, execute};
-use hawser_tree::{Call, Event, View};
+use hawser_tree::{Call, DraftInfo, Event, View};
 
 use super::World;
 use super::oracle::held_back;
@@ -19,8 +19,7 @@ impl World {
         self.commands += 1;
         let started = !matches!(command, Command::Start { .. });
         let drafts = if started { self.view(index).drafts() } else { Vec::new() };
-        let masking =
-            started && (drafts.iter().any(|draft| draft.masking) || !held_back(&self.view(index)).is_empty());
+        let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
         let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
 
         let Executed { reply, changes, events, log_grew } =
@@ -40,7 +39,13 @@ impl World {
         let before = std::mem::replace(&mut self.sites[index].shown, after);
 
         // A call that ends a draft also lets through whatever other sites did behind it.
-        let unmasked = masking && (log_grew || self.view(index).drafts().len() < drafts.len());
+        let left = self.view(index).drafts();
+        let goes_on = |draft: &DraftInfo| {
+            left.iter().any(|now| now.id == draft.id && now.masking && now.timed == draft.timed)
+        };
+        let unmasked = (log_grew || left.len() < drafts.len())
+            && (drafts.iter().any(|draft| draft.masking && !goes_on(draft))
+                || !forks.is_empty() && forks != held_back(&self.view(index)));
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
         match &command {
             Command::Call { uid, call } => {
