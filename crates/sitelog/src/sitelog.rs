@@ -178,7 +178,7 @@ impl SiteLog {
         Ok(Self(Arc::new(Handle { node, submissions, readers, closed })))
     }
 
-    fn node(&self) -> &Arc<Node> {
+    pub(crate) fn node(&self) -> &Arc<Node> {
         &self.0.node
     }
 
