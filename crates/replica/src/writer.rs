@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op, Seen};
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op, Seen, codec};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Tree};
 
@@ -10,6 +10,9 @@ use crate::Signature;
 use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::log::{CommitRow, EntryRow, HEAD_KEY, Head, OriginRow, RunRow};
 use crate::replay::{Replay, committed_state};
+
+/// An entry ends with the operation that takes it past this.
+const MAX_ENTRY_BYTES: usize = 1 << 20;
 
 /// The logs while one command adds to them.
 pub(crate) struct Writer {
@@ -201,6 +204,18 @@ impl Writer {
 
 impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        self.write(tree, uid, ops, None);
+        // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
+        let (mut entry, mut bytes) = (Vec::new(), 0);
+        for op in ops {
+            bytes += codec::encode(&op).len();
+            entry.push(op);
+            if bytes >= MAX_ENTRY_BYTES {
+                self.write(tree, uid, std::mem::take(&mut entry), None);
+                bytes = 0;
+            }
+        }
+        if !entry.is_empty() {
+            self.write(tree, uid, entry, None);
+        }
     }
 }

@@ -51,6 +51,11 @@ impl Feed {
 
     fn commits(&mut self, log: &Log, key: &SigningKey, load: &mut Load) -> Option<Commits> {
         let (first, mut runs) = (Csn(self.csn.0.checked_add(1)?), Vec::<CommitRun>::new());
+        // The receiver keeps only a batch's last signature. A relay that went past the target to reach
+        // one would leave a longer gap for the next relay, so it stops short instead, if it can.
+        let target = Csn(self.csn.0.saturating_add(TARGET_ENTRIES)).min(log.csn());
+        let is_signed = |csn: &Csn| log.is_primary() || CommitRow::load(log.rows, *csn).is_some_and(|row| row.signature.is_some());
+        let end = (first.0..=target.0).rev().map(Csn).find(is_signed).unwrap_or(log.csn());
         while let Some(row) = CommitRow::load(log.rows, self.csn.next()) {
             let id = row.entry;
             self.csn = self.csn.next();
@@ -65,7 +70,7 @@ impl Feed {
                 run.entries.push(load.add(EntryRow::held(log.rows, id).entry));
                 self.held.insert(id);
             }
-            if load.is_full() || self.csn == log.csn() {
+            if load.is_full() || self.csn == end {
                 let own = || Statement::Commits(self.csn, row.chain).sign(log.view.genesis().fleet, key);
                 if let Some(signature) = row.signature.or_else(|| log.is_primary().then(own)) {
                     return Some(Commits { first, runs, signature });

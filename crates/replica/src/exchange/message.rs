@@ -5,9 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Chain, Vector};
 
-/// No honest message is longer, encoded. Most are under 256 KiB; one entry can be much larger
-/// if it sets big extended attributes on many files.
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// No honest message is longer, encoded. Most are under 256 KiB, but one entry can pass 1 MiB.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// One message. They must arrive in order, or else the link must be reported as lost; repeats do no harm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
