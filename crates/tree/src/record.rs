@@ -107,12 +107,12 @@ impl Record {
         self.object.as_ref().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
     }
 
-    /// Whether showing what the log says, in place of `shown`, would leave a name empty or give it to an
-    /// older version, only because the fork that is to have that name is still incoming. That is how
-    /// a stale editor's save looks from elsewhere: the version that it displaces moves aside at once.
-    pub fn awaits_fork(&self, shown: &[Face]) -> bool {
+    /// The places that showing what the log says, instead of `shown`, would leave empty or give to an
+    /// older version, only because the fork that is to have the name is still incoming. That is how
+    /// a pin looks from a site that lacks the holder's bytes: the copy moves aside at once.
+    pub fn awaited_places(&self, shown: &[Face]) -> Vec<Place> {
         let Some(object) = self.object.as_ref().filter(|object| object.has_forked()) else {
-            return false;
+            return Vec::new();
         };
         let is_filled = |place: &Place| {
             self.landed_versions().any(|(here, _)| {
@@ -123,17 +123,43 @@ impl Record {
                 branch.place == *place && belongs && !object.is_dismissed(here.position())
             })
         };
-        shown
-            .iter()
-            .any(|face| self.incoming().any(|branch| branch.place == face.place) && !is_filled(&face.place))
+        let is_awaited =
+            |place: &Place| self.incoming().any(|branch| branch.place == *place) && !is_filled(place);
+        shown.iter().map(|face| face.place.clone()).filter(is_awaited).collect()
     }
 
-    /// Goes on showing `shown` if [`Self::awaits_fork`], and otherwise lets the log decide. A draft
-    /// shows what it has in any case, and asks this when it is sealed.
+    /// Keeps the faces of `shown` that touch the [`Self::awaited_places`] where they were, and lets the
+    /// log decide all else. A draft shows what it has in any case, and asks this when it is sealed.
     pub fn hold_back(&mut self, shown: Vec<Face>) {
-        if self.draft().is_none() {
-            self.sketch = self.awaits_fork(&shown).then(|| Sketch::frozen(shown));
+        if self.draft().is_some() {
+            return;
         }
+        let mut awaited = self.awaited_places(&shown);
+        self.sketch = None;
+        let Some(any) = shown.first().filter(|_| !awaited.is_empty()) else { return };
+        let mut faces = self.sealed_faces(any.seen.object);
+        let mut pairs: Vec<(&Face, Option<Face>)> = Vec::new();
+        for old in &shown {
+            let is_next =
+                |face: &Face| face.line == old.line && shown.iter().all(|old| old.seen != face.seen);
+            let next = faces
+                .iter()
+                .position(|face| face.seen == old.seen)
+                .or_else(|| faces.iter().position(is_next));
+            pairs.push((old, next.map(|at| faces.remove(at))));
+        }
+        // A face that stays leaves the place that it was going to empty, so that one waits too.
+        while let Some(at) = pairs.iter().position(|(old, next)| {
+            awaited.contains(&old.place) || next.as_ref().is_some_and(|next| awaited.contains(&next.place))
+        }) {
+            let (old, next) = pairs.remove(at);
+            let (Face { place, arrival, claim, pinned_from, .. }, next) =
+                (old.clone(), next.unwrap_or_else(|| old.clone()));
+            awaited.push(next.place.clone());
+            faces.push(Face { place, arrival, claim, pinned_from, ..next });
+        }
+        faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
+        self.sketch = Some(Sketch::frozen(faces));
     }
 
     /// Whether another site has changed the object behind its draft.

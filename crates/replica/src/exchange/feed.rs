@@ -54,7 +54,9 @@ impl Feed {
         // The receiver keeps only a batch's last signature. A relay that went past the target to reach
         // one would leave a longer gap for the next relay, so it stops short instead, if it can.
         let target = Csn(self.csn.0.saturating_add(TARGET_ENTRIES)).min(log.csn());
-        let is_signed = |csn: &Csn| log.is_primary() || CommitRow::load(log.rows, *csn).is_some_and(|row| row.signature.is_some());
+        let is_signed = |csn: &Csn| {
+            log.is_primary() || CommitRow::load(log.rows, *csn).is_some_and(|row| row.signature.is_some())
+        };
         let end = (first.0..=target.0).rev().map(Csn).find(is_signed).unwrap_or(log.csn());
         while let Some(row) = CommitRow::load(log.rows, self.csn.next()) {
             let id = row.entry;

@@ -47,12 +47,15 @@ impl World {
         replica::equals_reference(&view, tree, &expected)?;
         self.digests.check(view.totals().digest, tree)?;
         let own_saves = self.ledger.check_own_saves(index, &site.shown);
-        if !forks.is_empty() || drafts.iter().any(|draft| draft.masking) {
+        if drafts.iter().any(|draft| draft.masking) {
             // Another site may have renamed a save over the very file that the draft has frozen.
             own_saves.or_else(|_| self.ledger.check_own_saves(index, tree))?;
         } else {
             own_saves?;
-            resealed.iter().try_for_each(|sealed| posix::unchanged(&site.shown, sealed))?;
+            resealed
+                .iter()
+                .filter(|_| forks.is_empty())
+                .try_for_each(|sealed| posix::unchanged(&site.shown, sealed))?;
         }
         self.tally.count_if(
             expected.values().any(|thing| thing.outdated),

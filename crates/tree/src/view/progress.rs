@@ -79,7 +79,8 @@ impl View<'_> {
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
     pub fn is_held_back(&self, id: ObjectId) -> bool {
         let record = self.record(id);
-        record.sketch.is_some() && (record.draft().is_none() || record.awaits_fork(&record.faces(id)))
+        record.sketch.is_some()
+            && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
     }
 
     /// Whether a newer version of a shown file is on its way.
