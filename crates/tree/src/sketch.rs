@@ -63,17 +63,6 @@ pub(crate) struct Vacancy {
     pub face: Face,
 }
 
-impl Before {
-    /// The version in the log that the slot is, or was made from.
-    pub fn version(&self) -> Option<VersionId> {
-        match self {
-            Self::New => None,
-            Self::Shown(face) => Some(face.seen.version),
-            Self::Unshown(version) => Some(*version),
-        }
-    }
-}
-
 impl Sketch {
     /// Keeps `faces` as they are.
     pub fn frozen(faces: Vec<Face>) -> Self {

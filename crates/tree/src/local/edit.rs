@@ -216,7 +216,8 @@ impl<'t, 'a> Edit<'t, 'a> {
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
         for slot in slots {
             let mut face = self.face(*slot).clone();
-            if self.slot(*slot).shown_before().is_some_and(|before| before.seen == face.seen) {
+            // A draft's version goes on through saves, but whoever saw it has not seen another inode.
+            if self.slot(*slot).shown_before().is_some_and(|before| before.seen == face.seen || !in_place) {
                 face.seen.version = self.tree.header.next_version();
             }
             // Merged files may part again, so each keeps a number; the least is the one shown.

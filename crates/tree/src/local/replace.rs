@@ -1,7 +1,7 @@
 //! Putting new content under a name that has, or just had, a file: saves by replacement, and saves
 //! by an editor that has not seen the file's current version.
 
-use hawser_model::{Name, ObjectId, Place, Seen, VersionId};
+use hawser_model::{Name, ObjectId, Place, Seen};
 
 use super::edit::{Edit, Inode, SlotRef};
 use crate::face::Face;
@@ -65,25 +65,24 @@ impl Edit<'_, '_> {
     pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
         let site = self.by.site;
         let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
-        // Writers that have one inode open share it. Moved aside, it could never be released.
-        let shared =
-            slots.iter().any(|slot| self.slot(*slot).hold.is_some() && self.face(*slot).ino == inode.ino);
+        // A version that is still a draft may be half-written, and its writers share its inode.
+        let sealed = slots.iter().all(|slot| {
+            self.slot(*slot).shown_before().map(|before| before.seen) == Some(self.face(*slot).seen)
+        });
         basis.filter(|basis| {
-            (foreign || !shared && self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode)
+            (foreign || sealed && self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode)
         })
     }
 
     /// Whether `basis` is on another side of a conflict than the file in `slots`. Within a site the last
     /// save wins, but only among saves of one file, and a name can pass from one side to the other.
     fn is_rival(&mut self, slots: &[SlotRef], basis: Seen) -> bool {
-        let sealed = |slot: &SlotRef| (self.face(*slot).seen, self.slot(*slot).before.version());
-        let sealed: Vec<(Seen, Option<VersionId>)> = slots.iter().map(sealed).collect();
+        let versions: Vec<Seen> = slots.iter().map(|slot| self.face(*slot).seen).collect();
         let (place, view) = (self.face(slots[0]).place.clone(), self.tree.view());
         let Some(object) = view.object(basis.object) else { return false };
         let Some(read) = view.find(&object, basis) else { return false };
-        let same_object = || sealed.iter().filter(|(seen, _)| seen.object == basis.object);
-        let mut versions = same_object()
-            .filter_map(|(_, version)| view.find(&object, Seen { version: (*version)?, ..basis }));
+        let same_object = || versions.iter().filter(|seen| seen.object == basis.object);
+        let mut versions = same_object().filter_map(|seen| view.find(&object, *seen));
         let branch = &object.branches[read.branch];
         let wants_name = [Some(&branch.place.name), branch.pinned_from.as_ref()].contains(&Some(&place.name));
         let is_shown =
