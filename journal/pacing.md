@@ -35,6 +35,9 @@ ceiling is about one point lower.
 The small message is slow over TCP because the fallback has one connection. With a second for small messages, as in the
 first version, it took 311 and 433 ms.
 
+Through real mounts, from a save until it can be read (`hawser-bench throughput`, a file worth 180 s, at a load of over
+300), starting and landing count too: 91.7% and 91.1% at 2 Mbit/s, and 89.8% and 89.9% at 20, which just misses the target.
+
 ## What was tried
 
 QUIC (quinn) supplies encryption, retransmission and a stream for each lane, and lets us replace its congestion control.
@@ -78,4 +81,4 @@ simulator gave 99.9% both ways. It also made an estimate of quinn's unsent bytes
 
 A site throttles what it sends. It cannot throttle what it receives, so it shares its cap among the peers that are
 sending, and tells each its share. Capped at 1 Mbit/s, the wire carried 0.99 in and 1.00 out with one peer, and 1.05 and
-1.02 with four.
+1.02 with four. Through mounts, the busiest 10 s reached 1.08 inward.
