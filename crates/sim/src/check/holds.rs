@@ -21,17 +21,17 @@ pub struct Holds {
 
 impl Holds {
     /// Notes a call that succeeded, and the `item` in its reply.
-    pub fn record(&mut self, call: &Call, item: Option<&Item>) {
-        let held_by = match call {
-            Call::Create { held_by, .. } => *held_by,
-            Call::Save(save) => save.held_by,
+    pub fn record(&mut self, call: &Call, now: Time, item: Option<&Item>) {
+        // The state is the call's, since the reply may show an equal file that it has merged with.
+        let (held_by, state) = match call {
+            Call::Create { held_by, body, .. } => (*held_by, (body.clone(), now)),
+            Call::Save(save) => (save.held_by, (Body::File(save.content), save.mtime)),
             Call::Release { ino, node } => return self.let_go(|held, by| (held, by) == (*ino, *node)),
             _ => return,
         };
         let item = item.expect("creates and saves reply with an item");
         let mut nodes = self.open.remove(&item.ino).map(|(nodes, _)| nodes).unwrap_or_default();
         if let Some(node) = held_by {
-            let state = (item.body.clone(), item.mtime);
             nodes.insert(node);
             self.secret.insert(state.clone());
             self.open.insert(item.ino, (nodes, state));

@@ -108,7 +108,7 @@ impl World {
         called.check()?;
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
-        site.disk.holds.record(call, item);
+        site.disk.holds.record(call, now, item);
         site.disk.vacated.check(user, &called, &View::new(&site.disk.rows))?;
         self.ledger.record(index, &called);
         let (stale, own_copy) = (called.is_stale(), called.own_copy().map(|node| node.item.ino));
