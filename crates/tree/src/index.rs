@@ -235,7 +235,7 @@ impl Touched {
                 } else {
                     Vec::new()
                 };
-                if change.contested || !tenants.is_empty() || conflict_name::parse(&key).is_some() {
+                if change.contested || dir.is_merged() || conflict_name::parse(&key).is_some() {
                     events.push(Event::Listing(dir.ino));
                     events.extend(tenants.iter().map(|tenant| Event::Inode(tenant.ino)));
                 }

@@ -180,6 +180,7 @@ fn fork(object: &mut Object, seen: &OldVersion, new: Version, context: &Context)
     let sibling = &object.branches[seen.branch];
     let mut fork = Branch::new(sibling.place.clone(), context.arrival, sibling.attrs.clone(), new);
     fork.fork = Some((fork.head.id, seen.position()));
+    fork.pinned_from = sibling.pinned_from.clone();
     fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
     if let Some(removal) = sibling.removal() {
         fork.note(NoteKind::DeleteMetEdit, removal.by);

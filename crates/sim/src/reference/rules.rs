@@ -70,6 +70,7 @@ impl Reference {
                 } else {
                     index
                 };
+                self.lines[index].pinned_from = line.pinned_from;
                 self.add_version(*version, index, Some(seen.version), body, *mtime, deed);
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;

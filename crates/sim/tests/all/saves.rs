@@ -137,6 +137,26 @@ fn an_editor_that_loaded_one_side_of_a_conflict_does_not_replace_the_other_thoug
 }
 
 #[test]
+fn a_save_that_forks_from_a_pinned_copy_is_still_its_editors_own_copy() {
+    let load = [Act::Load("f".into())];
+    let story = Story::after(&[write("f", "old")]).at(SKARV, &load).at(LUNDE, &load);
+    let story = story
+        .at(TERNE, &[write("f", "terne")])
+        .meet(TERNE, BERGEN)
+        .meet(BERGEN, LUNDE)
+        .at(LUNDE, &[write("f", "lunde")]);
+    // A change to Lunde's version pins Terne's, which is the trunk. Skarv's save then forks from that.
+    let story = story.meet(LUNDE, BERGEN).at(BERGEN, &[Act::Chmod("f".into(), 0o600)]);
+    let story =
+        story.at(SKARV, &[write("f", "skarv 1")]).settle().at(SKARV, &[write("f", "skarv 2")]).settle();
+    let shown = story.0.shown(BERGEN).listing();
+    assert!(
+        shown.contains(&"f=skarv 2".into()) && !shown.iter().any(|line| line.ends_with("skarv 1")),
+        "{shown:?}"
+    );
+}
+
+#[test]
 fn three_stale_editors_that_save_at_once_leave_the_name_filled_and_one_version_each() {
     let load = [Act::Load("f".into())];
     let mut story = Story::after(&[write("f", "old")]).at(BERGEN, &load).at(SKARV, &load).at(TERNE, &load);

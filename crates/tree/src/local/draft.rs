@@ -148,7 +148,7 @@ impl Tree<'_> {
     /// Begins a new life of this site.
     ///
     /// These rows may be an old copy, whose drafts were sealed in a future that it has forgotten.
-    /// So new objects take new ids here, and new versions take theirs when they are sealed.
+    /// So their new objects and versions take new ids.
     pub fn change_origin(&mut self, origin: Origin) {
         self.header.origin = origin;
         for (id, _) in self.view().all_drafts() {
@@ -162,8 +162,14 @@ impl Tree<'_> {
                     for face in slots.flat_map(|slot| &mut slot.now) {
                         (face.seen, face.line) = (Seen { object: *object, version: object.0 }, object.0);
                     }
-                    self.store(*object, record);
+                } else {
+                    for slot in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
+                        let sealed = slot.shown_before().map(|before| before.seen);
+                        let unsealed = slot.now.iter_mut().filter(|now| Some(now.seen) != sealed);
+                        unsealed.for_each(|now| now.seen.version = self.header.next_version());
+                    }
                 }
+                self.store(*object, record);
             }
             self.put_draft(id, &draft);
         }

@@ -81,9 +81,7 @@ impl Tree<'_> {
                 (face.seen, face.author, face.saved_at) = (before.seen, before.author, before.saved_at);
                 face.claim = if face.place == before.place { before.claim } else { Lamport(0) };
             }
-            _ if held || face.seen.version.origin != self.header.origin => {
-                face.seen.version = self.header.next_version()
-            }
+            _ if held => face.seen.version = self.header.next_version(),
             _ => {}
         }
 
