@@ -43,6 +43,9 @@ old bytes. We therefore count a drop only when the handle that asked for it come
 - **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The save now keeps the time of the write.
 - **A refused write stayed readable on its node for good.** The promise checker found it, on a full disk. I had taken it that the
   kernel discards a page whose write fails; this one does not. A refusal now counts as a change, so the next open drops the pages.
+- **A save that never left its site**, in 1 of 23 runs of concurrent random calls. The stuck node's rows showed a closed file that was
+  still held, with no handle left to release it. Merges and conflicts can both part a hold from its number; I did not find out
+  which did here. Rather than trust that every such path is closed, each node now checks its holds against its handles every 2 s.
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 

@@ -17,6 +17,7 @@ use crate::listing::DirHandle;
 use crate::open_files::OpenFiles;
 use crate::recent::Recent;
 use crate::stage::StagingSpace;
+use crate::strays::release_strays;
 use crate::{Errno, Result};
 
 /// Enough to cover every system call that is between two of its requests.
@@ -59,6 +60,7 @@ impl FileSystem {
         let files = OpenFiles::new();
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_open_files(site.clone(), files.clone()));
+        tasks.spawn(release_strays(site.clone(), files.clone()));
         Self(Arc::new(Shared {
             staging: StagingSpace::new(site.content().clone()),
             site,

@@ -23,6 +23,7 @@ mod recent;
 mod recovery;
 mod save;
 mod stage;
+mod strays;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use error::{Errno, Result};

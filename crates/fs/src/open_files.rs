@@ -32,6 +32,10 @@ impl OpenFiles {
         self.0.lock().open.is_empty()
     }
 
+    pub fn all(&self) -> Vec<Arc<OpenFile>> {
+        self.0.lock().open.values().filter_map(Weak::upgrade).collect()
+    }
+
     pub fn get(&self, ino: Ino) -> Option<Arc<OpenFile>> {
         self.0.lock().open.get(&ino)?.upgrade()
     }

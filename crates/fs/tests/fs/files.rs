@@ -1,6 +1,7 @@
 use hawser_fs::{Edit, Errno, Seek, SetMetadata};
-use hawser_site::testing::Group;
-use hawser_tree::{Ino, RenameMode};
+use hawser_model::{Content, Time};
+use hawser_site::testing::{Group, until};
+use hawser_tree::{Call, Ino, RenameMode, Save};
 use rand::{RngCore, SeedableRng};
 
 use crate::support::*;
@@ -47,6 +48,21 @@ async fn a_close_is_held_back_until_the_release_or_an_fsync() {
     node.release(handle).await.unwrap();
     assert!(!holds_back(&group), "a handle that wrote nothing holds nothing back");
     node.finish(idle).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_that_no_handle_answers_for_ends_and_one_in_use_does_not() {
+    let (group, [node]) = site().await;
+    let site = group.site(0);
+    let (stray, open) = (node.put("stray", "old").await, node.put("open", "old").await);
+    node.close(node.open_name("open", REWRITE).await, NOBODY).await.unwrap();
+    let (content, mtime, held_by) = (Content::EMPTY, Time::default(), Some(site.node()));
+    let save = Save { ino: stray, content, mtime, built_on: None, basis: None, held_by, reclaim: false };
+    site.call(0, Call::Save(save)).await.unwrap();
+
+    let held = || site.view().tree().held_by(site.node());
+    until("the stray is released", async || !held().contains(&stray)).await;
+    assert_eq!(held(), [open]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

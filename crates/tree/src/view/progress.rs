@@ -1,6 +1,6 @@
 //! What is still on its way: bytes to this site, bytes to the primary, and drafts to the log.
 
-use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Content, NodeId, ObjectId, Place, Seen, SiteId};
 
 use super::View;
 use crate::face::Face;
@@ -171,6 +171,15 @@ impl View<'_> {
         let fallbacks = fallbacks.filter_map(|(_, version)| self.old_version(Seen { object: id, version }));
         needs.extend(fallbacks.map(|old| (old.version.body, Need::Fallback)));
         needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()
+    }
+
+    /// The files with a save that is kept from other sites until `node` releases them.
+    pub fn held_by(&self, node: NodeId) -> Vec<Ino> {
+        let objects = self.all_drafts().into_iter().flat_map(|(_, draft)| draft.objects);
+        let slots = objects.flat_map(|object| self.record(object).sketch).flat_map(|sketch| sketch.slots);
+        let held = slots
+            .filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.saved && hold.nodes.contains(&node)));
+        held.filter_map(|slot| Some(slot.now?.ino)).collect()
     }
 
     /// All drafts, oldest first.
