@@ -126,7 +126,9 @@ fn an_edit_crosses_as_a_delta_however_it_is_saved() {
         [(2, "cat new > model; rm new"), (3, "mv new model"), (4, "mv model model.bak; mv new model")]
     {
         let before = lab.wire("skarv").received_bytes;
-        lab.cut("skarv").unwrap();
+        // A short cut would only delay the entries, and they would then arrive one by one. The first
+        // announces `new` as a file of its own, which has no base.
+        lab.stop("skarv").unwrap();
         for place in 1..20 {
             bytes.splice(place * MIB..place * MIB, noise(seed * 100 + place as u64, 1000));
         }
@@ -134,7 +136,7 @@ fn an_edit_crosses_as_a_delta_however_it_is_saved() {
         sh(&shore, script);
         // Or the removal of `new` would still be a draft, and `new` a file to fetch.
         seal(&lab, "bergen");
-        lab.heal("skarv").unwrap();
+        lab.start("skarv").unwrap();
         converge(&lab);
         // Whole chunks would come to well over a megabyte.
         let received = lab.wire("skarv").received_bytes - before;
