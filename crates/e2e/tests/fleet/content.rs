@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::Duration;
 
 use hawser_e2e::{
     Lab, Link, Site, Topology, converge, eventually, fleet, fleet_of, noise, privileged, seal, sh,
@@ -111,6 +113,28 @@ fn fetch_brings_a_file_or_a_directory_past_a_backlog() {
     }
     assert!(!vessel.join("100").exists(), "they only came in their turn");
     assert_eq!(fetch("no-such-file").status.code(), Some(1));
+}
+
+#[test]
+fn a_large_file_arrives_while_small_saves_outrun_the_link() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site::new("skarv").link(Link::new(2.0, 100, 0.0))]));
+    let (shore, arrived) = (lab.mount("bergen"), lab.mount("skarv").join("model"));
+    let model = noise(0, 3 * MIB / 4);
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| {
+            eventually("the first small saves", || shore.join("note-40").exists());
+            fs::write(shore.join("model"), &model).unwrap();
+            eventually("the large file", || arrived.exists());
+        });
+        for note in (1..).take_while(|_| !waiting.is_finished()) {
+            fs::write(shore.join(format!("note-{note}")), noise(note, 40_000)).unwrap();
+            thread::sleep(Duration::from_millis(40));
+        }
+    });
+    assert!(fs::read(arrived).unwrap() == model);
 }
 
 #[test]

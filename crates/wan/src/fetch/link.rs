@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,6 +37,10 @@ const NEWS_PAUSE: Duration = Duration::from_millis(100);
 /// The round trip is the least of this many, since one may meet a lost packet.
 const PINGS: usize = 3;
 
+/// How much may go express while the bulk lane stands still. The link always prefers the express
+/// lane, so without a bound a flood of small saves would starve all other content, and the log.
+const MAX_EXPRESS_LEAD_BYTES: usize = 128 << 10;
+
 type Ended = Result<Infallible, FetchError>;
 
 struct Link<'a> {
@@ -43,6 +49,9 @@ struct Link<'a> {
     queue: Arc<Mutex<AskQueue>>,
     express_queued: Notify,
     bulk_queued: Notify,
+    bulk: &'a LaneSender,
+    /// Sent express since the bulk lane last had room.
+    express_lead_bytes: AtomicUsize,
     /// The peer has been told that something is lacking, and has had no news since.
     lacked: Notify,
     pinged: Notify,
@@ -58,6 +67,8 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         queue: Arc::default(),
         express_queued,
         bulk_queued,
+        bulk: &bulk.tx,
+        express_lead_bytes: 0.into(),
         lacked,
         pinged,
         ponged,
@@ -173,6 +184,10 @@ impl Link<'_> {
             while self.queue.lock().is_empty(way) {
                 queued.notified().await;
             }
+            if way == Way::Express && self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
+                self.bulk.ready().await?;
+                self.express_lead_bytes.store(0, Relaxed);
+            }
             let (slot, started) = (lane.ready().await?, Instant::now());
             let (queue, ledger, now) =
                 (Arc::clone(&self.queue), Arc::clone(&self.shared.ledger), self.shared.now());
@@ -181,6 +196,10 @@ impl Link<'_> {
             let supplied = supplied?;
             supplier.parceller.handle_timing(started - rested, started.elapsed());
             if let Some(message) = supplied.message {
+                match way {
+                    Way::Express => drop(self.express_lead_bytes.fetch_add(message.len(), Relaxed)),
+                    Way::Bulk => self.express_lead_bytes.store(0, Relaxed),
+                }
                 slot.send(wrap(message.into())?);
             }
             if supplied.lacked {
