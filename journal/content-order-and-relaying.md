@@ -26,6 +26,9 @@ fresh small saves to the lane for requests, which overtakes content. Seconds at 
 Over TCP it made things worse, and we nearly took it out. We think that the light connection lost against the busy ones in
 a queue that overflowed; we did not confirm that. TCP is now only the fallback where UDP is blocked, and is slow to be fresh.
 
+The request lane always goes first, so small saves at 1.5 times the link's rate then starved a 5 MB file for all of the
+300 s that `hawser-bench urgency` waits. Now they may get only 128 KiB ahead of the content lane, and the file took 88 s.
+
 ## Relaying by referral
 
 A fixed tree of sites would need rates that nobody has configured, and repair when a site leaves. Instead the sender remembers
@@ -38,6 +41,10 @@ What went wrong on the way:
 - **Sites waited for each other in a circle.** When the author was cut off, relays that had part of the file referred to each
   other, and nothing moved for a minute after the link returned. Now only a site that has the whole file refers, and waiting
   asks are looked at again whenever their relay changes its source. The minute remains as a backstop.
+- **A chain crawled, but only with a large file.** 50 MB reached 20 sites in 1.18 crossings of the slowest link, and 100 MB
+  in 1.89. One hop sent a single blob in each round trip. We suspected the pace, but the order of asks was to blame: it
+  depended on the order in which a site's lists had arrived, so a follower filled its window with blobs that its relay would
+  fetch last. Every site now asks in the order of the file.
 - **A deleted file kept coming.** Up to 16 MiB of asks were already at the sender. They are now cancelled.
 
 ## Known costs

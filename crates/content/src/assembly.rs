@@ -1,10 +1,15 @@
 //! Making this node hold a file that another holds, with only the blobs that it lacks.
 //!
 //! Blobs are asked for from the top down and stored from the bottom up: a list waits in memory
-//! until its children are here. Going depth first keeps the waiting lists few. An interruption
-//! loses only those, so the next attempt skips all that had arrived.
+//! until its children are here. An interruption loses only the waiting lists, so the next attempt
+//! skips all that had arrived.
+//!
+//! They are asked for in the order of the file, however the lists happen to arrive. That keeps the
+//! waiting lists few, and it means that a site which passes a file on while it arrives gets first what
+//! the next site asks for first.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
 
 use hawser_model::Content;
 
@@ -24,9 +29,8 @@ pub struct Assembly {
     pin: Pin,
     /// Every blob that is known to be needed and is not yet stored.
     needs: HashMap<BlobId, Need>,
-    /// What to ask for, the most pressing last. It may name blobs that have come since.
-    stack: Vec<BlobId>,
-    asked: u64,
+    /// What to ask for, by offset. It may name blobs that have come since.
+    wanted: BinaryHeap<Reverse<(u64, BlobId)>>,
     base: Option<Base>,
 }
 
@@ -34,6 +38,8 @@ struct Need {
     /// What the parent says of it. Unknown for the top of a repair.
     size: Option<u64>,
     level: Option<u8>,
+    /// Where in the file it was first found.
+    offset: u64,
     bearing: Bearing,
     parents: Vec<BlobId>,
     state: State,
@@ -41,8 +47,7 @@ struct Need {
 
 enum State {
     Wanted,
-    /// Counts requests, so that they can be made again in the same order.
-    Requested(u64),
+    Requested,
     /// A list that has arrived before some of its children.
     Waiting {
         blob: Blob,
@@ -84,13 +89,14 @@ impl Assembly {
         let need = Need {
             size,
             level: None,
+            offset: 0,
             bearing: Bearing::default(),
             parents: Vec::new(),
             state: State::Wanted,
         };
-        let (needs, stack) = (HashMap::from([(root, need)]), vec![root]);
+        let (needs, wanted) = (HashMap::from([(root, need)]), BinaryHeap::from([Reverse((0, root))]));
         let pin = store.pin_blob(root);
-        Self { store: store.clone(), purpose, pin, needs, stack, asked: 0, base: None }
+        Self { store: store.clone(), purpose, pin, needs, wanted, base: None }
     }
 
     /// Names an earlier version of the file that this node holds, before anything is requested.
@@ -124,7 +130,7 @@ impl Assembly {
 
     /// The most that what has been requested, and has not come, is likely to weigh.
     pub fn requested_bytes(&self) -> u64 {
-        let requested = self.needs.values().filter(|need| matches!(need.state, State::Requested(_)));
+        let requested = self.needs.values().filter(|need| matches!(need.state, State::Requested));
         requested.map(Need::cost_bytes).sum()
     }
 
@@ -151,10 +157,9 @@ impl Assembly {
     pub fn request(&mut self, max_blobs: usize, max_bytes: u64) -> Vec<BlobId> {
         let (mut ids, mut bytes) = (Vec::new(), 0);
         while ids.len() < max_blobs && bytes < max_bytes {
-            let Some(id) = self.stack.pop() else { break };
+            let Some(Reverse((_, id))) = self.wanted.pop() else { break };
             if let Some(need @ Need { state: State::Wanted, .. }) = self.needs.get_mut(&id) {
-                self.asked += 1;
-                need.state = State::Requested(self.asked);
+                need.state = State::Requested;
                 bytes += need.cost_bytes();
                 ids.push(id);
             }
@@ -180,15 +185,12 @@ impl Assembly {
 
     /// Wants again everything that was requested and has not come.
     pub fn retry(&mut self) {
-        let mut requested = Vec::new();
         for (&id, need) in &mut self.needs {
-            if let State::Requested(order) = need.state {
+            if let State::Requested = need.state {
                 need.state = State::Wanted;
-                requested.push((order, id));
+                self.wanted.push(Reverse((need.offset, id)));
             }
         }
-        requested.sort();
-        self.stack.extend(requested.iter().rev().map(|&(_, id)| id));
     }
 
     /// Checks and stores a blob that has come. One that is not needed is ignored.
@@ -206,26 +208,30 @@ impl Assembly {
             return Err(Error::Invalid { blob: blob.id, reason: "it does not fit its place in the file" });
         }
         let Node::List(list) = &node else { return self.store_upward(blob, &node) };
-        let bearing = need.bearing;
+        let (bearing, mut end) = (need.bearing, need.offset);
         let pins = list.children().iter().map(|child| self.store.pin_blob(child.id)).collect();
         let is_present = |child: &Child| Ok(!self.needs.contains_key(&child.id) && self.store.has(child.id)?);
         let present = list.children().iter().map(is_present).collect::<Result<Vec<_>>>()?;
-        let absent: Vec<usize> = (0..present.len()).filter(|&child| !present[child]).collect();
-        if absent.is_empty() {
+        let absent = present.iter().filter(|&&present| !present).count();
+        if absent == 0 {
             return self.store_upward(blob, &node);
         }
         let bearings = self.base.as_mut().map(|base| base.bearings(&self.store, list, bearing, &present));
-        for &number in absent.iter().rev() {
-            let child = list.children()[number];
+        for (number, child) in list.children().iter().enumerate() {
+            let offset = end;
+            end = end.saturating_add(child.size);
+            if present[number] {
+                continue;
+            }
             let need = self.needs.entry(child.id).or_insert_with(|| {
-                self.stack.push(child.id);
+                self.wanted.push(Reverse((offset, child.id)));
                 let (size, level) = (Some(child.size), Some(list.level() - 1));
                 let bearing = bearings.as_ref().map_or(Bearing::default(), |bearings| bearings[number]);
-                Need { size, level, bearing, parents: Vec::new(), state: State::Wanted }
+                Need { size, level, offset, bearing, parents: Vec::new(), state: State::Wanted }
             });
             need.parents.push(blob.id);
         }
-        let state = State::Waiting { blob: blob.clone(), node, absent: absent.len(), _pins: pins };
+        let state = State::Waiting { blob: blob.clone(), node, absent, _pins: pins };
         self.needs.entry(blob.id).and_modify(|need| need.state = state);
         Ok(())
     }
@@ -234,7 +240,7 @@ impl Assembly {
     fn store_upward(&mut self, blob: &Blob, node: &Node) -> Result<()> {
         // A waiting parent pins it, or this assembly does.
         if let Err(error) = self.store.put_opened(blob, node, self.purpose) {
-            self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested(self.asked));
+            self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested);
             return Err(error);
         }
         self.stored(blob.id)

@@ -83,3 +83,26 @@ fn no_altered_blob_is_taken_for_other_bytes() {
     }
     assert!(refused > wire.len() * 7);
 }
+
+/// A site that relays a file must get first what the next site asks for first.
+#[test]
+fn chunks_are_requested_in_one_order_however_their_lists_arrive() {
+    let (_dir, from) = new_store();
+    let content = from.save(&noise(9, 60 * MIB)).unwrap().content;
+    let chunks_requested = |reverse: bool| {
+        let (_dir, to) = new_store();
+        let mut assembly = Assembly::new(&to, content, Purpose::Save).unwrap();
+        let root = assembly.request(1, u64::MAX)[0];
+        assembly.accept(&from.get(root).unwrap()).unwrap();
+        let mut lists = assembly.request(usize::MAX, u64::MAX);
+        assert!(lists.len() > 1);
+        if reverse {
+            lists.reverse();
+        }
+        lists.iter().for_each(|&list| assembly.accept(&from.get(list).unwrap()).unwrap());
+        assembly.request(usize::MAX, u64::MAX)
+    };
+    let in_order = chunks_requested(false);
+    assert!(!in_order.is_empty());
+    assert_eq!(chunks_requested(true), in_order);
+}
