@@ -1,9 +1,9 @@
 //! A directory on this machine as a source. Links are copied, never followed.
 
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use hawser_model::{Attrs, Body, Special, Time};
@@ -26,7 +26,7 @@ pub(crate) fn read(top: &Path, data: &Path, packer: &mut Packer) -> Result<(), E
                 .and_then(|stat| Ok((describe(path, &whole, &stat)?, body(&whole, &stat)?, stat)));
             match described {
                 Err(error) => packer.problem(path, error)?,
-                Ok((found, None, stat)) => packer.file(found, stat.len(), || File::open(&whole))?,
+                Ok((found, None, stat)) => packer.file(found, stat.len(), || Steady::open(&whole, &stat))?,
                 Ok((.., stat)) if (stat.dev(), stat.ino()) == (data.dev(), data.ino()) => {
                     packer.problem(path, "it is this node's own data directory")?;
                 }
@@ -57,6 +57,31 @@ fn describe<'a>(path: &'a Path, whole: &Path, stat: &Metadata) -> io::Result<Fou
     Ok(Found { path, mtime: Time::from_parts(stat.mtime(), stat.mtime_nsec() as u32), attrs })
 }
 
+/// A file that fails at its end unless it is still as it was listed. People may be working in the source.
+struct Steady<'a>(File, &'a Metadata);
+
+impl<'a> Steady<'a> {
+    /// Whoever owns the directory could have put a link or a pipe in the file's place.
+    fn open(path: &Path, listed: &'a Metadata) -> io::Result<Self> {
+        Ok(Self(
+            File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?,
+            listed,
+        ))
+    }
+}
+
+impl Read for Steady<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let state = |stat: &Metadata| (stat.dev(), stat.ino(), stat.len(), stat.mtime(), stat.mtime_nsec());
+        match self.0.read(buffer)? {
+            0 if state(&self.0.metadata()?) != state(self.1) => {
+                Err(io::Error::other("it changed while it was read"))
+            }
+            read => Ok(read),
+        }
+    }
+}
+
 /// `None` for a regular file.
 fn body(whole: &Path, stat: &Metadata) -> io::Result<Option<Body>> {
     Ok(match stat.file_type() {
@@ -68,4 +93,23 @@ fn body(whole: &Path, stat: &Metadata) -> io::Result<Option<Body>> {
         kind if kind.is_block_device() => Some(Body::Special(Special::BlockDevice(stat.rdev() as u32))),
         _ => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_edited_or_swapped_for_a_link_after_it_was_listed_is_not_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, link) = (dir.path().join("file"), dir.path().join("link"));
+        fs::write(&path, "first").unwrap();
+        let listed = path.metadata().unwrap();
+        let read = |path| Steady::open(path, &listed).and_then(io::read_to_string);
+        assert_eq!(read(&path).unwrap(), "first");
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        assert!(read(&link).is_err());
+        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert!(read(&path).is_err());
+    }
 }
