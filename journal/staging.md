@@ -46,6 +46,8 @@ old bytes. We therefore count a drop only when the handle that asked for it come
 - **A save that never left its site**, in 1 of 23 runs of concurrent random calls. The stuck node's rows showed a closed file that was
   still held, with no handle left to release it. Merges and conflicts can both part a hold from its number; I did not find out
   which did here. Rather than trust that every such path is closed, each node now checks its holds against its handles every 2 s.
+  At first that left out files that were only created, and 1 run in 20 stuck on one: new, empty and so likely to merge. A handle took
+  over the number of whatever its file had merged with; it now keeps its own.
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 

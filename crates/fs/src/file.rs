@@ -161,14 +161,17 @@ impl State {
                 self.pages.changes += 1;
                 self._pin = site.content().pin(content_of(&item));
             }
-            self.item = item;
+            // Equal files under one name show as one, under the least number. They may part again,
+            // and the handles must then be left with their own.
+            self.item = Item { ino: self.item.ino, ..item };
         }
     }
 
     /// The unsaved writes have become `item`.
     pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
         self._pin = site.content().pin(content_of(&item));
-        self.item = item;
+        let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
+        self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.made_at = None;
         self.observe(site, &site.view());
         self.unsaved.take()

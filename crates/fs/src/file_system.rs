@@ -8,6 +8,7 @@ use hawser_model::Time;
 use hawser_site::{Change, Position, Site, View};
 use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 
 use crate::editors::Editors;
@@ -45,6 +46,8 @@ pub(crate) struct Shared {
     pub site: Site,
     pub staging: StagingSpace,
     pub files: OpenFiles,
+    /// Shared by the calls that have created a file and have yet to give it a handle.
+    pub creating: Arc<RwLock<()>>,
     pub handles: Handles<Handle>,
     pub dir_handles: Handles<DirHandle>,
     pub editors: Mutex<Editors>,
@@ -60,11 +63,13 @@ impl FileSystem {
         let files = OpenFiles::new();
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_open_files(site.clone(), files.clone()));
-        tasks.spawn(release_strays(site.clone(), files.clone()));
+        let creating = Arc::new(RwLock::new(()));
+        tasks.spawn(release_strays(site.clone(), files.clone(), creating.clone()));
         Self(Arc::new(Shared {
             staging: StagingSpace::new(site.content().clone()),
             site,
             files,
+            creating,
             handles: Handles::new(),
             dir_handles: Handles::new(),
             editors: Mutex::new(Editors::new()),

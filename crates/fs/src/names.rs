@@ -65,6 +65,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         let (site, process) = (&self.0.site, Process::of_thread(caller.thread));
+        let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let item =
             self.make_item(caller, process, at(dir, name)?, Body::File(Content::EMPTY), mode, true).await?;

@@ -4,30 +4,36 @@
 //! by a conflict, and its hold then ends up on an inode that no release will name. Left alone, that
 //! save would never reach another site.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_site::{Site, View};
-use hawser_tree::{Call, Ino};
+use hawser_tree::{Call, Ino, Item};
+use tokio::sync::RwLock;
 
 use crate::open_files::OpenFiles;
 
 /// The longest that a stray hold delays a save.
 const SWEEP_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) async fn release_strays(site: Site, files: OpenFiles) {
+pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<RwLock<()>>) {
     site.ready().await;
     loop {
         tokio::time::sleep(SWEEP_EVERY).await;
         let rows = site.view();
         let held = rows.tree().held_by(site.node());
-        if held.is_empty() {
+        let mut strays: Vec<Item> = held.into_iter().filter_map(|ino| rows.tree().stat(ino).ok()).collect();
+        drop_those_in_use(&mut strays, &rows, &files);
+        if strays.is_empty() {
             continue;
         }
-        let in_use = in_use(&rows, &files);
-        for item in held.into_iter().filter_map(|ino| rows.tree().stat(ino).ok()) {
-            if in_use.contains(&item.ino) {
-                continue;
-            }
+        // A new file is held a moment before it has a handle.
+        drop(creating.write().await);
+        drop_those_in_use(&mut strays, &rows, &files);
+        // Most were in use when `rows` was taken, and have been released since.
+        let still_held = as_shown(&rows, site.view().tree().held_by(site.node()));
+        for item in strays.into_iter().filter(|item| still_held.contains(&item.ino)) {
             // With its turn, so that a program that opens it just now does not lose its own hold.
             let (uid, call) = (item.attrs.uid, Call::Release { ino: item.ino, node: site.node() });
             let file = files.get_or_open(&site, item, rows.position());
@@ -39,8 +45,11 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles) {
     }
 }
 
-/// The files, as `rows` number them, that a handle holds or may be about to.
-fn in_use(rows: &View, files: &OpenFiles) -> Vec<Ino> {
+/// Leaves out the files that a handle holds, or may be about to.
+fn drop_those_in_use(held: &mut Vec<Item>, rows: &View, files: &OpenFiles) {
+    if held.is_empty() {
+        return;
+    }
     let mut inos = Vec::new();
     for file in files.all() {
         match file.state.try_lock() {
@@ -49,5 +58,11 @@ fn in_use(rows: &View, files: &OpenFiles) -> Vec<Ino> {
             Err(_) => inos.push(file.ino),
         }
     }
+    let in_use = as_shown(rows, inos);
+    held.retain(|item| !in_use.contains(&item.ino));
+}
+
+/// Merged files go by the least of their numbers.
+fn as_shown(rows: &View, inos: Vec<Ino>) -> HashSet<Ino> {
     inos.into_iter().filter_map(|ino| Some(rows.tree().stat(ino).ok()?.ino)).collect()
 }

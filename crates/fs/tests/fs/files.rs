@@ -1,7 +1,7 @@
 use hawser_fs::{Edit, Errno, Seek, SetMetadata};
-use hawser_model::{Content, Time};
+use hawser_model::{Attrs, Body, Content, Name, Time};
 use hawser_site::testing::{Group, until};
-use hawser_tree::{Call, Ino, RenameMode, Save};
+use hawser_tree::{At, Call, Ino, RenameMode, Save};
 use rand::{RngCore, SeedableRng};
 
 use crate::support::*;
@@ -60,8 +60,12 @@ async fn a_hold_that_no_handle_answers_for_ends_and_one_in_use_does_not() {
     let save = Save { ino: stray, content, mtime, built_on: None, basis: None, held_by, reclaim: false };
     site.call(0, Call::Save(save)).await.unwrap();
 
+    let at = At { dir: Ino::ROOT, name: Name::new("never saved").unwrap() };
+    let (body, attrs) = (Body::File(content), Attrs::new(0o644, 0, 0));
+    site.call(0, Call::Create { at, body, attrs, held_by, basis: None }).await.unwrap();
+
     let held = || site.view().tree().held_by(site.node());
-    until("the stray is released", async || !held().contains(&stray)).await;
+    until("the strays are released", async || held().len() < 2).await;
     assert_eq!(held(), [open]);
 }
 

@@ -173,12 +173,11 @@ impl View<'_> {
         needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()
     }
 
-    /// The files with a save that is kept from other sites until `node` releases them.
+    /// The files that are kept from other sites until `node` releases them.
     pub fn held_by(&self, node: NodeId) -> Vec<Ino> {
         let objects = self.all_drafts().into_iter().flat_map(|(_, draft)| draft.objects);
         let slots = objects.flat_map(|object| self.record(object).sketch).flat_map(|sketch| sketch.slots);
-        let held = slots
-            .filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.saved && hold.nodes.contains(&node)));
+        let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.nodes.contains(&node)));
         held.filter_map(|slot| Some(slot.now?.ino)).collect()
     }
 
