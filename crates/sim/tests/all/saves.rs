@@ -195,3 +195,12 @@ fn a_site_restored_from_an_old_disk_gets_back_what_it_had_sent() {
         .commit(&[SKARV, TERNE])
         .ends_with(&["f=old", "sent=first life", "later=second life"], &[]);
 }
+
+#[test]
+fn an_editor_whose_save_was_a_draft_when_the_leader_changed_still_replaces_it() {
+    let save = [Act::Load("f".into()), Act::Open("f".into()), Act::Close("skarv 1".into())];
+    let story = Story::after(&[write("f", "old")]).at(TERNE, &[Act::Load("f".into())]).begin(SKARV, &save);
+    let story = story.step(Step::NewLeader(SKARV)).at(SKARV, &[Act::Release]).settle();
+    let story = story.at(TERNE, &[write("f", "terne")]).settle().at(SKARV, &[write("f", "skarv 2")]).settle();
+    story.shows(BERGEN, &["f=skarv 2", "f (conflict from Terne)=terne"]);
+}

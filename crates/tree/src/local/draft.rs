@@ -38,6 +38,18 @@ pub(crate) struct Timer {
 }
 
 impl View<'_> {
+    /// What a caller means by `basis`, which it may have been told while the draft had other ids.
+    pub(super) fn reissued(&self, mut basis: Seen) -> Seen {
+        let is_sealed =
+            |seen: Seen| self.object(seen.object).is_some_and(|object| self.find(&object, seen).is_some());
+        while let Some(new) = load(self.rows, Table::Reissued, Key::of(basis.object).version(basis.version))
+            && !is_sealed(basis)
+        {
+            basis = new;
+        }
+        basis
+    }
+
     pub(super) fn draft(&self, id: DraftId) -> Option<Draft> {
         load(self.rows, Table::Drafts, Key::new().number(id.0))
     }
@@ -155,6 +167,7 @@ impl Tree<'_> {
             let mut draft = self.take_draft(id);
             for object in &mut draft.objects {
                 let mut record = self.view().record(*object);
+                let before = record.faces(*object);
                 if record.object.is_none() {
                     self.store(*object, Record::default());
                     *object = ObjectId(self.header.next_version());
@@ -168,6 +181,15 @@ impl Tree<'_> {
                         let unsealed = slot.now.iter_mut().filter(|now| Some(now.seen) != sealed);
                         unsealed.for_each(|now| now.seen.version = self.header.next_version());
                     }
+                }
+                for (old, new) in
+                    before.iter().zip(record.faces(*object)).filter(|(old, new)| old.seen != new.seen)
+                {
+                    self.txn.put(
+                        Table::Reissued,
+                        Key::of(old.seen.object).version(old.seen.version),
+                        &new.seen,
+                    );
                 }
                 self.store(*object, record);
             }

@@ -14,12 +14,12 @@ mod seal;
 
 use std::collections::BTreeSet;
 
-use hawser_model::Op;
+use hawser_model::{Op, Seen};
 
 pub(crate) use draft::Draft;
 pub use import::{Imported, Shipment};
 
-use crate::{Call, CallError, DraftId, Ino, Item, Tree};
+use crate::{Call, CallError, DraftId, Ino, Item, Save, Tree};
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -53,18 +53,21 @@ impl Tree<'_> {
 
 impl Local<'_, '_> {
     fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, CallError> {
+        let current = |basis: &Option<Seen>| basis.map(|basis| self.tree.view().reissued(basis));
         match call {
             Call::Create { at, body, attrs, held_by, basis } => {
-                self.create(at, body, attrs, *held_by, *basis).map(Some)
+                self.create(at, body, attrs, *held_by, current(basis)).map(Some)
             }
-            Call::Save(save) => self.save(save).map(|()| Some(save.ino)),
+            Call::Save(save) => {
+                self.save(&Save { basis: current(&save.basis), ..save.clone() }).map(|()| Some(save.ino))
+            }
             Call::Release { ino, node } => {
                 self.release(*ino, *node);
                 Ok(None)
             }
             Call::Unlink(at) => self.unlink(at).map(|()| None),
             Call::RemoveDir(at) => self.remove_dir(at).map(|()| None),
-            Call::Rename { from, to, mode, basis } => self.rename(from, to, *mode, *basis).map(Some),
+            Call::Rename { from, to, mode, basis } => self.rename(from, to, *mode, current(basis)).map(Some),
             Call::SetAttrs { ino, changes, atime } => {
                 self.set_attrs(*ino, changes, *atime).map(|()| Some(*ino))
             }

@@ -68,16 +68,18 @@ pub enum Table {
     Host = 22,
     /// Directory → when a tentative move last depended on where it is.
     Crossed = 23,
+    /// (Object, version) of a draft → the ids that it took when the origin changed.
+    Reissued = 24,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Table::*;
         [
             Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
             Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
-            Crossed,
+            Crossed, Reissued,
         ]
     };
 }
