@@ -45,6 +45,8 @@ What went wrong on the way:
   in 1.89. One hop sent a single blob in each round trip. We suspected the pace, but the order of asks was to blame: it
   depended on the order in which a site's lists had arrived, so a follower filled its window with blobs that its relay would
   fetch last. Every site now asks in the order of the file.
+- **A slow peer was taken for a silent one.** A parcel that took over 30 s was dropped when it came, and asked for again, for
+  ever. Review found it. Late blobs are now kept, nothing is asked twice, and such a peer gets longer each time.
 - **A deleted file kept coming.** Up to 16 MiB of asks were already at the sender. They are now cancelled.
 
 ## Known costs

@@ -13,7 +13,7 @@ use hawser_content::{BlobId, Effort, Purpose, Scrub, Space, Store};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::Service;
 use hawser_replica::Command;
-use hawser_tree::{DraftInfo, Need};
+use hawser_tree::{DraftId, Need};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,6 +37,8 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 /// Whoever finds a content in a view has this long to pin it, even if it has left the tree meanwhile.
 const TIME_TO_PIN: Duration = Duration::from_millis(100);
 
+/// Less than this would not bring a pack to be rewritten, or let a chunk be saved.
+const WORTH_WAITING_FOR_BYTES: u64 = 64 << 10;
 const LONGEST_DRAFT: Duration = Duration::from_secs(3);
 const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
 const DISCARDS_PER_COMMAND: usize = 256;
@@ -67,11 +69,40 @@ fn is_pressed(space: &Space) -> bool {
 
 impl Site {
     /// Reclaims what can be. Call it after a [`BytesError::Full`], and then try once more.
+    ///
+    /// The caller may hold a lock that readers need, so this waits no longer than is likely to help.
     pub async fn make_room(&self) {
+        let rounds = async {
+            // A file that has just been deleted keeps its bytes while the delete is a draft. Sealing
+            // that early could split somebody's save by replacement, so this waits for it.
+            let mut deletes = self.view().tree().drafts();
+            deletes.retain(|draft| draft.timed && draft.retired_bytes > 0);
+            self.next_round().await;
+            let bytes = deletes.iter().fold(0, |sum, draft| draft.retired_bytes.saturating_add(sum));
+            if bytes >= WORTH_WAITING_FOR_BYTES
+                && self.content().space().is_ok_and(|space| is_pressed(&space))
+            {
+                self.outlast(deletes.iter().map(|draft| draft.id).collect()).await;
+                self.next_round().await;
+            }
+        };
+        let _ = timeout(MAX_WAIT, rounds).await;
+    }
+
+    async fn next_round(&self) {
         let room = &self.0.keeper.room;
         let (begun, mut ended) = (room.begun.load(Relaxed), room.ended.subscribe());
         room.wanted.notify_one();
-        let _ = timeout(MAX_WAIT, ended.wait_for(|&ended| ended > begun)).await;
+        let _ = ended.wait_for(|&ended| ended > begun).await;
+    }
+
+    async fn outlast(&self, drafts: BTreeSet<DraftId>) {
+        let until = Instant::now() + LONGEST_DRAFT;
+        let is_left =
+            || self.view().tree().drafts().iter().any(|draft| draft.timed && drafts.contains(&draft.id));
+        while is_left() && Instant::now() < until {
+            sleep(TEND_EVERY).await;
+        }
     }
 
     /// Fails unless this node has, or can reclaim, room for a save of `bytes`.
@@ -137,14 +168,7 @@ impl Site {
             let (round, started) = (room.begun.fetch_add(1, Relaxed) + 1, Instant::now());
             last_activity = activity();
             if pressed {
-                let drafts = self.view().tree().drafts();
                 self.relieve().await;
-                if is_wanted
-                    && self.content().space().is_ok_and(|space| is_pressed(&space))
-                    && self.outlast(drafts).await
-                {
-                    self.relieve().await;
-                }
             } else {
                 self.confirmed().await;
                 self.reclaim(Effort::Routine).await;
@@ -153,21 +177,6 @@ impl Site {
             (ended_at, took) = (Instant::now(), started.elapsed());
             self.hand_over_if_pressed().await;
         }
-    }
-
-    /// A file that has just been deleted keeps its bytes while the delete is a draft. Sealing that
-    /// early could split somebody's save by replacement, so this waits. Returns whether any ended.
-    async fn outlast(&self, drafts: Vec<DraftInfo>) -> bool {
-        let left = || {
-            let view = self.view();
-            let now: BTreeSet<_> = view.tree().drafts().iter().map(|draft| draft.id).collect();
-            (drafts.iter().filter(|draft| now.contains(&draft.id)).count(), view.tree().totals().timed_drafts)
-        };
-        let until = Instant::now() + LONGEST_DRAFT;
-        while matches!(left(), (1.., 1..)) && Instant::now() < until {
-            sleep(TEND_EVERY).await;
-        }
-        left().0 < drafts.len()
     }
 
     async fn relieve(&self) {

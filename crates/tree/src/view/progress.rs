@@ -51,6 +51,8 @@ pub struct DraftInfo {
     pub held_saves: Vec<(Ino, Content)>,
     /// It hides a change from another site until it is sealed.
     pub masking: bool,
+    /// The size of the files that it deletes or replaces, which are kept until it is sealed.
+    pub retired_bytes: u64,
 }
 
 impl View<'_> {
@@ -184,11 +186,24 @@ impl View<'_> {
     /// All drafts, oldest first.
     pub fn drafts(&self) -> Vec<DraftInfo> {
         let describe = |(id, draft): (DraftId, Draft)| {
-            let mut info =
-                DraftInfo { id, timed: draft.timer.is_some(), held_saves: Vec::new(), masking: false };
+            let mut info = DraftInfo {
+                id,
+                timed: draft.timer.is_some(),
+                held_saves: Vec::new(),
+                masking: false,
+                retired_bytes: 0,
+            };
             for object in draft.objects {
                 let record = self.record(object);
                 info.masking |= record.is_masking(object);
+                let size = |face: &Face| face.body.bytes_apart().map_or(0, |content| content.size);
+                for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
+                    let earlier =
+                        slot.vacancies.iter().map(|vacancy| &vacancy.face).chain(slot.shown_before());
+                    let gone =
+                        earlier.filter(|face| slot.now.as_ref().is_none_or(|now| now.body != face.body));
+                    info.retired_bytes = info.retired_bytes.saturating_add(gone.map(size).max().unwrap_or(0));
+                }
                 let slots = record.sketch.into_iter().flat_map(|sketch| sketch.slots);
                 let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.saved));
                 let content = |face: Face| (face.ino, face.body.bytes_apart().unwrap_or(Content::EMPTY));

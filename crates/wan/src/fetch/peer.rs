@@ -1,7 +1,9 @@
 //! What has been asked of one peer, and what is waiting to be.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
+
+use hawser_content::BlobId;
 
 use super::class::{ByClass, Class, Order};
 use super::job::Key;
@@ -15,8 +17,10 @@ pub const FILE_WINDOW_BYTES: u64 = 16 << 20;
 /// versions that may yet be superseded.
 const CLASS_WINDOW_BYTES: u64 = 64 << 20;
 
-/// A peer that has answered nothing for this long is passed over until it does.
+/// A peer that has answered nothing for this long is passed over until it does. Each time that it
+/// turns out only to have been slow, it gets twice as long.
 const MAX_SILENCE: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: u32 = 5;
 
 /// A round trip this long means a satellite link.
 const FAR_AWAY: Duration = Duration::from_millis(400);
@@ -29,6 +33,8 @@ pub struct Peer {
     pub is_silent: bool,
     pub heard_at: Duration,
     asked: HashMap<Ticket, (Ask, Class, u64)>,
+    asked_ids: HashSet<BlobId>,
+    doublings: u32,
     load: ByClass<Load>,
     next_ticket: Ticket,
 }
@@ -55,11 +61,16 @@ impl Peer {
         Class::ALL.into_iter().map(|class| self.load[class].bytes).sum()
     }
 
+    pub fn has_been_asked(&self, id: BlobId) -> bool {
+        self.asked_ids.contains(&id)
+    }
+
     /// Notes an ask. They must reach the peer in the order in which they are noted.
     pub fn ask(&mut self, now: Duration, ask: Ask, class: Class, bytes: u64) {
         if self.asked.is_empty() {
             self.heard_at = now;
         }
+        self.asked_ids.insert(ask.id);
         self.asked.insert(self.next_ticket.take(), (ask, class, bytes));
         self.load[class].asks += 1;
         self.load[class].bytes += bytes;
@@ -70,11 +81,15 @@ impl Peer {
         let (ask, class, bytes) = self.asked.remove(&ticket)?;
         self.load[class].asks -= 1;
         self.load[class].bytes -= bytes;
+        self.asked_ids.remove(&ask.id);
+        self.doublings = MAX_DOUBLINGS.min(self.doublings + u32::from(self.is_silent));
         (self.heard_at, self.is_silent) = (now, false);
         Some(ask)
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {
-        !self.is_silent && !self.asked.is_empty() && now >= self.heard_at + MAX_SILENCE
+        !self.is_silent
+            && !self.asked.is_empty()
+            && now >= self.heard_at + MAX_SILENCE * (1 << self.doublings)
     }
 }

@@ -3,13 +3,13 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use hawser_content::{Assembly, Purpose};
+use hawser_content::{Assembly, Blob, Purpose};
 use hawser_model::ObjectId;
 
 use super::{Puller, Wants};
 use crate::fetch::class::{ByClass, Class};
 use crate::fetch::job::{Job, Key, Route, Wanted};
-use crate::fetch::message::Request;
+use crate::fetch::message::{FileTag, Request};
 use crate::fetch::peer::Peer;
 use crate::fetch::sweep::Sweep;
 
@@ -247,6 +247,14 @@ impl Puller {
                 _ => self.intake.repairs.handle_miss(now),
             }
         }
+    }
+
+    /// Stores a blob of a file that is not being fetched just now. If that fails it is asked for again.
+    pub(super) fn keep_for_later(&mut self, file: FileTag, blob: &Blob) {
+        let _ = match self.intake.suspended.values_mut().find(|job| job.file == file) {
+            Some(job) => job.assembly.accept(blob),
+            None => self.store.put(blob, Purpose::Incoming).map(drop),
+        };
     }
 
     /// No peer can supply the job for now.

@@ -27,13 +27,14 @@ impl Puller {
     pub fn handle_answer(&mut self, now: Duration, from: SiteId, ticket: Ticket, answer: Answer) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let was_silent = peer.is_silent;
-        let Some(Ask { id, hint, approach, .. }) = peer.answer(now, ticket) else { return };
+        let Some(ask) = peer.answer(now, ticket) else { return };
+        let (file, Ask { id, hint, approach, .. }) = (ask.file(), ask);
         if was_silent {
             self.handle_unknown_changes();
         }
         let keys = match self.in_flight.entry(id) {
-            Entry::Occupied(flight) if flight.get().0 == from => flight.remove().1,
-            _ => return,
+            Entry::Occupied(flight) if flight.get().0 == from => Some(flight.remove().1),
+            _ => None,
         };
         let outcome = match answer {
             Answer::Stored(blob) => Outcome::Blob(blob.named(id)),
@@ -46,6 +47,15 @@ impl Puller {
                 Outcome::Refer(sites)
             }
             Answer::Refer(_) | Answer::Lack => Outcome::Lack,
+        };
+        // An answer that had been given up on has cost the link as much as any other.
+        let keys = match (keys, &outcome) {
+            (Some(keys), _) => keys,
+            (None, Outcome::Blob(blob)) => match self.by_file.get(&file) {
+                Some(&key) => vec![key],
+                None => return self.keep_for_later(file, blob),
+            },
+            (None, _) => return,
         };
         for key in keys {
             self.apply(now, from, key, &outcome);
@@ -193,6 +203,9 @@ impl Puller {
                     Err(error) => result = Err(error),
                 }
                 let (_, keys) = self.in_flight.entry(id).or_insert_with(|| {
+                    if peer.has_been_asked(id) {
+                        return (site, Vec::new());
+                    }
                     let part_of = Some(job.file).filter(|&file| file != id.into());
                     let (ask, bytes) = (
                         Ask { id, part_of, hint: job.assembly.hint(id), approach },

@@ -195,3 +195,18 @@ fn damage_is_repaired_from_another_site() {
     world.run(2);
     assert!(world.sites[HERE].store.read(content, 0, MIB).unwrap() == bytes);
 }
+
+#[test]
+fn a_link_on_which_each_parcel_takes_minutes_still_delivers_each_blob_once() {
+    let mut world = World::new();
+    let sizes = [10_000, 200_000, MIB];
+    (0..3).for_each(|file| _ = world.save(file, &noise(file, sizes[file as usize])));
+    for _ in 0..40 {
+        world.sites[AUTHOR].rate_bytes = 0;
+        world.run(100);
+        world.sites[AUTHOR].rate_bytes = 1;
+        world.step();
+    }
+    assert_eq!(world.sites[HERE].landed.len(), 3);
+    assert!(world.sites[AUTHOR].sent_bytes < sizes.iter().sum::<usize>() + 5000);
+}
