@@ -217,7 +217,10 @@ impl<'t, 'a> Edit<'t, 'a> {
         for slot in slots {
             let mut face = self.face(*slot).clone();
             // A draft's version goes on through saves, but whoever saw it has not seen another inode.
-            if self.slot(*slot).shown_before().is_some_and(|before| before.seen == face.seen || !in_place) {
+            let before = self.slot(*slot).before.clone();
+            if before != Before::New && !in_place
+                || matches!(before, Before::Shown(sealed) if sealed.seen == face.seen)
+            {
                 face.seen.version = self.tree.header.next_version();
             }
             // Merged files may part again, so each keeps a number; the least is the one shown.
