@@ -86,6 +86,9 @@ struct Campaign {
     /// Where a failed run leaves its history, logs and account, and every run a line in `totals`
     #[arg(long, default_value = "target/check")]
     out: PathBuf,
+    /// Multiplies the limits on waiting, for a machine that cannot give each fleet two cores
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    slowness: u8,
     /// Keep runs that pass too
     #[arg(long)]
     keep: bool,
@@ -108,7 +111,7 @@ fn main() -> Result<ExitCode> {
         Cli::Work { role: None, .. } => play_every_role()?,
         Cli::Survey(post) => client::survey(&post).map(|()| true)?,
         Cli::Verify { records, skew_ms } => {
-            let verdict = judge(&History::load(&records, skew_ms * 1000)?);
+            let verdict = judge(&History::load(&records, skew_ms * 1000)?, 1);
             print!("{verdict}");
             verdict.violations.is_empty()
         }
@@ -160,13 +163,13 @@ impl Campaign {
         let trouble = run.record().err().map(|error| format!("{error:#}"));
         let verdict = match History::load(&[run.dir.join("history")], 0) {
             Err(_) if trouble.is_some() => Default::default(),
-            history => judge(&history?),
+            history => judge(&history?, self.slowness.into()),
         };
 
         let passed = trouble.is_none() && verdict.violations.is_empty();
         let broken: Vec<_> = verdict.broken().iter().map(|promise| format!("{promise:?}")).collect();
         let totals = serde_json::json!({"seed": seed, "passed": passed, "broken": broken, "trouble": trouble,
-            "seconds": self.seconds, "sites": self.sites, "nodes": self.nodes, "counts": verdict.counts});
+            "seconds": self.seconds, "slowness": self.slowness, "sites": self.sites, "nodes": self.nodes, "counts": verdict.counts});
         let mut file = File::options().create(true).append(true).open(self.out.join("totals"))?;
         file.write_all(format!("{totals}\n").as_bytes())?;
 

@@ -59,6 +59,8 @@ impl Survey<'_> {
 
 pub struct Evidence<'a> {
     history: &'a History,
+    /// Multiplies every limit on time.
+    pub slowness: u64,
     /// By [`file_key`].
     pub saves: BTreeMap<&'a str, Vec<Saved<'a>>>,
     pub by_version: HashMap<Version, Saved<'a>>,
@@ -74,9 +76,9 @@ impl Deref for Evidence<'_> {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn new(history: &'a History) -> Self {
+    pub fn new(history: &'a History, slowness: u64) -> Self {
         let mut evidence =
-            Self { history, saves: BTreeMap::new(), by_version: HashMap::new(), surveys: vec![] };
+            Self { history, slowness, saves: BTreeMap::new(), by_version: HashMap::new(), surveys: vec![] };
         for call in &history.calls {
             if let Op::Save(save) = &call.op {
                 evidence.saves.entry(file_key(&save.path)).or_default().push(Saved { call, save });

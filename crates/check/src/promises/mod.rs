@@ -82,9 +82,10 @@ pub struct Verdict {
     start: Micros,
 }
 
-/// Holds a history to every promise.
-pub fn judge(history: &History) -> Verdict {
-    let evidence = Evidence::new(history);
+/// Holds a history to every promise. Limits on time are multiplied by `slowness`, which is 1 unless
+/// the machine had too few cores.
+pub fn judge(history: &History, slowness: u64) -> Verdict {
+    let evidence = Evidence::new(history, slowness);
     let mut verdict = Verdict { start: history.start(), ..Verdict::default() };
     for check in [
         documents::check,

@@ -17,7 +17,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         let calm: Vec<_> =
             apart.filter(|site| is_calm(evidence, cut, site, cut.in_force + LONG_ENOUGH)).collect();
         for (from, to) in calm.iter().flat_map(|from| calm.iter().map(move |to| (from, to))) {
-            if from != to && cut.lifted - cut.in_force >= LONG_ENOUGH {
+            if from != to && cut.lifted - cut.in_force >= LONG_ENOUGH * evidence.slowness {
                 check_sharing(evidence, cut, from, to, verdict);
             }
         }
@@ -64,7 +64,9 @@ fn check_alone(evidence: &Evidence, cut: &Fault, site: &str, verdict: &mut Verdi
         reads(evidence, cut, site).filter(|(read, _)| Area::of(read.op.path()) == Area::Shared)
     {
         let mut own = evidence.saves_of(read.op.path()).iter().map(|saved| saved.call).filter(|save| {
-            save.site() == site && save.acknowledged() && save.start > cut.in_force + DIGESTED
+            save.site() == site
+                && save.acknowledged()
+                && save.start > cut.in_force + DIGESTED * evidence.slowness
         });
         let is_newer = |save: &&Call| shown.site() != site || shown.start < save.start;
         if let Some(save) = own.find(|save| evidence.before(save.end, read.start) && is_newer(save)) {

@@ -70,12 +70,15 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
         Op::Add(..) if Collection::at(path) == Some(Collection::Ledger) && call.failed_with(&[Errno::IO]) => {
             unrecorded || during(|it| it.is_stranded())
         }
-        Op::Save(_) | Op::Add(..) | Op::Move(..) | Op::MakeDir(_) | Op::Link(_) | Op::Mark(_) => {
-            call.failed_with(&[Errno::NOSPC]) && during(|it| it.is_full())
-        }
-        _ => false,
+        _ => call.failed_with(&[Errno::NOSPC]) && lacks_room(evidence, call),
     };
     in_a_race || mount_is_dead || node_is_ending || excused
+}
+
+/// Whether the call needs room, and met a full disk. Reads and deletes need none.
+fn lacks_room(evidence: &Evidence, call: &Call) -> bool {
+    matches!(call.op, Op::Save(_) | Op::Add(..) | Op::Move(..) | Op::MakeDir(_) | Op::Link(_) | Op::Mark(_))
+        && ever(evidence, &call.node, call.start, call.end, |it| it.is_full())
 }
 
 /// Whether the file may have been without its name, in the gap of a save.
@@ -100,7 +103,7 @@ fn check_wait(evidence: &Evidence, call: &Call, end: Micros, verdict: &mut Verdi
             if takes_lock { |it| it.is_degraded() } else { |it| it.is_stranded() },
         )
     });
-    if waited >= LONGEST_CALL && !matches!(call.op, Op::Wait | Op::Survey) {
+    if waited >= LONGEST_CALL * evidence.slowness && !matches!(call.op, Op::Wait | Op::Survey) {
         let claim = format!("a call waited {} s while its node could reach a majority", seconds(waited));
         verdict.accuse(Promise::NoWaiting, claim, &[call]);
     }
@@ -128,7 +131,7 @@ fn check_recovery(evidence: &Evidence, fault: &Fault, end: Micros, verdict: &mut
         })
     };
     let waited = longest_without(evidence, fault.began, fault.over.min(end).max(fault.began), troubled);
-    if waited >= LONGEST_RECOVERY {
+    if waited >= LONGEST_RECOVERY * evidence.slowness {
         let (kind, targets) = (fault.kind, &fault.targets);
         accuse(format!(
             "after {kind:?}, {targets:?} did not serve for {} s with nothing wrong",

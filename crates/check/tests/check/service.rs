@@ -86,3 +86,11 @@ fn an_idle_node_proves_nothing() {
         story.history.calls.retain(|call| !guilty || &*call.node != "ship-3")
     });
 }
+
+#[test]
+fn a_full_disk_is_no_reason_to_wait() {
+    only_if_guilty(NoWaiting, |story, guilty| {
+        story.fault(FullDisk, &["ship-1"], 4.0, 90.0);
+        story.save_own_twice(Pattern::Fsync).end = micros(if guilty { 16.0 } else { 14.0 });
+    });
+}

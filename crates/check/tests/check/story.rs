@@ -132,7 +132,7 @@ impl Story {
                 self.survey(&node);
             }
         }
-        let verdict = judge(&self.history);
+        let verdict = judge(&self.history, 1);
         assert_eq!(verdict.broken(), promises, "\n{verdict}");
     }
 }

@@ -1,0 +1,83 @@
+//! Short runs against real fleets.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::{fs, thread};
+
+use hawser_e2e::{PATIENCE, Site, Topology, fleet, hawser_binary, privileged, sh};
+
+const CHECKER: &str = env!("CARGO_BIN_EXE_hawser-check");
+
+/// Whether the run passed, and what it printed. A run that fails keeps its evidence.
+fn run(hawser: &Path, name: &str, options: &str) -> (bool, String) {
+    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("check").join(name);
+    let mut run = Command::new(CHECKER);
+    run.arg("run").arg("--hawser").arg(hawser).arg("--out").arg(out).args(options.split(' '));
+    let output = run.output().unwrap();
+    (output.status.success(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned())
+}
+
+#[test]
+fn short_seeds_keep_every_promise() {
+    if !privileged() {
+        return;
+    }
+    // Tests share the machine, so these catch a call that hangs but not one that is slow.
+    let roomy = thread::available_parallelism().is_ok_and(|cores| cores.get() >= 16);
+    let size = if roomy { "--sites 4 --jobs 3" } else { "--sites 2" };
+    let options = format!("--seeds 1..3 --seconds 30 --slowness 6 {size}");
+    let (passed, account) = run(&hawser_binary(), "seeds", &options);
+    assert!(passed, "{account}");
+}
+
+#[test]
+fn a_program_that_never_syncs_is_caught() {
+    if !privileged() {
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    sh(
+        &dir,
+        "echo 'int fsync(int f){return 0;} int fdatasync(int f){return 0;}' | cc -xc -shared -o lie.so -",
+    );
+    let (liar, library) = (dir.path().join("hawser"), dir.path().join("lie.so"));
+    let script = format!("#!/bin/sh\nLD_PRELOAD={library:?} exec {:?} \"$@\"\n", hawser_binary());
+    fs::write(&liar, script).unwrap();
+    fs::set_permissions(&liar, PermissionsExt::from_mode(0o755)).unwrap();
+
+    let (passed, account) =
+        run(&liar, "liar", "--seeds 1 --seconds 12 --sites 1 --nodes 1 --faults power-loss");
+    assert!(!passed && account.contains("BROKEN") && account.contains("PowerLoss"), "{account}");
+}
+
+#[test]
+fn clients_started_by_hand_make_a_history_that_can_be_judged() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("ship")]));
+    let (records, hawser) = (tempfile::tempdir().unwrap(), hawser_binary());
+    let at_each = |nodes: &[&str], words: &str| {
+        let start = |node: &&str| {
+            let mut client = Command::new(CHECKER);
+            client.args(words.split(' ')).args(["--node", node]).arg("--mount").arg(lab.mount(node));
+            client
+                .arg("--record")
+                .arg(records.path().join(node))
+                .arg("--hawser")
+                .arg(&hawser)
+                .spawn()
+                .unwrap()
+        };
+        let clients: Vec<Child> = nodes.iter().map(start).collect();
+        clients.into_iter().for_each(|mut client| assert!(client.wait().unwrap().success()));
+        lab.settle(PATIENCE).unwrap();
+    };
+    at_each(&["shore-1"], "prepare --site shore=1 --site ship=1");
+    at_each(&["shore-1", "ship-1"], "work --seconds 10");
+    at_each(&["shore-1", "ship-1"], "survey");
+
+    let verdict = Command::new(CHECKER).arg("verify").arg(records.path()).output().unwrap();
+    assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stdout));
+}
