@@ -1,0 +1,90 @@
+# The promise checker
+
+## The problem
+
+The simulator and the fleet tests were written by people who knew the code, so they test what those people thought of. The
+checker was written from the brief, the design and the user documents alone. [docs/promises.md](../docs/promises.md) says what
+it checks.
+
+## The design
+
+**Record, then judge.** Clients write each call down before they make it, and judge nothing. So a history can be merged from
+several machines, judged again by a better checker, or invented. Every check has a pair of invented histories that differ in one
+detail, of which one must pass and the other must break just that promise.
+
+**No search for a linear order.** The general way to check a history is to search for an order that explains it. That needs a
+model of merging, which would repeat the implementation's own reasoning, and across sites there is no such order to find.
+Instead the workload is laid out so that the answer is plain. Every version names itself and carries its checksum. A document
+that one site writes is a register. A document that all sites edit has one editor at each site, which says what version it had
+seen, so the final tree must hold exactly the leaves of that family tree. Only in the part where everything is moved and deleted
+does the checker fall back on the weaker "could have seen it".
+
+**`committed` is checked against the primary.** An answer counts only between two reads of the same version. From then on the
+primary must show that version or a later one. Large files on slow links keep entry and bytes apart for seconds.
+
+**Power loss.** Halting the file system drops unsynced writes, but a node that answers just before it syncs would be caught only
+if the cut fell within that millisecond. So the lab holds up syncs first. A node whose `fsync` does nothing lost the whole tree in
+its first run, and a test in `make test` repeats that trial.
+
+**Each seed leaves out some kinds of fault** and has its own pace, so that a frequent fault does not always hide a rare one.
+
+## The bugs that it found
+
+My guess was that the faults would find them. Most needed none: only editors at four sites saving over each other while bytes
+were still in flight, which the design's own model had left out.
+
+| What was seen | Cause | Fix |
+|---|---|---|
+| A file with one writer vanished at other sites during a Word or Excel save | `hawser wait` sealed drafts, which cut a save by replacement in two | 0fa6e01 |
+| Two sites at one CSN, with nothing tentative, had different digests | Status did not count drafts as tentative | c255896 |
+| A shared document had no name, in 34 reads of the first 20 s | A stale save moved the other version aside at once, before its own bytes arrived | a055924 |
+| It still had none, and replaced versions stayed on as conflict copies | Two sites each moved the other's version off the name. A save now claims the name, and nothing moves. | f822fca |
+| A committed version became tentative | Seen only while those moves were held back for their bytes | f822fca |
+| **A save was lost**: a stale editor overwrote a version that it had not opened | Staleness was skipped when the current version was this site's, though on another fork; and a save that took its name back ignored its basis | 1d45b3e |
+| A save through an old handle took a conflict copy's name | An open used the file's current name, not the one that was looked up | 1d45b3e |
+| **A leader hung for good**, 1 s after a follower came back | It borrowed the applier's progress twice, with a writer waiting in between | 4d9b7c8 |
+| A wiped node did not vote for 65 s | It waited for the dead member that it replaced to say that it lacked some bytes too | bb687b5 |
+| **One node returned torn bytes for good** after a refused write | The kernel caches a write before it asks, and keeps it when refused | cef3a16 |
+| A version that its own author had replaced stayed on as a copy, in about one seed of four | A change of leader gave a draft new ids, so the editor's basis was unknown. I had guessed at pinning. | f7570db |
+| On a full disk, saves took 10 to 16 s, and reads of one file 11 s | Every round of reclaiming waited for drafts that never end, and the reads queued behind the writer | ffca1a8 |
+
+One is **open**. In seed 38, at 1971e64, a wiped node was rejoining when the leader's disk was filled for 4 s. Saves on the third
+node then hung for 110 s, until the run was ended, and the new node never came to vote. I had cut that run short to try a newer
+build, and found this only when I later judged its history. It has not been seen again, but its cause is not known.
+
+## Where the checker was wrong
+
+| Mistake | Change |
+|---|---|
+| A slow save whose last step failed was taken to have had no effect | It counts as come apart, like any other slow save |
+| SIGTERM reached a node in the moment after `exec`, and was called an unclean stop | The node first has up to 5 s to install its handler |
+| Flipped bytes often fell in files of zeroes | Only bytes in use are chosen |
+| All nodes of a site had to show another site's version in the same instant | They may differ by the 0.3 s that `semantics.md` states. No run had failed for this. A save that has returned gets no such allowance. |
+
+When three seeds failed with saves of 10 to 12 s on a full disk, I allowed such saves the minute that `content.md` states for
+reclaiming. A review found that to be a loosened limit, since the minute is meant for huge trees and the cause was unknown. It
+is 10 s again, and the waits turned out to be a bug. The 13 passes at c561979 had the minute, so they prove less.
+
+The limit of 10 s on a call depends on the machine. At load averages of 200 to 330 on 32 cores, four runs broke it with calls
+that were slow in every step. They count as failures, and the limit stayed. Only the short seeds of `make test` have more time.
+
+## Totals
+
+All on one shared and very busy machine. Most runs lasted 2 minutes, and the first ones 20 to 90 s.
+
+| Build | Seeds | Passed | Saves | Faults | Why the others failed |
+|---|---|---|---|---|---|
+| Up to 1971e64 | 28 | 0 | 106,597 | 673 | Shared documents, in every seed |
+| c2cb75e | 8 | 3 | 29,214 | 188 | Stale editors |
+| 9ff2de9 | 6 | 6 | 31,339 | 222 | |
+| cef3a16 | 6 | 1 | 25,205 | 237 | 3 waits on a full disk, 1 starved, 1 needless copy |
+| c561979 | 20 | 13 | 102,590 | 718 | 6 needless copies, 1 starved |
+| 89a2569 | 4 | 0 | 20,902 | 233 | Waits on a full disk |
+| Short seeds, at cef3a16 and 89a2569 | 6 | 4 | 6,916 | 58 | 2 starved, one with a wait on a full disk too |
+| **All** | **78** | **27** | **322,763** | **2,329** | |
+
+They made 1,670,345 reads, and the faults include 213 power cuts. Another 24 runs were cut short for a newer build and are not
+counted. Their histories show the open bug above, and three more waits of 10 to 15 s.
+
+Some checks are thinly exercised. Two sites were left in peace without the primary for 25 s only twice in those runs, so
+`SharingWithoutPrimary` rests on four comparisons. [Planted bugs](planted-bugs.md) have their own entry.
