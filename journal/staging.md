@@ -47,7 +47,9 @@ old bytes. We therefore count a drop only when the handle that asked for it come
   still held, with no handle left to release it. Merges and conflicts can both part a hold from its number; I did not find out
   which did here. Rather than trust that every such path is closed, each node now checks its holds against its handles every 2 s.
   At first that left out files that were only created, and 1 run in 20 stuck on one: new, empty and so likely to merge. A handle took
-  over the number of whatever its file had merged with; it now keeps its own.
+  over the number of whatever its file had merged with; it now keeps its own. 66 runs in a row have passed since.
+- **Not explained:** before that last change, some of those runs put saves in `Recovered/` within seconds, though the site cannot have
+  forgotten anything by then. No bytes were lost. I suspect merging again, and have not looked for it since.
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 
