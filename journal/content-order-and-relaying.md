@@ -8,7 +8,7 @@ To fill a long link the receiver must ask megabytes ahead, and at 2 Mbit/s that 
 sender, by class, and asking far ahead delays nothing.
 
 Telling a fresh save from a backlog needs no clock: the newest announcements get a small class of their own. The tail of a
-backlog passes through it too, but that drains in seconds.
+backlog passes through it too.
 
 ## Choosing well was not enough
 
@@ -28,6 +28,18 @@ a queue that overflowed; we did not confirm that. TCP is now only the fallback w
 
 The request lane always goes first, so small saves at 1.5 times the link's rate then starved a 5 MB file for all of the
 300 s that `hawser-bench urgency` waits. Now they may get only 128 KiB ahead of the content lane, and the file took 88 s.
+
+One good run had hidden a worse fault. These are ten, ten and eight runs behind files of 200 KB, as p95 at the vessel:
+
+| | Within 5 s | The others |
+|---|---|---|
+| Files of up to 256 KiB take the request lane | 5 | 9.5, 10, 19, over 120, over 120 s |
+| Only those of up to 32 KiB | 5 | 6.7, 8.0, 10, 11, 25 s |
+| And 128 KiB may always go in 2 s | 8 | none |
+
+The tail of the backlog does not drain in seconds: it held the lane for 50, and saves that could not get a place joined the
+backlog. The shorter stalls went with the last change, so we put them down to the bound against starvation, which made a
+trickle of saves wait for a slow content lane. Only the benchmark shows that part; no test does.
 
 ## Relaying by referral
 

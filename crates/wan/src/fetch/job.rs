@@ -11,6 +11,9 @@ use super::class::Class;
 use super::message::{Approach, FileTag};
 use super::peer::Peer;
 
+/// A lane full of these crosses 2 Mbit/s in two seconds.
+const MAX_EXPRESS_FILE_BYTES: u64 = 32 << 10;
+
 /// A version whose bytes this site lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wanted {
@@ -30,6 +33,15 @@ impl Wanted {
 
     pub fn class(&self) -> Class {
         Class::of(self.content.size)
+    }
+
+    /// The class whose fast lane it may take. The end of a backlog takes that lane too, and must not
+    /// hold the express one for long, so only the smallest files go there.
+    pub fn fresh_class(&self) -> Class {
+        match self.class() {
+            Class::Small if self.content.size > MAX_EXPRESS_FILE_BYTES => Class::Medium,
+            class => class,
+        }
     }
 }
 

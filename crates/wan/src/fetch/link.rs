@@ -41,6 +41,10 @@ const PINGS: usize = 3;
 /// lane, so without a bound a flood of small saves would starve all other content, and the log.
 const MAX_EXPRESS_LEAD_BYTES: usize = 128 << 10;
 
+/// That much may always go in this time. A trickle of saves must not wait for a bulk lane that has
+/// only a small share of a slow link.
+const EXPRESS_LEAD_EVERY: Duration = Duration::from_secs(2);
+
 type Ended = Result<Infallible, FetchError>;
 
 struct Link<'a> {
@@ -179,13 +183,16 @@ impl Link<'_> {
         let queued = if way == Way::Express { &self.express_queued } else { &self.bulk_queued };
         let store = self.shared.site.content().clone();
         let mut supplier = Supplier { peer: self.id.peer, store, parceller: Parceller::new(way) };
+        let mut gave_way = Instant::now();
         loop {
             let rested = Instant::now();
             while self.queue.lock().is_empty(way) {
                 queued.notified().await;
             }
             if way == Way::Express && self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
-                self.bulk.ready().await?;
+                let patience = EXPRESS_LEAD_EVERY.saturating_sub(gave_way.elapsed());
+                let _ = tokio::time::timeout(patience, self.bulk.ready()).await;
+                gave_way = Instant::now();
                 self.express_lead_bytes.store(0, Relaxed);
             }
             let (slot, started) = (lane.ready().await?, Instant::now());

@@ -133,7 +133,7 @@ impl Puller {
 
     fn line_up(&mut self, now: Duration, wanted: Wanted) {
         if wanted.class().fast_lane().is_some() {
-            self.intake.fresh[wanted.class()].push_back((now, wanted.seen.object));
+            self.intake.fresh[wanted.fresh_class()].push_back((now, wanted.seen.object));
         } else {
             self.join_backlog(now, wanted);
         }
@@ -142,7 +142,7 @@ impl Puller {
     /// Only the order of arrival tells a fresh save from the end of a backlog, so the newest goes first.
     fn admit_fresh(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
         let Some((fast, backlog)) = class.fast_lane() else { return };
-        let of_class = |object| wants.of(object).into_iter().filter(|wanted| wanted.class() == class);
+        let of_class = |object| wants.of(object).into_iter().filter(|wanted| wanted.fresh_class() == class);
         while self.has_room(fast)
             && let Some((_, object)) = self.intake.fresh[class].pop_back()
         {

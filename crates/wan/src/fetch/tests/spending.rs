@@ -63,6 +63,17 @@ fn a_fresh_save_passes_a_backlog_of_its_own_size() {
 }
 
 #[test]
+fn the_end_of_a_backlog_does_not_push_fresh_saves_into_it() {
+    let mut world = World::new();
+    world.sites[AUTHOR].rate_bytes = 20_000;
+    (1..100).for_each(|file| _ = world.save(file, &noise(file, 200_000)));
+    world.run(3);
+    let fresh: Vec<_> = (100..110).map(|file| world.save(file, &noise(file, 20_000))).collect();
+    world.run(15);
+    assert!(fresh.iter().all(|save| world.sites[HERE].landed.contains(save)));
+}
+
+#[test]
 fn a_small_edit_of_a_large_file_passes_a_new_one() {
     let mut world = World::new();
     let mut bytes = noise(1, 17 * MIB);
