@@ -236,3 +236,23 @@ fn a_file_given_up_for_space_comes_back_from_the_vessel_that_moved_it() {
     assert!(fs::read(shore.join("same-moved")).unwrap() == numbered(1000));
     assert!(fs::read(shore.join("edited-moved")).unwrap() == numbered(1001));
 }
+
+#[test]
+fn a_save_that_waits_on_a_full_node_and_a_dead_one_ends_once_there_is_room() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let leader = lab.leader("skarv").unwrap();
+    let others: Vec<String> = lab.nodes("skarv").into_iter().filter(|node| *node != leader).collect();
+    lab.kill(&others[0]).unwrap();
+    fill_from_outside(&lab, &others[1]);
+    let path = lab.mount(&leader).join("0");
+    let saver = std::thread::spawn(move || hawser_e2e::with_own_descriptors(|| save(&path, &numbered(0))));
+    // Long enough for the full node to refuse the bytes.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    fs::remove_file(lab.disk_dir(&others[1]).join("filler")).unwrap();
+    eventually("the save", || saver.is_finished());
+    saver.join().unwrap().unwrap();
+    assert_intact(&lab.mount(&others[1]), 0..1);
+}

@@ -1,6 +1,7 @@
 //! Making bytes durable on a majority.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -16,6 +17,8 @@ use crate::{Site, address_of, or_wait};
 
 /// A save sends this much unasked. Neighbours pull the rest, at their own pace.
 const OFFERED_BYTES: usize = 1 << 20;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 const CONTENTS_PER_REQUEST: usize = 4096;
 
@@ -56,6 +59,16 @@ impl Site {
         self.ready().await;
         let request =
             Bytes::from(codec::encode(&Keep::Whole { contents: contents.to_vec(), purpose, offered }));
+        let ask = |node: NodeAddr, after: Duration| {
+            let request = &request;
+            async move {
+                if !after.is_zero() {
+                    tokio::time::sleep(after).await;
+                }
+                let reply = self.until_answered(&node, contents, purpose, request).await;
+                (node, reply)
+            }
+        };
         let mut group = self.0.log.group();
         let (mut asked, mut replies) = (HashSet::new(), FuturesUnordered::new());
         let (mut holders, mut refusals) = (Vec::new(), Vec::<(NodeId, BytesError)>::new());
@@ -72,14 +85,21 @@ impl Site {
                     return Err(error);
                 }
                 for node in group.nodes.iter().filter(|node| asked.insert(node.member.id)) {
-                    replies.push(self.until_answered(address_of(node), contents, purpose, &request));
+                    replies.push(ask(address_of(node), Duration::ZERO));
                 }
             }
             tokio::select! {
-                Some((node, reply)) = replies.next() => match reply {
-                    Ok(()) => holders.push(node),
-                    Err(error) => refusals.push((node, error)),
-                },
+                Some((node, reply)) = replies.next() => {
+                    refusals.retain(|(earlier, _)| *earlier != node.id);
+                    match reply {
+                        Ok(()) => holders.push(node.id),
+                        // The nodes that are left may be dead, so one that was full must be asked again.
+                        Err(error) => {
+                            refusals.push((node.id, error));
+                            replies.push(ask(node, ASK_AGAIN_AFTER));
+                        }
+                    }
+                }
                 changed = group.changed() => or_wait(changed).await,
             }
         }
@@ -87,21 +107,21 @@ impl Site {
 
     async fn until_answered(
         &self,
-        node: NodeAddr,
+        node: &NodeAddr,
         contents: &[Content],
         purpose: Purpose,
         request: &Bytes,
-    ) -> (NodeId, Result<(), BytesError>) {
+    ) -> Result<(), BytesError> {
         loop {
             let reply = if node.id == self.node() {
                 let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
                 Some(self.pull_durably(goals, Vec::new(), None).await.map(drop))
             } else {
-                self.ask(&node, Service::Site, request.clone()).await
+                self.ask(node, Service::Site, request.clone()).await
             };
             match reply {
-                Some(Ok(())) => return (node.id, Ok(())),
-                Some(Err(trouble)) if let Some(error) = trouble.verdict() => return (node.id, Err(error)),
+                Some(Ok(())) => return Ok(()),
+                Some(Err(trouble)) if let Some(error) = trouble.verdict() => return Err(error),
                 Some(Err(_)) | None => tokio::time::sleep(RETRY).await,
             }
         }
