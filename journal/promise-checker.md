@@ -47,10 +47,11 @@ were still in flight, which the design's own model had left out.
 | **One node returned torn bytes for good** after a refused write | The kernel caches a write before it asks, and keeps it when refused | cef3a16 |
 | A version that its own author had replaced stayed on as a copy, in about one seed of four | A change of leader gave a draft new ids, so the editor's basis was unknown. I had guessed at pinning. | f7570db |
 | On a full disk, saves took 10 to 16 s, and reads of one file 11 s | Every round of reclaiming waited for drafts that never end, and the reads queued behind the writer | ffca1a8 |
+| **Saves hung for good** when one node was dead and another's disk filled for 4 s. I had cut that run short for a newer build, and saw this only on judging its history later. | A node that had been full was never asked again | f48127a |
 
-One is **open**. In seed 38, at 1971e64, a wiped node was rejoining when the leader's disk was filled for 4 s. Saves on the third
-node then hung for 110 s, until the run was ended, and the new node never came to vote. I had cut that run short to try a newer
-build, and found this only when I later judged its history. It has not been seen again, but its cause is not known.
+One is **open**, from seed 2009 at f48127a, with a majority of a site's disks full. A rewrite was refused and its file closed, yet
+a new open still read the refused bytes. They were then dropped under that handle. Ranges written through it were refused too, but
+were saved once there was room, and another site read the mixture. No acknowledged save was lost.
 
 ## Where the checker was wrong
 
@@ -84,7 +85,20 @@ All on one shared and very busy machine. Most runs lasted 2 minutes, and the fir
 | **All** | **78** | **27** | **322,763** | **2,329** | |
 
 They made 1,670,345 reads, and the faults include 213 power cuts. Another 24 runs were cut short for a newer build and are not
-counted. Their histories show the open bug above, and three more waits of 10 to 15 s.
+counted. Their histories show the hung saves above, and three more waits of 10 to 15 s.
 
 Some checks are thinly exercised. Two sites were left in peace without the primary for 25 s only twice in those runs, so
 `SharingWithoutPrimary` rests on four comparisons. [Planted bugs](planted-bugs.md) have their own entry.
+
+## The campaign of 50 seeds
+
+**Fifty consecutive seeds have not passed yet.** These runs are in addition to those above, ten fleets at a time.
+
+| Build | Seeds | Passed | Saves | Faults | Why the others failed |
+|---|---|---|---|---|---|
+| 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | Two saves of 10 and 12 s, at a load average of 300 to 420 |
+| f48127a, from seed 2001, so far | 20 | 18 | 127,112 | 743 | 2009: the open bug. 2011: see below. |
+
+Seed 2011 ended with a `Recovered/` directory, which the checker takes for a bookkeeping file. A node had been cut off for 10 s in
+the middle of making a new file, and `semantics.md` allows the directory then. So the checker is probably too strict there, but
+it does not look inside `Recovered/`, and that is unconfirmed.
