@@ -48,6 +48,8 @@ pub(crate) struct State {
     pub holders: Vec<HandleId>,
     /// Handles whose writes were thrown away, and the error that their writes and saves now get.
     pub abandoned: HashMap<HandleId, Errno>,
+    /// How often unsaved writes have been thrown away.
+    pub discards: u64,
     pub pages: PageCache,
 }
 
@@ -106,6 +108,7 @@ impl OpenFile {
             unsaved: None,
             holders: Vec::new(),
             abandoned: HashMap::new(),
+            discards: 0,
             pages,
         };
         Self {
@@ -181,6 +184,7 @@ impl State {
     pub fn abandon_writes(&mut self, reason: Errno) {
         if let Some(unsaved) = self.unsaved.take() {
             self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
+            self.discards += 1;
             self.pages.changes += 1;
         }
     }

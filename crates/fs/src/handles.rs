@@ -80,6 +80,8 @@ pub(crate) struct Handle {
     basis: Mutex<Option<Seen>>,
     /// The kernel was last told through this handle to drop its pages after this many changes.
     pub dropping_pages: AtomicU64,
+    /// The file's [`State::discards`] when this handle last knew what is in it.
+    discards: AtomicU64,
 }
 
 /// Handles by id. Each is a descriptor in some process, so the kernel bounds their number.
@@ -171,6 +173,7 @@ impl FileSystem {
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
             dropping_pages: state.pages.changes.into(),
+            discards: state.discards.into(),
         };
         self.0.handles.add(handle).1
     }
@@ -228,6 +231,15 @@ impl FileSystem {
         let mut state = file.state.lock().await;
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
+        }
+        // It may have read writes that were then thrown away, and would be patching bytes that are not there.
+        match edit {
+            Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),
+            Edit::Append(_) => {}
+            _ if handle.access.read && handle.discards.load(Ordering::Relaxed) != state.discards => {
+                return Err(Errno::IO);
+            }
+            _ => {}
         }
         if edit.reach(state.size()) > MAX_FILE_BYTES {
             return Err(Errno::FBIG);

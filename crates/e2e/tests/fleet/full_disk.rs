@@ -256,3 +256,30 @@ fn a_save_that_waits_on_a_full_node_and_a_dead_one_ends_once_there_is_room() {
     saver.join().unwrap().unwrap();
     assert_intact(&lab.mount(&others[1]), 0..1);
 }
+
+#[test]
+fn a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead() {
+    use std::os::unix::fs::FileExt;
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let path = lab.mount("skarv-1").join("plan");
+    save(&path, b"old old").unwrap();
+    hawser_e2e::with_own_descriptors(|| {
+        ["skarv-2", "skarv-3"].iter().for_each(|node| fill_from_outside(&lab, node));
+        let mut refused = File::create(&path).unwrap();
+        refused.write_all(&numbered(0)).unwrap();
+        assert_full(refused.sync_all());
+        let patcher = File::options().read(true).write(true).open(&path).unwrap();
+        assert!(fs::read(&path).unwrap() == numbered(0));
+        drop(refused);
+        eventually("the refused writes to go", || fs::read(&path).unwrap() == b"old old");
+        ["skarv-2", "skarv-3"]
+            .iter()
+            .for_each(|node| fs::remove_file(lab.disk_dir(node).join("filler")).unwrap());
+        assert!(patcher.write_all_at(b"patch", 1000).is_err());
+    });
+    converge(&lab);
+    assert_eq!(fs::read(&path).unwrap(), b"old old");
+}
