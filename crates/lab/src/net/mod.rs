@@ -71,7 +71,8 @@ impl Network {
     pub fn connect(&self, launcher: &Launcher) -> Result<()> {
         let mut switches = String::new();
         for site in self.machines.iter().map(|machine| machine.site).collect::<BTreeSet<_>>() {
-            switches += &format!("link add site{site} up type bridge\n");
+            // A bridge that snoops sends IGMP reports of its own, which would show in the nodes' counters.
+            switches += &format!("link add site{site} up type bridge mcast_snooping 0\n");
         }
         for (port, Machine { namespace, site, .. }) in self.machines.iter().enumerate() {
             let peer = format!("peer name lan0 netns {}", namespace.path().display());
