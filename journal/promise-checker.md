@@ -49,9 +49,10 @@ were still in flight, which the design's own model had left out.
 | On a full disk, saves took 10 to 16 s, and reads of one file 11 s | Every round of reclaiming waited for drafts that never end, and the reads queued behind the writer | ffca1a8 |
 | **Saves hung for good** when one node was dead and another's disk filled for 4 s. I had cut that run short for a newer build, and saw this only on judging its history later. | A node that had been full was never asked again | f48127a |
 
-One is **open**, from seed 2009 at f48127a, with a majority of a site's disks full. A rewrite was refused and its file closed, yet
+The last came from seed 2009 at f48127a, with a majority of a site's disks full. A rewrite was refused and its file closed, yet
 a new open still read the refused bytes. They were then dropped under that handle. Ranges written through it were refused too, but
-were saved once there was room, and another site read the mixture. No acknowledged save was lost.
+were saved once there was room, and another site read the mixture. No acknowledged save was lost. Such a handle now gets `EIO`
+(714b370).
 
 ## Where the checker was wrong
 
@@ -97,7 +98,10 @@ Some checks are thinly exercised. Two sites were left in peace without the prima
 | Build | Seeds | Passed | Saves | Faults | Why the others failed |
 |---|---|---|---|---|---|
 | 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | Two saves of 10 and 12 s, at a load average of 300 to 420 |
-| f48127a, from seed 2001, so far | 20 | 18 | 127,112 | 743 | 2009: the open bug. 2011: see below. |
+| f48127a, from seed 2001 | 20 | 18 | 127,112 | 743 | 2009: the mixture above. 2011: see below. |
+
+Both were stopped for a fix. In seed 1008 all four sites stalled at once, which only the machine can explain. In 1010 the disks were
+full, and rounds of reclaiming took 5 s each, of which a call can wait for two. That is a weakness of ours, and is not fixed.
 
 Seed 2011 ended with a `Recovered/` directory, which the checker takes for a bookkeeping file. A node had been cut off for 10 s in
 the middle of making a new file, and `semantics.md` allows the directory then. So the checker is probably too strict there, but

@@ -37,7 +37,7 @@ On 32 cores that were shared and busy (load 45 to 220), so the times say little.
 | 30,000 | 9 | |
 | 100,000 | 1 | seeds 0 to 99,999, in 475 s |
 
-That is 224,800 runs and 320 failures. The last failure, seed 53966, was still open when this table was made. A stale
+That is 224,800 runs and 320 failures. In the last failure, seed 53966, a stale
 editor's rename takes the place of its own copy while another process at the site has that copy open. That process's
 next save then overwrites the editor's, where POSIX would send it nowhere.
 
@@ -47,6 +47,22 @@ move in place keeps a deleted directory 837; delete keeps an edited file 876; mo
 create revives deleted parents 1,059; delete keeps a moved thing 1,171; move skipped: moved elsewhere 1,209; move pins a
 copy 1,605; delete already done 1,904; set attributes 2,114; write follows its version to a fork 2,586; write forks
 3,209; move 7,122; delete 9,080; write 9,240; stored 11,054; create 27,292.
+
+## Runs after saves came to claim their names
+
+That change ([claims.md](claims.md)) and the fixes that followed it brought new failures, nearly all in drafts.
+
+| Seeds | Failed | Cause |
+|---|---|---|
+| 748 | 1 | The digest left out whose name a copy bears |
+| 100,000 | 12 | A stale editor moved aside a file that was still open (9), or published it half-written; a draft's version id passed to another inode; one was the checker's, which took a held state from a file that it had merged with |
+| 55,000 | 3 | One of those again; a restored draft kept an id that the lost future had committed; a missing event |
+| 1,321 | 1 | Our first try at holding back less than a whole object |
+| about 95,000 | 1 | A draft kept an id of the previous origin |
+
+A review also found that the check of a site's own saves excused too much. Made stricter, it showed a save out of sight behind a
+name that waited for a fork. That is fixed. One weakness of the checks remains: in seed 31892 an overwritten version stays as a
+needless copy, and passes because its bytes were saved twice.
 
 ## Bugs in the tree and the replica
 
@@ -80,7 +96,7 @@ leaves out conflict names. Equal trees need equal digests only when the logs are
 
 ## Breaking each rule on purpose
 
-`scripts/break-rules`, on 3,000 seeds. All 38 breaks were caught. Seeds run in parallel, so the one named is the first
+`scripts/break-rules`, on 3,000 seeds, at e57b4c5. All 38 breaks were caught. Seeds run in parallel, so the one named is the first
 to finish failing. The reference nearly always objects before the end of a history, so this trial says little about the
 checks that run only then.
 
