@@ -48,6 +48,9 @@ struct Work {
 enum Layer {
     Committed,
     Shown,
+    /// The shown state, in a fold of one directory. Another that has tentative moves cannot be read:
+    /// its place at that point is not known, and its present one may even be part of a cycle.
+    Alone,
 }
 
 /// What applying an operation came to.
@@ -76,7 +79,7 @@ impl Replay {
             if work.stale {
                 self.note_stale(id);
             } else {
-                self.redo(tree, op, &context);
+                self.redo(tree, Layer::Shown, op, &context);
             }
         }
     }
@@ -143,13 +146,14 @@ impl Replay {
         let (moved, unmoved): (Vec<_>, Vec<_>) =
             stale.map(|(id, _)| *id).partition(|id| self.work[id].has_moves());
         for id in unmoved {
-            self.fold(tree, &[id]);
+            self.fold(tree, &[id], Layer::Shown);
         }
         // Most moved directories have nothing to do with each other, which shows as they are folded.
-        let apart = !self.moves.disturbs_others(tree) && moved.iter().all(|id| self.fold(tree, &[*id]));
+        let apart =
+            !self.moves.disturbs_others(tree) && moved.iter().all(|id| self.fold(tree, &[*id], Layer::Alone));
         if !apart {
             let all = self.moves.directories(tree);
-            self.fold(tree, &all);
+            self.fold(tree, &all, Layer::Shown);
         }
 
         let Self { work, moves } = std::mem::take(self);
@@ -166,9 +170,9 @@ impl Replay {
         }
     }
 
-    /// Rolls `objects`, which are sorted, back to their bases, and redoes their tentative operations in
-    /// one order. Gives up if one of those reads a directory that has moves of its own and is not among them.
-    fn fold(&mut self, tree: &mut Tree, objects: &[ObjectId]) -> bool {
+    /// Rolls `objects` back to their bases, and redoes their tentative operations in one order.
+    /// Returns whether all could be redone.
+    fn fold(&mut self, tree: &mut Tree, objects: &[ObjectId], layer: Layer) -> bool {
         let mut pending: Vec<(Op, Context)> = Vec::new();
         for &id in objects {
             let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
@@ -177,22 +181,16 @@ impl Replay {
             pending.extend(base.queue.read::<(Op, Context)>(tree.rows(), Line::Object(id)));
         }
         pending.sort_by_key(|(_, context)| Rank::of(context));
-        pending.iter().all(|(op, context)| {
-            let walked = self.redo(tree, op, context);
-            walked
-                .iter()
-                .all(|id| objects.binary_search(id).is_ok() || !self.inspect(tree, *id, Work::has_moves))
-        })
+        pending.iter().all(|(op, context)| self.redo(tree, layer, op, context))
     }
 
-    /// Applies a tentative operation on top, and returns the directories whose places it read.
-    fn redo(&mut self, tree: &mut Tree, op: &Op, context: &Context) -> Vec<ObjectId> {
-        // All that it names sorts before it, so it can fail only in a fold that is then given up.
-        let Ok(step) = self.apply(tree, Layer::Shown, op, context) else { return Vec::new() };
+    /// Applies a tentative operation on top. All that it names sorts before it, so only [`Layer::Alone`] can fail.
+    fn redo(&mut self, tree: &mut Tree, layer: Layer, op: &Op, context: &Context) -> bool {
+        let Ok(step) = self.apply(tree, layer, op, context) else { return false };
         let base = self.work.get_mut(&op.seen.object).and_then(|work| work.base.as_mut());
         base.expect("it has a tentative operation").note(op, &step);
         self.moves.cross(tree, &step.walked);
-        step.walked
+        true
     }
 
     fn apply(
@@ -242,6 +240,9 @@ impl Work {
     }
 
     fn parent(&self, layer: Layer) -> Option<ObjectId> {
+        if layer == Layer::Alone && self.has_moves() {
+            return None;
+        }
         let base = self.base.as_ref().filter(|_| layer == Layer::Committed);
         base.map_or(&self.shown, |base| &base.object).as_ref().map(|object| object.trunk().place.parent)
     }
