@@ -51,6 +51,8 @@ fn without_a_majority_calls_wait_until_a_signal_and_an_interrupted_close_still_s
         sh(outside.path(), "kill -KILL $(cat pid)");
         assert_eq!(writer.join().unwrap(), "137\n");
     });
+    // Until its lease of 0.3 s runs out, a node may still read: nobody else can change anything yet.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     // 124 means that the call was still waiting when the signal came, and that the program then ended.
     let calls = format!(
         r#"for call in cat rm 'truncate -s 0'; do timeout 1 $call '{}/kept' || echo $?; done"#,
