@@ -149,10 +149,6 @@ fn random_calls_on_all_nodes_at_once_fail_only_as_they_could_on_a_local_disk() {
         let steps = (index * CALLS..(index + 1) * CALLS).map(|seed| subject.step(seed));
         let strange = steps.filter_map(|(call, result)| Some((call, result.err()?)));
         let strange = strange.filter(|(_, errno)| !errno.is_some_and(|errno| EXPLICABLE.contains(&errno)));
-        // See `docs/semantics.md`: these can lose the same race twice.
-        let may_be_stale =
-            |call: &str| ["chmod", "open", "write whole"].iter().any(|name| call.starts_with(name));
-        let strange = strange.filter(|(call, errno)| !(*errno == Some(libc::ESTALE) && may_be_stale(call)));
         strange.map(|(call, errno)| format!("{node}: {call}: {errno:?}")).collect::<Vec<_>>()
     };
     let strange: Vec<String> = std::thread::scope(|scope| {
