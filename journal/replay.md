@@ -40,7 +40,8 @@ were quadratic: each batch folded the same long queue again.
 - **Crossed directories.** A move marks the directories whose places it read. A commit that moves any other directory
   concerns that one alone.
 
-The simulator holds both equal to the naive reference.
+The simulator holds both equal to the naive reference. It found that the second, as first written, could loop for ever: it
+looked for ancestors with moves of their own only after walking through them.
 
 ## What is left
 

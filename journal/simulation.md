@@ -59,6 +59,13 @@ That change ([claims.md](claims.md)) and the fixes that followed it brought new 
 | 55,000 | 3 | One of those again; a restored draft kept an id that the lost future had committed; a missing event |
 | 1,321 | 1 | Our first try at holding back less than a whole object |
 | about 95,000 | 1 | A draft kept an id of the previous origin |
+| 40,000, and a third stretch that never ended | 1 | Replay walked round a cycle for ever; see below |
+| **100,000**: seeds 0 to 99,999, at 6ad4680 | **0** | |
+
+The runs marked 100,000 with 12 failures and about 95,000 never ended either, and nor did one more, which died without a word. We
+put that down to a busy machine three times. It was one seed between 40,000 and 59,999: a directory that was folded alone walked
+through ancestors that were themselves half-way through replay ([replay.md](replay.md)). A seed has no time limit, and should have.
+We did not find out which seed it was, so this bug has no named history.
 
 A review also found that the check of a site's own saves excused too much. Made stricter, it showed a save out of sight behind a
 name that waited for a fork. That is fixed. One weakness of the checks remains: in seed 31892 an overwritten version stays as a
