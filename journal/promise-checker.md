@@ -99,10 +99,27 @@ Some checks are thinly exercised. Two sites were left in peace without the prima
 |---|---|---|---|---|---|
 | 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | Two saves of 10 and 12 s, at a load average of 300 to 420 |
 | f48127a, from seed 2001 | 20 | 18 | 127,112 | 743 | 2009: the mixture above. 2011: see below. |
+| 3519577, from seed 3001, eight at a time | 8 | 7 | 67,253 | 320 | 3001: a save under a `.bak` name, see below. **Not fixed.** |
 
-Both were stopped for a fix. In seed 1008 all four sites stalled at once, which only the machine can explain. In 1010 the disks were
+The first two were stopped for a fix. In seed 1008 all four sites stalled at once, which only the machine can explain. In 1010 the disks were
 full, and rounds of reclaiming took 5 s each, of which a call can wait for two. That is a weakness of ours, and is not fixed.
 
 Seed 2011 ended with a `Recovered/` directory, which the checker takes for a bookkeeping file. A node had been cut off for 10 s in
 the middle of making a new file, and `semantics.md` allows the directory then. So the checker is probably too strict there, but
 it does not look inside `Recovered/`, and that is unconfirmed.
+
+### Open: a concurrent save ends under a backup's name
+
+Seed 3001 (4 sites, 3 nodes each, 120 s) broke `NoLostSave`. The bytes are whole at every site, but a save by replacement must fork
+under the document's name, and this one is at `plan (conflict from skarv 2026-12-31 k55k).bak`, where nobody would look for it.
+
+| Time | What happened |
+|---|---|
+| 23.9 to 50.7 | The clock of skarv-1 is days behind, which dates the name to this window |
+| 33.33 | skarv's flapping link returns, so other sites' entries are arriving |
+| 33.65 | skarv saves `plan.dwg` as AutoCAD does (original to `.bak`, temporary file to original): its only such save in the window |
+| 35.78 | bergen saves `plan.dwg` in the same way, from another parent. This is the version that ends as `.bak`. |
+
+skarv's editor never read bergen's version. The guess, not yet confirmed: skarv's save went into the log as its separate steps, a true
+rename to `.bak` among them, and bergen's write followed the renamed file. The first thing to try is a test that delivers a remote
+write to the same file between the two renames.
