@@ -39,6 +39,8 @@ shared machine, ten runs gave ratios from 0.53 to 2.11, two of them over 2; they
 We did not find out whether the cost is the shared disk, the shared processors, or writers waiting for the new node's
 lease. Giving a node no lease until it votes is the first thing to try.
 
+One more run at fe75f04, with the QUIC links, gave a worst call of 1.28 s and a rebuild ratio of 1.58.
+
 In a test of the log alone, a node joined from a snapshot of 2 GB in 14.6 s while writes went on, with no election.
 
 ## What the fault tests found
