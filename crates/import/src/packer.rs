@@ -170,6 +170,8 @@ impl Packer {
                 directory.iter().try_fold(Ino::ROOT, |dir, name| Some(view.lookup(dir, name).ok()?.ino));
             self.looked_up = Some((directory, ino));
         }
-        view.lookup(self.looked_up.as_ref()?.1?, &name).ok()
+        let item = view.lookup(self.looked_up.as_ref()?.1?, &name).ok()?;
+        // Where case is ignored, another spelling is another file of the source, however alike they look.
+        view.locate(item.ino).is_some_and(|at| at.name == name).then_some(item)
     }
 }

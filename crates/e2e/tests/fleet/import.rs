@@ -72,3 +72,20 @@ fn an_import_that_was_cut_short_carries_on_and_nothing_is_ever_replaced() {
     assert_eq!(import(&lab, "shore", old.path(), "echo not tar | $import -").status.code(), Some(1));
     assert_eq!(sh(lab.mount("shore"), "cat a/one"), "edited\n");
 }
+
+#[test]
+fn names_that_differ_only_by_case_are_reported_where_they_cannot_both_be_kept() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology { case_insensitive: true, ..Topology::new([Site::new("shore")]) });
+    let old = tempfile::tempdir().unwrap();
+    sh(
+        old.path(),
+        "echo 1 > MARK.h; echo 2 > mark.h; touch -r MARK.h mark.h; mkdir -m 700 Plans; mkdir plans",
+    );
+    assert!(import(&lab, "shore", old.path(), "tar c MARK.h Plans | $import -").status.success());
+    let clash = import(&lab, "shore", old.path(), "tar c mark.h plans | $import -");
+    assert!(clash.status.code() == Some(1) && errors(&clash).contains("2 left out"), "{}", errors(&clash));
+    assert_eq!(sh(lab.mount("shore"), "cat mark.h; stat -c %a plans"), "1\n700\n");
+}

@@ -94,6 +94,8 @@ impl Loader<'_, '_> {
         require(there.leader().body == thing.body, CallError::Exists)?;
         let changes = there.leader().attrs.changes_to(&thing.attrs);
         if there.is_directory() && !changes.is_empty() {
+            // Where case is ignored, `Plans` must not lose its permissions to `plans`.
+            require(there.name == thing.name, CallError::Exists)?;
             self.flush();
             self.tree.call(
                 self.owner.0,
