@@ -31,6 +31,11 @@ One for each batch, on the head of a hash chain. A relay can cut a batch only wh
 it passes tentative entries on in the order and the runs in which they arrived, and not in timestamp order. A committed
 entry needs only the primary's.
 
+So what a site takes under one signature, it must be able to pass on in one message. Review found two ways to break that, each of
+which stopped two sites from trading for as long as the primary was away. Relays that ran past a full batch to reach a signature made
+the piece longer at each hop. And 256 short notices could commit entries of any size: 6 MB in the test, against a limit of 4.
+Now a notice weighs what its entry does, and a relay stops at the last signature that fits (`sim/tests/all/bounds.rs`).
+
 ## Who sends to whom
 
 If every link pushed, a vessel would get each entry nineteen times. So the receiver pulls. Sites that reach the primary

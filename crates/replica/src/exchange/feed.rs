@@ -50,37 +50,25 @@ impl Feed {
     }
 
     fn commits(&mut self, log: &Log, key: &SigningKey, load: &mut Load) -> Option<Commits> {
-        let (first, mut runs) = (Csn(self.csn.0.checked_add(1)?), Vec::<CommitRun>::new());
-        // The receiver keeps only a batch's last signature. A relay that went past the target to reach
-        // one would leave a longer gap for the next relay, so it stops short instead, if it can.
-        let target = Csn(self.csn.0.saturating_add(TARGET_ENTRIES)).min(log.csn());
-        let is_signed = |csn: &Csn| {
-            log.is_primary() || CommitRow::load(log.rows, *csn).is_some_and(|row| row.signature.is_some())
-        };
-        let end = (first.0..=target.0).rev().map(Csn).find(is_signed).unwrap_or(log.csn());
-        while let Some(row) = CommitRow::load(log.rows, self.csn.next()) {
-            let id = row.entry;
-            self.csn = self.csn.next();
+        let first = Csn(self.csn.0.checked_add(1)?);
+        let (entries, last) = next_commits(log, first, load)?;
+        self.csn = Csn(self.csn.0 + entries.len() as u64);
+        let mut runs = Vec::<CommitRun>::new();
+        for entry in entries {
+            let id = entry.id;
             if runs.last().is_none_or(|run| run.first.origin != id.origin) {
                 runs.push(CommitRun { first: id, held: 0, entries: Vec::new() });
             }
             let run = runs.last_mut().expect("just pushed");
             if id.seq <= self.held.get(id.origin) {
                 run.held += 1;
-                load.entries += 1;
             } else {
-                run.entries.push(load.add(EntryRow::held(log.rows, id).entry));
+                run.entries.push(entry);
                 self.held.insert(id);
             }
-            if load.is_full() || self.csn == end {
-                let own = || Statement::Commits(self.csn, row.chain).sign(log.view.genesis().fleet, key);
-                if let Some(signature) = row.signature.or_else(|| log.is_primary().then(own)) {
-                    return Some(Commits { first, runs, signature });
-                }
-            }
         }
-        assert!(runs.is_empty(), "the last commit held came with a signature");
-        None
+        let own = || Statement::Commits(self.csn, last.chain).sign(log.view.genesis().fleet, key);
+        Some(Commits { first, runs, signature: last.signature.unwrap_or_else(own) })
     }
 
     fn tentative(&mut self, log: &Log, key: &SigningKey, load: &mut Load) -> Vec<Run> {
@@ -109,6 +97,27 @@ impl Feed {
         }
         runs
     }
+}
+
+/// The entries for one batch of commits, and the last one's row, where this site has a signature or can sign.
+///
+/// The receiver keeps only that signature, so it can pass all of this on only in one piece. Hence
+/// entries count even if it holds them already, and a relay stops short of the target if it can:
+/// by going past it, each relay in a chain could leave a longer piece than the one before.
+fn next_commits(log: &Log, first: Csn, load: &mut Load) -> Option<(Vec<Entry>, CommitRow)> {
+    let (mut entries, mut end, can_sign) = (Vec::new(), None, log.is_primary());
+    for row in (first.0..=log.csn().0).map_while(|csn| CommitRow::load(log.rows, Csn(csn))) {
+        entries.push(load.add(EntryRow::held(log.rows, row.entry).entry));
+        if can_sign || row.signature.is_some() {
+            end = Some((entries.len(), row));
+        }
+        if load.is_full() && end.is_some() {
+            break;
+        }
+    }
+    let (count, last) = end?;
+    entries.truncate(count);
+    Some((entries, last))
 }
 
 impl Load {
