@@ -1,8 +1,8 @@
 //! The port: finds out who has connected and what for, and hands the connection on.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,9 +16,12 @@ use crate::greeting::{self, Purpose, Refusal};
 use crate::link::Port;
 use crate::{Shared, Stream, join, serve, socket, violation, within};
 
-/// Connections that have not yet proved who they are. One more pushes the oldest out, so that
-/// strangers who connect and say nothing cannot keep members from the port.
+/// Connections that have not yet proved who they are. One more pushes out the oldest from the host that
+/// has the most, so that strangers who connect and say nothing cannot keep members from the port.
 const MAX_UNPROVEN: usize = 256;
+/// Beyond this many, a QUIC client must first show that it is at the address which it claims. That costs
+/// it a round trip, and us no memory, so packets with forged addresses push nobody out.
+const RETRY_FROM_UNPROVEN: usize = 64;
 /// Long enough for a joining site's admission to be made durable over a slow link.
 const GREETING_LIMIT: Duration = Duration::from_secs(60);
 
@@ -27,11 +30,39 @@ enum Arrival {
     Quic(Arc<Port>, Box<quinn::Incoming>),
 }
 
+/// The tasks that are greeting somebody, oldest first.
+#[derive(Default)]
+struct Unproven(Vec<(IpAddr, AbortHandle)>);
+
+impl Unproven {
+    fn count(&mut self) -> usize {
+        self.0.retain(|(_, task)| !task.is_finished());
+        self.0.len()
+    }
+
+    fn add(&mut self, host: IpAddr, task: AbortHandle) {
+        self.0.push((host, task));
+        if self.count() > MAX_UNPROVEN {
+            let mut counts = HashMap::<IpAddr, usize>::new();
+            self.0.iter().for_each(|(host, _)| *counts.entry(*host).or_default() += 1);
+            let most = counts.values().max();
+            let oldest = self.0.iter().position(|(host, _)| counts.get(host) == most);
+            self.0.remove(oldest.expect("some host has the most")).1.abort();
+        }
+    }
+}
+
 pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
     let complaints = Arc::new(Complaints::default());
-    let mut unproven = VecDeque::<AbortHandle>::new();
+    let mut unproven = Unproven::default();
     loop {
         let (arrival, from) = match next_arrival(&shared, &listener).await {
+            Ok((Arrival::Quic(_, incoming), _))
+                if !incoming.remote_address_validated() && unproven.count() >= RETRY_FROM_UNPROVEN =>
+            {
+                let _ = incoming.retry();
+                continue;
+            }
             Ok(arrival) => arrival,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections");
@@ -39,10 +70,6 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
                 continue;
             }
         };
-        unproven.retain(|task| !task.is_finished());
-        if unproven.len() == MAX_UNPROVEN {
-            unproven.pop_front().inspect(AbortHandle::abort);
-        }
         let (shared, complaints) = (shared.clone(), complaints.clone());
         let task = tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
             let admitted = match arrival {
@@ -55,7 +82,7 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
                 complaints.note(from, &error);
             }
         }));
-        unproven.push_back(task.abort_handle());
+        unproven.add(from.ip(), task.abort_handle());
     }
 }
 

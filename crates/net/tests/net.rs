@@ -1,5 +1,6 @@
 //! Calls, links and joining, over loopback.
 
+use std::collections::HashSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,13 +8,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_model::{NodeId, Time};
 use hawser_net::{
-    CallError, LaneReceiver, LaneSender, Link, Links, MAX_CALL_BYTES, Net, NodeAddr, Route, Service,
-    ask_to_join,
+    CallError, LaneReceiver, LaneSender, Link, Links, MAX_CALL_BYTES, MAX_MESSAGE_BYTES, Net, NodeAddr,
+    Route, Service, ask_to_join,
 };
 use hawser_trust::Credentials;
 use parking_lot::Mutex;
+use quinn::crypto::rustls::QuicClientConfig;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
 
 fn fleet() -> (Credentials, Credentials) {
@@ -105,6 +107,55 @@ async fn strangers_cannot_keep_members_from_the_port() {
     assert_eq!(soon(a.call(&at_b, Service::Site, "x".into())).await, Ok("x".into()));
 }
 
+/// Whether a connection that has yet to say anything is still open.
+async fn is_still_heard(stream: &TcpStream) -> bool {
+    tokio::time::timeout(Duration::from_millis(500), stream.peek(&mut [0])).await.is_err()
+}
+
+#[tokio::test]
+async fn one_host_cannot_push_out_a_slow_member_at_another() {
+    let (_b, at_b) = node(&fleet().0, 2).await;
+    let slow = TcpStream::connect(&at_b.address).await.unwrap();
+    let mut strangers = Vec::new();
+    for _ in 0..300 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        strangers.push(socket.connect(at_b.address.parse().unwrap()).await.unwrap());
+    }
+    soon(strangers[0].peek(&mut [0])).await.ok();
+    assert!(is_still_heard(&slow).await);
+}
+
+#[tokio::test]
+async fn forged_handshakes_push_nobody_out_and_members_still_get_in() {
+    let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
+    let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
+    let links_a = a.open_links(None);
+    let slow = TcpStream::connect(&at_a.address).await.unwrap();
+
+    // A client whose first packets are passed on, and which never hears the answers.
+    let deaf = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let outlet = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let client = QuicClientConfig::try_from(foreign.identity(NodeId(3)).client).unwrap();
+    let config = quinn::ClientConfig::new(Arc::new(client));
+    let forger = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (mut attempts, mut packet, mut answered) = (Vec::new(), [0; 2000], HashSet::new());
+    while answered.len() < 400 {
+        attempts.push(forger.connect_with(config.clone(), deaf.local_addr().unwrap(), "anyone").unwrap());
+        let length = soon(deaf.recv(&mut packet)).await.unwrap();
+        outlet.send_to(&packet[..length], &at_a.address).await.unwrap();
+        while outlet.try_recv(&mut packet).is_ok() {
+            // A long header names the connection that it is meant for.
+            answered.extend((packet[0] & 0x80 != 0).then(|| packet[6..14].to_vec()));
+        }
+    }
+    assert!(is_still_heard(&slow).await);
+
+    let links_b = b.open_links(None);
+    links_b.set_routes(&route(&a, &[&at_a.address]));
+    working(&links_a, &links_b).await;
+}
+
 #[tokio::test]
 async fn a_token_is_shown_only_to_the_site_that_issued_it() {
     let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
@@ -139,7 +190,8 @@ async fn a_lane_that_is_not_read_fills_up_and_holds_up_no_other() {
     let (links_a, links_b) = (a.open_links(None), b.open_links(None));
     links_b.set_routes(&route(&a, &[&at_a.address]));
     let (near, mut far) = working(&links_a, &links_b).await;
-    let message = |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, 17 << 20][number % 4]]);
+    let message =
+        |number: usize| Bytes::from(vec![number as u8; [0, 100, 1 << 20, MAX_MESSAGE_BYTES][number % 4]]);
     let log = near.log.tx.clone();
     let flood = tokio::spawn(async move {
         for number in 0..40 {

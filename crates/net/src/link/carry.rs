@@ -106,9 +106,9 @@ impl Frame {
     }
 }
 
-/// What a message takes of the window. The cap lets a message larger than the window through.
+/// What a message takes of the window. One that is too long goes out too, for the receiver to refuse.
 fn charge(message: &Bytes) -> u32 {
-    (message.len() + 64).min(WINDOW_BYTES / 2) as u32
+    (message.len().min(MAX_MESSAGE_BYTES) + 64) as u32
 }
 
 /// The state that one link's tasks share.

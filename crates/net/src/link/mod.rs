@@ -27,7 +27,7 @@ pub use keeper::{Links, Route};
 pub(crate) use quic::Port;
 
 /// The longest message on a lane. Sending a longer one closes the link.
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 6 << 20;
 
 const LANES: usize = 4;
 
