@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use hawser_model::{SiteId, codec};
+use hawser_model::SiteId;
+use hawser_model::codec::{self, DecodeError};
 use hawser_net::Lane;
 use hawser_replica::Vector;
 use hawser_site::Site;
@@ -28,6 +29,8 @@ const COPIES: usize = 8;
 const QUEUED_MESSAGES: usize = 128;
 /// Questions from one link that are being answered. More are dropped likewise.
 const OPEN_QUESTIONS: usize = 64;
+/// Room for the mark of a site that has had some 20,000 leaders. Relays queue messages, so they must be small.
+const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
@@ -38,6 +41,14 @@ enum Message {
     Ask { nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize },
     /// Goes back along `path`, from its end.
     Tell { nonce: u64, path: Vec<SiteId>, mark: Vector, signature: Signature },
+}
+
+impl Message {
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let is_bounded = |(Self::Ask { path, .. } | Self::Tell { path, .. }): &Self| path.len() <= COPIES + 2;
+        let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
+        message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
+    }
 }
 
 pub(crate) struct Marks {
@@ -103,7 +114,7 @@ impl Marks {
         let receive = async {
             let mut answers = JoinSet::new();
             loop {
-                match codec::decode(&lane.rx.recv().await?)? {
+                match Message::decode(&lane.rx.recv().await?)? {
                     Message::Ask { nonce, site, mut path, copies } => {
                         path.push(peer);
                         while answers.try_join_next().is_some() {}
@@ -170,4 +181,23 @@ impl Marks {
 /// The label keeps this apart from everything else that a site's key signs.
 fn statement(nonce: u64, mark: &Vector) -> Vec<u8> {
     codec::encode(&("hawser mark", nonce, mark))
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{EntryId, Origin};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_takes_no_endless_path_or_mark() {
+        let is_taken = |hops: usize, origins: u32| {
+            let head = |nonce| EntryId { origin: Origin { site: SiteId(u32::MAX), nonce }, seq: 1 };
+            let (path, mark) = (vec![SiteId(1); hops], (0..origins).map(head).collect());
+            let tell = Message::Tell { nonce: 0, path, mark, signature: Signature::from_bytes(&[0; 64]) };
+            Message::decode(&codec::encode(&tell)).is_ok()
+        };
+        assert!(is_taken(COPIES, 20_000));
+        assert!(!is_taken(1000, 1) && !is_taken(1, 200_000));
+    }
 }

@@ -18,6 +18,9 @@ const PARCEL_BYTES: usize = 48 << 10;
 /// What an answer weighs besides its bytes.
 const ANSWER_BYTES: usize = 16;
 
+/// An answer can take two bytes in a parcel and a hundred in memory, so the parcel's length is not bound enough.
+const MAX_ANSWERS: usize = PARCEL_BYTES / ANSWER_BYTES;
+
 /// An incompressible blob smaller than this may still repeat part of another.
 const BARE_FROM_BYTES: usize = 16 << 10;
 
@@ -147,6 +150,9 @@ impl Opener {
             }
         }
         answers.extend(stored.into_iter().map(|(ticket, blob)| (ticket, Answer::Stored(blob))));
+        if answers.len() > MAX_ANSWERS {
+            return Err(io::Error::other("a parcel has too many answers").into());
+        }
         Ok(answers)
     }
 }
@@ -154,6 +160,18 @@ impl Opener {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_full_parcel_is_taken_and_a_fuller_one_is_not() {
+        for extra in [0, 1] {
+            let mut parceller = Parceller::new(Way::Bulk);
+            while !parceller.is_full() {
+                parceller.add(Ticket(0), Answer::Lack);
+            }
+            (0..extra).for_each(|_| _ = parceller.add(Ticket(0), Answer::Lack));
+            assert_eq!(Opener::new().unwrap().open(&parceller.close().unwrap()).is_ok(), extra == 0);
+        }
+    }
 
     #[test]
     fn a_sender_that_falls_behind_steps_down_and_is_still_understood() {

@@ -63,7 +63,14 @@ impl Decoder {
     pub fn decode(&mut self, packed: &[u8]) -> Result<Message, DecodeError> {
         let bytes = self.unpacker.unpack(packed, MAX_MESSAGE_BYTES).map_err(malformed)?;
         match bytes.split_first() {
-            Some((&COLUMNS, columns)) => read::batch(columns, &mut self.recent).map(Message::Batch),
+            Some((&COLUMNS, columns)) => {
+                let batch = read::batch(columns, &mut self.recent)?;
+                // It goes into the site log in its plain form, which can be far longer than its columns.
+                if codec::encode(&batch).len() > MAX_MESSAGE_BYTES {
+                    return Err(malformed("the batch is too large"));
+                }
+                Ok(Message::Batch(batch))
+            }
             _ => codec::decode(&bytes),
         }
     }

@@ -26,8 +26,9 @@ pub(super) struct Parked {
 
 impl Parked {
     pub fn forget(&mut self, peer: SiteId) {
-        for waiting in self.asks.values_mut().flat_map(HashMap::values_mut) {
-            waiting.retain(|(site, _)| *site != peer);
+        for asks in self.asks.values_mut() {
+            asks.values_mut().for_each(|waiting| waiting.retain(|(site, _)| *site != peer));
+            asks.retain(|_, waiting| !waiting.is_empty());
         }
     }
 }
