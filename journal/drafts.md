@@ -38,12 +38,27 @@ temporary file that came and went leaves no operation at all.
 
 Time comes from ticks in the site log, so all nodes agree and wall clocks do not matter.
 
+## Freezing a draft's own objects was not enough
+
+We believed that no other site's change could come between the steps of a save, because the draft freezes every object that it
+touches. Two changes to *other* objects got through.
+
+- **A different file that wants the same name** landed in the 12 ms between AutoCad's two renames. The second rename found the name
+  taken, so it was no refill, and the first went into the log as a true move. A concurrent save followed the drawing to `.bak`.
+  The promise checker found that once in 78 seeds. The simulator had the case all along, but its check gave up as soon as any
+  entry arrived. Held to "the name stays vacant", it fails within the first few hundred seeds.
+- **A file renamed over a frozen one** left its old name at once, and its bytes were shown nowhere until the draft was sealed. They
+  could be this site's own save. We had listed that as a cost and narrowed the simulator's check to allow it, which was wrong: it is a promise.
+
+We could have taught each refilling call (rename, create, open and truncate) to look past a newcomer, but an exclusive create would
+still fail. Instead the other file *joins the draft*, frozen as it was (`local/defer.rs`). One mechanism covers both cases, and
+sealing, waiting and keeping bytes needed no change. Both checks are strict again.
+
 ## Costs that we accept
 
 - A draft hides other sites' changes to its own objects until it is sealed: normally 2 s, but for as long as a program
   keeps a file open after a close-save without `fsync`.
-- If another site renames one of this site's saves over the very file that a draft has frozen, the old name goes at once
-  and the save is out of sight until the draft is sealed.
+- Another site's file that comes to a vacated name waits for the draft too, up to 2 s.
 - Renaming an old file over another waits the 2 s, because `mv drawing drawing.bak` looks just the same.
 - A file that was created and never saved is dropped if its node dies, rather than sealed as an empty file.
 

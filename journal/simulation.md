@@ -98,7 +98,7 @@ Many of the failed seeds. The checkers did not know that a rename over a file de
 from, that a stale editor can bring back a version which it has just moved aside, that equal bytes merge, that a revived
 directory takes its name back, or that a restored disk loses what it never sent. Each was taught the case.
 
-Three are narrower than first written. A draft can hide a site's own save until it is sealed (`drafts.md`). `LateBytes`
+Two are narrower than first written (a third was, until the bug that it excused was fixed: `drafts.md`). `LateBytes`
 leaves out conflict names. Equal trees need equal digests only when the logs are equal.
 
 ## Breaking each rule on purpose

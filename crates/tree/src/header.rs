@@ -41,6 +41,8 @@ pub struct Totals {
     pub outgoing_bytes: u64,
     /// Drafts that a tick will seal.
     pub timed_drafts: u64,
+    /// Objects whose draft hides bytes that another site has given them.
+    pub hiding: u64,
 }
 
 /// The sum of a hash of each thing shown, so a change costs one term however large the tree is.
@@ -80,6 +82,7 @@ impl Totals {
     pub(crate) fn exchange(&mut self, old: &Self, new: &Self) {
         let swap = |total: &mut u64, old: u64, new: u64| *total = total.wrapping_sub(old).wrapping_add(new);
         self.digest.0 = self.digest.0.wrapping_sub(old.digest.0).wrapping_add(new.digest.0);
+        swap(&mut self.hiding, old.hiding, new.hiding);
         swap(&mut self.items, old.items, new.items);
         swap(&mut self.incoming_files, old.incoming_files, new.incoming_files);
         swap(&mut self.incoming_bytes, old.incoming_bytes, new.incoming_bytes);

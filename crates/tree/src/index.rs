@@ -60,15 +60,21 @@ impl Tree<'_> {
         let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
         self.index_vacancies(id, &old, &new);
 
-        let (old_share, new_share) = (share(&old, &was), share(&new, &is));
+        let (old_share, new_share) = (share(id, &old, &was), share(id, &new, &is));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
+        self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let wanted = |branch: &Branch| (branch.head.id, branch.head.stored);
         if !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
             self.touched.add(Event::Wants(id));
+        }
+        if new.draft().is_some() || new.object.is_none() {
+            self.touched.files.remove(&id);
+        } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
+            self.touched.files.entry(id).or_insert(was);
         }
 
         if new.object.is_none() && new.sketch.is_none() {
@@ -171,7 +177,7 @@ pub(crate) fn name_key(parent: ObjectId, name: &[u8]) -> Key {
 }
 
 /// One object's part of the totals.
-fn share(record: &Record, faces: &[Face]) -> Totals {
+fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
     let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
     let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));
     Totals {
@@ -182,6 +188,7 @@ fn share(record: &Record, faces: &[Face]) -> Totals {
         unstored_files: record.unstored().count() as u64,
         outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
         timed_drafts: 0,
+        hiding: u64::from(!record.hidden_bodies(id).is_empty()),
     }
 }
 
@@ -193,6 +200,8 @@ pub(crate) struct Touched {
     places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
     /// Directories that have left a name which they may have shared, by the key of that name.
     departed: BTreeMap<Vec<u8>, ObjectId>,
+    /// Files that the log has changed, with the faces that they had.
+    pub files: BTreeMap<ObjectId, Vec<Face>>,
 }
 
 #[derive(Default)]

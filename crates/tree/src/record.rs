@@ -3,7 +3,7 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{ObjectId, Place, Time, VersionId};
+use hawser_model::{Body, Content, ObjectId, Place, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
@@ -160,6 +160,18 @@ impl Record {
         }
         faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
         self.sketch = Some(Sketch::frozen(faces));
+    }
+
+    /// The bodies that the log would show and its draft has never had. An empty file is nobody's work.
+    pub fn hidden_bodies(&self, id: ObjectId) -> Vec<Body> {
+        let Some(sketch) = self.sketch.as_ref().filter(|sketch| sketch.draft.is_some()) else {
+            return Vec::new();
+        };
+        let had = || sketch.slots.iter().flat_map(|slot| slot.shown_before().into_iter().chain(&slot.now));
+        let bodies = self.sealed_faces(id).into_iter().map(|face| face.body);
+        bodies
+            .filter(|body| *body != Body::File(Content::EMPTY) && had().all(|face| face.body != *body))
+            .collect()
     }
 
     /// Whether another site has changed the object behind its draft.

@@ -48,6 +48,8 @@ impl<'a> Tree<'a> {
 
     /// Ends the command.
     pub fn finish(mut self) -> (Changes, Vec<Event>) {
+        let changed = std::mem::take(&mut self.touched.files);
+        self.defer_for_drafts(changed);
         let events = std::mem::take(&mut self.touched).into_events(&self.view());
         self.txn.put(Table::Meta, HEADER_KEY, &self.header);
         (self.txn.into_changes(), events)

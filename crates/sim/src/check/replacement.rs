@@ -6,6 +6,7 @@ use hawser_tree::{At, Call, Ino, Item, RenameMode, View};
 use super::called::Called;
 use super::{Checked, Promise::SameFile, ensure};
 use crate::history::User;
+use crate::shown::Tree;
 
 /// The name that the last call at a site took from a file which other sites know by that name.
 #[derive(Clone, Default)]
@@ -15,6 +16,15 @@ impl Vacated {
     /// A draft has been sealed, so no name is sure to be still waiting.
     pub fn expire(&mut self) {
         self.0 = None;
+    }
+
+    /// No other site's file comes between the steps. A conflict name is derived, so it can come anywhere.
+    pub fn check_still_vacant(&self, tree: &Tree) -> Checked {
+        let holder = self.0.as_ref().and_then(|(_, at, ..)| tree.holder(at));
+        let intruder = holder.filter(|node| !node.item.body.is_directory() && !node.item.is_copy);
+        intruder.map_or(Ok(()), |node| {
+            Err(SameFile.broken(format!("{} was refilled by another site", node.path)))
+        })
     }
 
     /// Checks a call that succeeded, and left the site as `view` shows it.
@@ -45,7 +55,11 @@ impl Vacated {
             view.object(item.seen.object)
                 .is_some_and(|object| object.branches.iter().any(|line| line.place.name == at.name))
         };
+        let left = left.filter(|at| called.after.holder(at).is_none());
         let known = left.and_then(|at| Some((at, file(at)?))).filter(logged_there);
+        // A draft whose calls cancel out can be sealed without an entry.
+        let waits = |object| view.drafts().iter().any(|draft| draft.timed && draft.objects.contains(&object));
+        let known = known.filter(|(_, item)| waits(item.seen.object));
         self.0 = known.map(|(at, item)| (user, at.clone(), item.ino, item.seen.object));
         Ok(())
     }

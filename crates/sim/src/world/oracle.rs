@@ -46,12 +46,8 @@ impl World {
         let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
         replica::equals_reference(&view, tree, &expected)?;
         self.digests.check(view.totals().digest, tree)?;
-        let own_saves = self.ledger.check_own_saves(index, &site.shown);
-        if drafts.iter().any(|draft| draft.masking) {
-            // Another site may have renamed a save over the very file that the draft has frozen.
-            own_saves.or_else(|_| self.ledger.check_own_saves(index, tree))?;
-        } else {
-            own_saves?;
+        self.ledger.check_own_saves(index, &site.shown)?;
+        if !drafts.iter().any(|draft| draft.masking) {
             resealed
                 .iter()
                 .filter(|_| forks.is_empty())

@@ -53,6 +53,7 @@ impl World {
             }
             Command::NodeGone(gone) => {
                 let site = &mut self.sites[index];
+                site.disk.vacated.expire();
                 site.disk.holds.let_go(|_, node| node == *gone);
                 site.disk.past.node_died(&before, &site.shown);
             }
@@ -80,6 +81,7 @@ impl World {
             );
         }
         if !matches!(command, Command::Call { .. } | Command::NodeGone(_)) {
+            self.sites[index].disk.vacated.check_still_vacant(self.shown(index))?;
             late::names_stay(&before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
@@ -124,7 +126,7 @@ impl World {
         let gained = self.archive.absorb(&Log::new(&disk.rows), &mut disk.held)?;
         ensure!(log_grew || disk.held == held, Promise::Events, "the log of site {index} grew unannounced");
         let view = View::new(&disk.rows);
-        if log_grew {
+        if gained.iter().any(|entry| entry.id.origin == view.origin()) {
             disk.vacated.expire();
         }
         for entry in &gained {

@@ -204,3 +204,39 @@ fn an_editor_whose_save_was_a_draft_when_the_leader_changed_still_replaces_it() 
     let story = story.at(TERNE, &[write("f", "terne")]).settle().at(SKARV, &[write("f", "skarv 2")]).settle();
     story.shows(BERGEN, &["f=skarv 2", "f (conflict from Terne)=terne"]);
 }
+
+#[test]
+fn a_file_that_arrives_between_the_steps_of_a_save_does_not_split_it() {
+    for_each_program(|save, backup| {
+        for step in 0..save.len() {
+            // Terne has not heard of the drawing. Its file wants the same name, and is not in Skarv's draft.
+            let story = Story::after(&[])
+                .at(BERGEN, &[write("f.dwg", "old")])
+                .meet(BERGEN, SKARV)
+                .at(TERNE, &[write("f.dwg", "terne")])
+                .at(BERGEN, &[write("f.dwg", "bergen")]);
+            let story =
+                story.begin(SKARV, &save[..step]).meet(SKARV, TERNE).at(SKARV, &save[step..]).settle();
+            let shown = story.0.shown(BERGEN).listing();
+            let (drawings, rest): (Vec<_>, Vec<_>) = shown.iter().partition(|line| line.contains(".dwg="));
+            let mut texts: Vec<_> = drawings.iter().filter_map(|line| line.split('=').nth(1)).collect();
+            texts.sort();
+            assert_eq!(texts, ["bergen", "new", "terne"], "after {step} steps: {shown:?}");
+            assert_eq!(rest, backup, "after {step} steps");
+        }
+    });
+}
+
+#[test]
+fn a_save_stays_in_sight_when_another_site_renames_it_over_a_file_that_is_open_here() {
+    let story = Story::after(&[write("f", "old")]).at(SKARV, &[write("g", "skarv")]).settle();
+    story
+        .begin(SKARV, &[Act::Open("f".into()), Act::Close("open".into())])
+        .at(TERNE, &[mv("g", "f")])
+        .meet(SKARV, TERNE)
+        .at(SKARV, &[])
+        .shows(SKARV, &["f=open", "g=skarv"])
+        .at(SKARV, &[Act::Release])
+        .commit(&[TERNE, SKARV])
+        .shows(SKARV, &["f=skarv", "f (conflict from Skarv)=open"]);
+}

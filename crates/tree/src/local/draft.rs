@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{NodeId, ObjectId, Origin, Seen};
+use hawser_model::{Name, NodeId, ObjectId, Origin, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
+use crate::index::name_key;
 use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Key, Table, decode_row, load};
+use crate::view::Directory;
 use crate::{DraftId, Tree, View};
 
 /// How long a vacated name waits to be refilled.
@@ -48,6 +50,14 @@ impl View<'_> {
             basis = new;
         }
         basis
+    }
+
+    /// The objects whose drafts have vacated a name.
+    pub(super) fn left_name(&self, dir: &Directory, name: &Name) -> Vec<ObjectId> {
+        let row = |member: &ObjectId| {
+            load::<Vec<_>>(self.rows, Table::Vacancies, name_key(*member, &self.key(name)))
+        };
+        dir.members.iter().filter_map(row).flatten().collect()
     }
 
     pub(super) fn draft(&self, id: DraftId) -> Option<Draft> {

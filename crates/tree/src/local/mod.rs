@@ -4,6 +4,7 @@
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
 mod claim;
+mod defer;
 mod draft;
 mod edit;
 mod import;

@@ -5,9 +5,8 @@ use hawser_model::{Attrs, Body, Name, NodeId, ObjectId, Place, Seen};
 use super::Local;
 use super::edit::{Edit, Inode};
 use super::save::check_attrs;
-use crate::index::name_key;
 use crate::sketch::Hold;
-use crate::storage::{Key, Table, decode_row, load};
+use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};
 use crate::{At, CallError, Ino, RenameMode};
 
@@ -232,10 +231,7 @@ impl Local<'_, '_> {
     /// The files that this user has just moved or removed from a name, if the call `refills` it.
     fn vacated_by(&mut self, dir: &Directory, name: &Name, refills: bool) -> Vec<ObjectId> {
         let view = self.tree.view();
-        let row = |member: &ObjectId| {
-            load::<Vec<_>>(view.rows, Table::Vacancies, name_key(*member, &view.key(name)))
-        };
-        let objects: Vec<ObjectId> = dir.members.iter().filter_map(row).flatten().collect();
+        let objects = view.left_name(dir, name);
         let slots =
             objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|sketch| sketch.slots);
         let mut vacancies =

@@ -70,16 +70,18 @@ pub enum Table {
     Crossed = 23,
     /// (Object, version) of a draft → the ids that it took when the origin changed.
     Reissued = 24,
+    /// Objects whose draft hides bytes that another site has given them.
+    Hiding = 25,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 25] = {
+    pub const ALL: [Self; 26] = {
         use Table::*;
         [
             Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
             Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
-            Crossed, Reissued,
+            Crossed, Reissued, Hiding,
         ]
     };
 }

@@ -51,6 +51,8 @@ pub struct DraftInfo {
     pub held_saves: Vec<(Ino, Content)>,
     /// It hides a change from another site until it is sealed.
     pub masking: bool,
+    /// The objects in it.
+    pub objects: Vec<ObjectId>,
     /// The size of the files that it deletes or replaces, which are kept until it is sealed.
     pub retired_bytes: u64,
 }
@@ -191,6 +193,7 @@ impl View<'_> {
                 timed: draft.timer.is_some(),
                 held_saves: Vec::new(),
                 masking: false,
+                objects: draft.objects.clone(),
                 retired_bytes: 0,
             };
             for object in draft.objects {
