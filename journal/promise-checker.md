@@ -106,7 +106,7 @@ full, and rounds of reclaiming took 5 s each, of which a call can wait for two. 
 
 Seed 2011 ended with a `Recovered/` directory, which the checker takes for a bookkeeping file. A node had been cut off for 10 s in
 the middle of making a new file, and `semantics.md` allows the directory then. So the checker is probably too strict there, but
-it does not look inside `Recovered/`, and that is unconfirmed.
+it does not look inside `Recovered/`. It turned out that the checker was right: see [saves without a file](saves-without-a-file.md).
 
 ### Open: a concurrent save ends under a backup's name
 

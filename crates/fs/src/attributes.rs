@@ -176,7 +176,12 @@ impl FileSystem {
         atime: Option<Time>,
     ) -> Result<()> {
         let site = &self.0.site;
-        let called = self.0.site.call(uid, Call::SetAttrs { ino, changes: changes.clone(), atime }).await;
+        // A save may have brought an open file back under another number.
+        let shown_as = match self.0.files.get(ino) {
+            Some(file) => file.state.lock().await.item.ino,
+            None => ino,
+        };
+        let called = site.call(uid, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await;
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
             (Ok(_), None) => {}

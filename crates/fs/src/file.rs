@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Name, Seen, Time};
+use hawser_model::{Body, Content, Seen, Time};
 use hawser_site::{Family, Position, Site, View};
-use hawser_tree::{At, Ino, Item};
+use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
 use crate::open_files::OpenFiles;
@@ -34,15 +34,10 @@ pub(crate) struct State {
     pub item: Item,
     /// False once it has been unlinked, or another site has replaced it. Its handles then keep `item`.
     pub shown: bool,
-    /// What it was called when it was last opened.
-    pub name: Option<Name>,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
     _pin: Pin,
-    /// Where this node made the file, until its first save. Till then the site drops the file if it
-    /// takes this node for dead.
-    pub made_at: Option<At>,
     pub unsaved: Option<Unsaved>,
     /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
     pub holders: Vec<HandleId>,
@@ -101,10 +96,8 @@ impl OpenFile {
         let state = State {
             item,
             shown: true,
-            name: None,
             position,
             _pin,
-            made_at: None,
             unsaved: None,
             holders: Vec::new(),
             abandoned: HashMap::new(),
@@ -175,7 +168,6 @@ impl State {
         self._pin = site.content().pin(content_of(&item));
         let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
-        self.made_at = None;
         self.observe(site, &site.view());
         self.unsaved.take()
     }

@@ -140,7 +140,6 @@ impl FileSystem {
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
             let name = NameKey::new(view.genesis().names, &at);
-            state.name = Some(at.name);
             let mut editors = self.0.editors.lock();
             if access.read && !access.truncate {
                 editors.saw(process, name, state.item.seen);

@@ -21,6 +21,7 @@ mod open_files;
 mod process;
 mod recent;
 mod recovery;
+mod respelling;
 mod save;
 mod stage;
 mod strays;

@@ -33,9 +33,19 @@ fn surely_may_open(caller: Caller, file: &Metadata, access: Access) -> bool {
 impl FileSystem {
     /// What `name` is in `dir`, counting every call that has returned on any node of the site.
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
+        self.lookup_for(None, dir, name).await
+    }
+
+    /// Like [`Self::lookup`], but hides the name from a `caller` that is about to respell it.
+    pub(crate) async fn lookup_for(&self, caller: Option<Caller>, dir: Ino, name: &[u8]) -> Result<Metadata> {
         let at = at(dir, name)?;
         let rows = self.0.site.fresh().await;
         let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
+        if let Some(caller) = caller
+            && self.is_respelling(caller, &at, &item).await
+        {
+            return Err(Errno::NOENT);
+        }
         self.remember(rows.position(), &item, at);
         Ok(self.with_unsaved(&rows, &item).await)
     }
@@ -73,7 +83,6 @@ impl FileSystem {
         let _turn = file.turn.lock().await;
         let mut state = file.state.lock().await;
         state.observe(site, &site.view());
-        state.name = Name::new(name).ok();
         // Creating a file writes it, whatever the handle may do later.
         let handle = self.add_handle(
             caller,
@@ -84,7 +93,6 @@ impl FileSystem {
             Way::default(),
         );
         state.holders.push(handle.id);
-        state.made_at = Some(at(dir, name)?);
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
@@ -173,6 +181,9 @@ impl FileSystem {
     ) -> Result<()> {
         let (from, to) = (at(from.0, from.1)?, at(to.0, to.1)?);
         let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
+        let rules = self.0.site.view().tree().genesis().names;
+        let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
+        let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let process = Process::of_thread(caller.thread);
         let basis = self.0.editors.lock().basis(process, to_key);
         let moved = self

@@ -1,36 +1,21 @@
-//! Finds a home for a save to a file that stayed open until the site had forgotten it.
+//! Finds a home for a save to a file that stayed open until the site had forgotten its directory.
 
 use hawser_model::{Attrs, Body, Content, Name};
-use hawser_tree::{At, Call, CallError, Ino, Item, Save};
+use hawser_tree::{At, Call, CallError, Ino, Item, LastShown, Save};
 
 use crate::FileSystem;
-use crate::file::State;
 use crate::file_system::now;
 
 /// The directory, in the root, for saves that have no other place.
 const RECOVERED: &str = "Recovered";
 
 impl FileSystem {
-    /// Makes `save` to a new file: where `lost` was created if it never had a save, or else in [`RECOVERED`].
-    pub(crate) async fn recover(
-        &self,
-        uid: u32,
-        lost: &State,
-        save: Save,
-    ) -> Result<Option<Item>, CallError> {
-        let create = |at| self.create_for(uid, at, Body::File(Content::EMPTY), lost.item.attrs.clone());
-        let back_in_place = match lost.made_at.clone() {
-            Some(at) => create(at).await.ok(),
-            None => None,
-        };
-        let file = match back_in_place {
-            Some(file) => file,
-            None => {
-                let dir = self.make_refuge(uid, lost.item.attrs.gid).await?;
-                create(At { dir, name: lost.name.clone().unwrap_or_else(|| name("unnamed")) }).await?
-            }
-        };
-        let save = Save { ino: file.ino, built_on: None, basis: None, reclaim: false, ..save };
+    /// Makes `save` to a new file in [`RECOVERED`].
+    pub(crate) async fn recover(&self, uid: u32, lost: &Item, save: Save) -> Result<Option<Item>, CallError> {
+        let at = At { dir: self.make_refuge(uid, lost.attrs.gid).await?, name: lost.place.name.clone() };
+        let file = self.create_for(uid, at, Body::File(Content::EMPTY), lost.attrs.clone()).await?;
+        let last_shown = Some(Box::new(LastShown { seen: file.seen, place: file.place, attrs: file.attrs }));
+        let save = Save { ino: file.ino, built_on: None, basis: None, reclaim: false, last_shown, ..save };
         self.0.site.call(uid, Call::Save(save)).await
     }
 

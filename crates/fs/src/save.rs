@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hawser_content::Saved;
 use hawser_model::{Body, Content};
 use hawser_site::{Family, Lock, LockLost, Mode};
-use hawser_tree::{Call, CallError, Ino, Item, Save};
+use hawser_tree::{Call, CallError, Ino, Item, LastShown, Save};
 use tokio::sync::MutexGuard;
 
 use crate::editors::NameKey;
@@ -151,18 +151,20 @@ impl FileSystem {
         occasion: Occasion,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
+        let Item { ino, seen, ref place, ref attrs, .. } = state.item;
         let save = Save {
-            ino: state.item.ino,
+            ino,
             content,
             mtime: unsaved.mtime,
             // Also if the inode is not shown: another node's save may have brought it back since.
             built_on,
-            basis: unsaved.basis.or(Some(state.item.seen)),
+            basis: unsaved.basis.or(Some(seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
+            last_shown: Some(Box::new(LastShown { seen, place: place.clone(), attrs: attrs.clone() })),
         };
         Ok(match self.0.site.call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone())).await? {
-            Err(CallError::Forgotten) => self.recover(unsaved.uid, state, save).await,
+            Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save).await,
             result => result,
         })
     }

@@ -109,6 +109,11 @@ impl Lab {
         self.signal(who, libc::SIGTERM)?.into_iter().try_for_each(|node| node.await_clean_exit(PATIENCE))
     }
 
+    /// Lets the running nodes end by themselves without counting as crashed.
+    pub fn expect_exit(&self, who: &str) -> Result<()> {
+        self.signal(who, 0).map(drop)
+    }
+
     /// Freezes the processes. Their connections stay open, and their kernels still acknowledge packets.
     pub fn pause(&self, who: &str) -> Result<()> {
         self.signal(who, libc::SIGSTOP)?.into_iter().try_for_each(Node::await_pause)

@@ -3,7 +3,7 @@
 //! Calls act on what is shown, and have exactly their POSIX effect on it. Permissions are the
 //! caller's to check.
 
-use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Seen, Time};
+use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
 /// An inode number: the same on every node of a site, meaningless at any other, and never reused.
@@ -94,13 +94,26 @@ pub struct Save {
     /// The bytes that the new ones were made from. If the file now has others, the call fails with
     /// [`CallError::Changed`], for the caller to apply its ranges to those.
     pub built_on: Option<Content>,
-    /// See [`Call`]. When `ino` is no longer shown there must be one: failing any other, the handle's.
+    /// See [`Call`]. Failing any other, it is the handle's version.
     pub basis: Option<Seen>,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
     /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
     pub held_by: Option<NodeId>,
     /// It was opened by its real name, and takes that back if it has become a conflict copy since.
     pub reclaim: bool,
+    /// What the handle knows of the file, in case `ino` is no longer shown.
+    pub last_shown: Option<Box<LastShown>>,
+}
+
+/// A file as its handles last saw it. That may have been a draft, of which the log knows nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastShown {
+    /// Its version.
+    pub seen: Seen,
+    /// The place that it wanted.
+    pub place: Place,
+    /// Its attributes.
+    pub attrs: Attrs,
 }
 
 /// What a rename does when the new name is taken.
@@ -144,7 +157,7 @@ pub enum CallError {
     /// The file was unlinked at this site, so as on any file system the save has nowhere to go.
     #[error("the file has been unlinked")]
     Unlinked,
-    /// The site no longer knows the file. The caller must keep the content under some other name.
+    /// The site knows neither the file nor its directory. The caller must keep the content elsewhere.
     #[error("the file is no longer known")]
     Forgotten,
 }

@@ -24,7 +24,7 @@ pub mod storage;
 mod tree;
 mod view;
 
-pub use call::{At, Call, CallError, Event, Ino, RenameMode, Save};
+pub use call::{At, Call, CallError, Event, Ino, LastShown, RenameMode, Save};
 pub use header::{Digest, Totals};
 pub use local::{Imported, Journal, Shipment};
 pub use object::{Arrival, Branch, Dismissal, Note, NoteKind, Object, OldVersion, Position, Stamp, Version};

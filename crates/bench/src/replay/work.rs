@@ -127,6 +127,7 @@ impl Desk {
                 basis: None,
                 held_by: None,
                 reclaim: false,
+                last_shown: None,
             }))
             .map(drop)
     }

@@ -277,3 +277,18 @@ fn in_a_case_insensitive_fleet_names_clash_across_case_and_unicode_form() {
     ];
     assert_eq!(listing(lab.mount("vessel")), tree);
 }
+
+#[test]
+fn in_a_case_insensitive_fleet_a_rename_can_change_only_the_case() {
+    if !privileged() {
+        return;
+    }
+    let sites = [Site::new("shore"), Site::new("vessel")];
+    let lab = fleet(Topology { case_insensitive: true, ..Topology::new(sites) });
+    let top = &lab.mount("shore");
+    sh(top, "mkdir dir; for f in hull keel mast; do echo $f > dir/$f; done; cat DIR/HULL");
+    std::fs::rename(top.join("DIR/hull"), top.join("DIR/HULL")).unwrap();
+    sh(top, "mv dir/KEEL dir/Keel; mv dir/MAST dir/boom; mv dir Dir");
+    converge(&lab);
+    assert_eq!(listing(lab.mount("vessel")), ["Dir/HULL = hull", "Dir/Keel = keel", "Dir/boom = mast"]);
+}

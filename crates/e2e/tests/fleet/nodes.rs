@@ -304,6 +304,39 @@ fn every_node_is_replaced_while_the_site_is_offline() {
     assert!(fs::read_to_string(lab.log("vessel-1")).unwrap().contains("removed from its site"));
 }
 
+/// Five nodes become one. Leader and follower are each removed alive and dead, and by another node.
+#[test]
+fn nodes_are_removed_while_people_work() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_with("vessel", 5);
+    Office::run(&lab, "vessel", |office| {
+        // The audit reads through the first node, so that one stays.
+        let mut left = lab.nodes("vessel");
+        for (leader, dead) in [(true, false), (true, true), (false, true), (false, false)] {
+            while leader && lab.leader("vessel").unwrap() == left[0] {
+                lab.pause(&left[0]).unwrap();
+                office.await_work(&left[1..]);
+                lab.resume(&left[0]).unwrap();
+                office.await_work(&left);
+            }
+            let leading = lab.leader("vessel").unwrap();
+            let chosen = left.iter().skip(1).position(|node| (*node == leading) == leader);
+            let node = left.remove(chosen.unwrap_or(0) + 1);
+            println!("removing {node}: leader {}, dead {dead}", node == leading);
+            office.dismiss(&node);
+            if dead { lab.kill(&node) } else { lab.expect_exit(&node) }.unwrap();
+            let (removed, said) =
+                hawser(&lab, &left[0], &["node", "remove", &lab.address(&node).to_string()]);
+            assert!(removed, "{said}");
+            eventually("the removed node to stop", || !lab.is_running(&node));
+            office.await_work(&left);
+            assert_eq!(lab.status(&left[0]).unwrap().nodes.len(), left.len());
+        }
+    });
+}
+
 /// The survivor missed the last save, which had reached shore.
 #[test]
 fn a_lost_majority_is_recovered_by_command() {

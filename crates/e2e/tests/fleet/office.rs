@@ -108,6 +108,13 @@ impl<'a> Office<'a> {
         mark();
     }
 
+    /// Excuses errors on `node` for good.
+    pub fn dismiss(&self, node: &str) {
+        for person in self.people.iter().filter(|person| person.node == node) {
+            person.outages.fetch_add(1, SeqCst);
+        }
+    }
+
     fn rounds(&self) -> Vec<usize> {
         self.people.iter().map(|person| person.rounds.lock().unwrap().len()).collect()
     }

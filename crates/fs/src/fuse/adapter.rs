@@ -189,9 +189,9 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (fs, name) = (self.fs.clone(), bytes(name));
+        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
-        let work = async move { fs.lookup(ino(parent), &name).await };
+        let work = async move { fs.lookup_for(Some(caller), ino(parent), &name).await };
         let (cache, reading) = (self.cache.clone(), self.cache.begin());
         self.calls.run(req.request_id(), Query, work, drop, move |found| match found {
             Ok(metadata) => {

@@ -57,7 +57,16 @@ async fn a_hold_that_no_handle_answers_for_ends_and_one_in_use_does_not() {
     let (stray, open) = (node.put("stray", "old").await, node.put("open", "old").await);
     node.close(node.open_name("open", REWRITE).await, NOBODY).await.unwrap();
     let (content, mtime, held_by) = (Content::EMPTY, Time::default(), Some(site.node()));
-    let save = Save { ino: stray, content, mtime, built_on: None, basis: None, held_by, reclaim: false };
+    let save = Save {
+        ino: stray,
+        content,
+        mtime,
+        built_on: None,
+        basis: None,
+        held_by,
+        reclaim: false,
+        last_shown: None,
+    };
     site.call(0, Call::Save(save)).await.unwrap();
 
     let at = At { dir: Ino::ROOT, name: Name::new("never saved").unwrap() };

@@ -1,6 +1,7 @@
 //! Programs on different nodes of one site.
 
 use hawser_fs::{Caller, Errno, HandleId, LockRequest};
+use hawser_model::Body;
 use hawser_site::testing::PATIENCE;
 use hawser_site::{Family, Mode};
 use hawser_tree::Ino;
@@ -186,16 +187,18 @@ async fn a_lock_is_free_once_its_close_has_returned_though_the_release_comes_lat
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_file_keeps_its_name_though_its_node_was_taken_for_dead() {
+async fn a_new_file_keeps_its_place_though_its_node_was_taken_for_dead() {
     let (group, [a, b, _]) = site().await;
+    let dir = a.make(USER, Ino::ROOT, b"removed", Body::Directory, 0o755).await.unwrap().ino;
     let mut handles = Vec::new();
-    for name in ["kept", "taken"] {
-        let handle = a.create(USER, Ino::ROOT, name.as_bytes(), 0o640, UPDATE).await.unwrap().handle;
+    for (dir, name) in [(Ino::ROOT, "kept"), (Ino::ROOT, "taken"), (dir, "inside")] {
+        let handle = a.create(USER, dir, name.as_bytes(), 0o640, UPDATE).await.unwrap().handle;
         a.write(handle, 0, "mine").await;
         handles.push(handle);
     }
     group.site(1).execute(hawser_replica::Command::NodeGone(group.site(0).node())).await.unwrap();
     b.put("taken", "theirs").await;
+    b.remove_dir(USER, Ino::ROOT, b"removed").await.unwrap();
 
     a.close(handles[0], NOBODY).await.unwrap();
     a.write(handles[0], 4, " too").await;
@@ -203,6 +206,8 @@ async fn a_new_file_keeps_its_name_though_its_node_was_taken_for_dead() {
         a.finish(handle).await;
     }
     assert_eq!((b.get("kept").await.as_str(), b.stat("kept").await.mode), ("mine too", 0o640));
-    assert_eq!(b.get("taken").await, "theirs");
-    b.stat("Recovered").await;
+    assert_eq!(b.lookup(b.stat("removed").await.ino, b"inside").await.unwrap().size, 4);
+    let names = b.names().await;
+    assert!(names.len() == 4 && names[3].starts_with("taken (conflict from bergen"), "{names:?}");
+    assert_eq!([b.get("taken").await, b.get(&names[3]).await], ["theirs", "mine"]);
 }

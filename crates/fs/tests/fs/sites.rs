@@ -2,13 +2,20 @@
 
 use std::time::Duration;
 
-use hawser_fs::FileSystem;
+use hawser_fs::{Caller, FileSystem};
 use hawser_model::FleetChange;
 use hawser_replica::{Command, Exchange};
 use hawser_site::testing::Group;
-use hawser_tree::Ino;
+use hawser_tree::{Ino, RenameMode};
 
 use crate::support::*;
+
+async fn vessel_of(shore: &Group) -> Group {
+    let vessel = shore.start_other("skarv", 1).await;
+    let admit = FleetChange::Admit(vessel.credentials().member(Vec::new()));
+    shore.site(0).execute(Command::Fleet(admit)).await.unwrap();
+    vessel
+}
 
 /// Seals the drafts of both sites, and trades logs until each has the other's.
 async fn trade(groups: [&Group; 2]) {
@@ -37,9 +44,7 @@ async fn trade(groups: [&Group; 2]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn two_nodes_that_bring_back_a_file_at_once_both_keep_their_lines() {
     let (shore, [a, b, _]) = site().await;
-    let vessel = shore.start_other("skarv", 1).await;
-    let admit = FleetChange::Admit(vessel.credentials().member(Vec::new()));
-    shore.site(0).execute(Command::Fleet(admit)).await.unwrap();
+    let vessel = vessel_of(&shore).await;
     a.put("log", "").await;
     let (first, second) = (a.open_name("log", APPEND).await, b.open_name("log", APPEND).await);
     trade([&shore, &vessel]).await;
@@ -52,4 +57,39 @@ async fn two_nodes_that_bring_back_a_file_at_once_both_keep_their_lines() {
     tokio::try_join!(a.sync(first), b.sync(second)).unwrap();
     let log = a.get("log").await;
     assert!(log == "ab" || log == "ba", "{log}");
+}
+
+/// A process makes `f`. Then another file takes that name, `aside` or not, and the process opens it
+/// to rewrite it. Another site deletes it before the save.
+async fn rewrite_a_newcomer_that_is_deleted(aside: bool) -> (Group, Node) {
+    let (shore, [node]) = site().await;
+    let vessel = vessel_of(&shore).await;
+    let editor = Caller { thread: std::process::id(), ..USER };
+    node.finish(node.create(editor, Ino::ROOT, b"f", 0o644, REWRITE).await.unwrap().handle).await;
+    match aside {
+        true => node.rename(USER, (Ino::ROOT, b"f"), (Ino::ROOT, b"g"), RenameMode::Replace).await.unwrap(),
+        false => node.unlink(USER, Ino::ROOT, b"f").await.unwrap(),
+    }
+    trade([&shore, &vessel]).await;
+    let newcomer = node.put("f", "").await;
+    let handle = node.open(editor, newcomer, REWRITE).await.unwrap().handle;
+    trade([&shore, &vessel]).await;
+    FileSystem::new(vessel.site(0)).unlink(USER, Ino::ROOT, b"f").await.unwrap();
+    trade([&shore, &vessel]).await;
+    node.write(handle, 0, "mine").await;
+    node.finish(handle).await;
+    assert_eq!(node.get("f").await, "mine");
+    (shore, node)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_keeps_its_name_though_its_process_remembers_a_file_that_never_reached_the_log() {
+    let (_shore, node) = rewrite_a_newcomer_that_is_deleted(false).await;
+    assert_eq!(node.names().await, ["f"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_does_not_follow_an_earlier_holder_of_its_name() {
+    let (_shore, node) = rewrite_a_newcomer_that_is_deleted(true).await;
+    assert_eq!(node.get("g").await, "");
 }

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use hawser_fs::{Access, Caller, Edit, FileSystem, HandleId, Metadata};
@@ -39,6 +40,13 @@ impl Deref for Node {
 impl Node {
     pub async fn stat(&self, name: &str) -> Metadata {
         self.lookup(Ino::ROOT, name.as_bytes()).await.unwrap()
+    }
+
+    /// In order, and without the dots.
+    pub async fn names(&self) -> Vec<String> {
+        let listing = self.read_dir(self.open_dir(Ino::ROOT), 0).await.unwrap();
+        let names = listing.items().skip(2).map(|(_, item)| String::from_utf8(item.name.clone()).unwrap());
+        names.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     pub async fn open_name(&self, name: &str, access: Access) -> HandleId {

@@ -112,6 +112,7 @@ impl World {
             basis: Some(loaded.filter(|_| shown.is_some()).unwrap_or(opened.seen)),
             held_by,
             reclaim: shown.is_some_and(|node| node.item.is_copy && !opened.is_copy),
+            last_shown: None,
         };
         self.tally.count_if(shown.is_none(), "call: save through an old handle");
         self.sites[site].bytes.insert(content);

@@ -59,9 +59,7 @@ impl Local<'_, '_> {
             Call::Create { at, body, attrs, held_by, basis } => {
                 self.create(at, body, attrs, *held_by, current(basis)).map(Some)
             }
-            Call::Save(save) => {
-                self.save(&Save { basis: current(&save.basis), ..save.clone() }).map(|()| Some(save.ino))
-            }
+            Call::Save(save) => self.save(&Save { basis: current(&save.basis), ..save.clone() }).map(Some),
             Call::Release { ino, node } => {
                 self.release(*ino, *node);
                 Ok(None)

@@ -1,6 +1,6 @@
 //! The calls that change a file's content or attributes.
 
-use hawser_model::{AttrChange, Attrs, Body, NodeId, ObjectId, Seen, Time};
+use hawser_model::{AttrChange, Attrs, Body, NodeId, ObjectId, Place, Seen, Time};
 
 use super::Local;
 use super::edit::{Edit, Inode};
@@ -9,7 +9,7 @@ use crate::record::Record;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
-use crate::{CallError, Event, Ino, Save, View};
+use crate::{Branch, CallError, Event, Ino, LastShown, Save, View};
 
 /// The most bytes of extended attributes that a call may give one file.
 const MAX_XATTR_BYTES: usize = 128 * 1024;
@@ -19,7 +19,7 @@ const MAX_XATTR_BYTES: usize = 128 * 1024;
 const UNLINKED_SLOTS: u64 = 1 << 16;
 
 impl Local<'_, '_> {
-    pub fn save(&mut self, save: &Save) -> Result<(), CallError> {
+    pub fn save(&mut self, save: &Save) -> Result<Ino, CallError> {
         require(Body::File(save.content).is_valid(), CallError::Invalid)?;
         let Ok(file) = self.tree.view().thing(save.ino) else { return self.save_unshown(save) };
         match file.leader().body {
@@ -47,7 +47,7 @@ impl Local<'_, '_> {
         {
             self.tree.store(id, Record { ctime: save.mtime, ..self.tree.view().record(id) });
         }
-        Ok(())
+        Ok(save.ino)
     }
 
     /// The file that has the name of which `copy` is a conflict copy.
@@ -60,14 +60,22 @@ impl Local<'_, '_> {
     }
 
     /// A save through a handle on a file that is no longer shown.
-    fn save_unshown(&mut self, save: &Save) -> Result<(), CallError> {
+    fn save_unshown(&mut self, save: &Save) -> Result<Ino, CallError> {
         let view = self.tree.view();
         require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
-        let basis = save.basis.filter(|_| save.ino <= view.header.last_ino).ok_or(CallError::Forgotten)?;
+        require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
+        let last = save.last_shown.as_deref();
+        let handles = last.map(|last| view.reissued(last.seen));
+        // The process may remember an earlier holder of the name, which has since moved elsewhere.
+        let is_this_file = |(basis, branch): &(Seen, Branch)| {
+            handles.is_some_and(|seen| seen.object == basis.object)
+                || last.is_none_or(|last| view.is_at(branch, &last.place))
+        };
+        let known = |seen: Option<Seen>| seen.zip(view.file_branch(seen?));
+        let Some((basis, branch)) = known(save.basis).filter(is_this_file).or_else(|| known(handles)) else {
+            return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);
+        };
         let record = view.record(basis.object);
-        let object =
-            record.object.as_ref().filter(|object| !object.is_directory()).ok_or(CallError::Forgotten)?;
-        let branch = &object.branches[view.find(object, basis).ok_or(CallError::Forgotten)?.branch];
         let line = branch.fork.map_or(basis.object.0, |(first, _)| first);
         let faces = record.faces(basis.object);
         let successor = faces
@@ -76,8 +84,7 @@ impl Local<'_, '_> {
             .or(faces.iter().find(|face| face.place == branch.place));
 
         let attrs = successor.map_or(&branch.attrs, |face| &face.attrs).clone();
-        let hold = save.held_by.map(|node| Hold { nodes: vec![node], public: None, saved: true });
-        let inode = Inode { ino: save.ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold };
+        let inode = brought_back(save.ino, attrs, save);
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
         let (place, successor) =
             (branch.place.clone(), successor.map(|thing| (self.directory_of(&thing), thing)));
@@ -85,7 +92,7 @@ impl Local<'_, '_> {
             successor.as_ref().filter(|_| save.reclaim).and_then(|(dir, thing)| self.usurper(dir, thing));
         self.renumber_hidden(place.parent);
         self.edit(|edit| {
-            edit.reclaim_number(basis, save.ino);
+            handles.into_iter().chain([basis]).for_each(|seen| edit.reclaim_number(seen, save.ino));
             match successor {
                 Some((dir, thing)) => {
                     let slots = edit.pin_around(&dir, &thing);
@@ -99,7 +106,20 @@ impl Local<'_, '_> {
                 None => _ = edit.create(place, inode),
             }
         });
-        Ok(())
+        Ok(save.ino)
+    }
+
+    /// A save to a file that never reached the log as its handle saw it: it was dropped with its
+    /// node, or was a draft that became a version of another. Like any new file, it revives its
+    /// directory, and is a conflict copy if its name has been taken.
+    fn save_afresh(&mut self, save: &Save, last: &LastShown) -> Result<Ino, CallError> {
+        let parent = self.tree.view().object(last.place.parent);
+        require(parent.is_some_and(|parent| parent.is_directory()), CallError::Forgotten)?;
+        self.renumber_hidden(last.place.parent);
+        // The old number may be waiting on a deleted version, to be revived with it.
+        let ino = self.tree.header.next_ino();
+        self.edit(|edit| edit.create(last.place.clone(), brought_back(ino, last.attrs.clone(), save)));
+        Ok(ino)
     }
 
     /// Directories that are about to be revived come back as newcomers, so that one which merges with
@@ -184,6 +204,9 @@ impl Local<'_, '_> {
 impl Edit<'_, '_> {
     /// Takes `ino` from a hidden version that might otherwise be revived with it.
     fn reclaim_number(&mut self, basis: Seen, ino: Ino) {
+        if self.tree.view().object(basis.object).is_none() {
+            return;
+        }
         self.open(basis.object);
         let fresh = self.tree.header.next_ino();
         let landed = self.records.iter_mut().flat_map(|(_, record)| &mut record.landed);
@@ -203,7 +226,29 @@ fn saved(inode: Inode, save: &Save) -> Inode {
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
 
+/// The inode that `save` makes of a file that is not shown.
+fn brought_back(ino: Ino, attrs: Attrs, save: &Save) -> Inode {
+    let hold = save.held_by.map(|node| Hold { nodes: vec![node], public: None, saved: true });
+    Inode { ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold }
+}
+
 impl View<'_> {
+    /// The branch that a version is on, if the log has it and it is not a directory's.
+    fn file_branch(&self, seen: Seen) -> Option<Branch> {
+        let mut object = self.object(seen.object).filter(|object| !object.is_directory())?;
+        let found = self.find(&object, seen)?;
+        Some(object.branches.swap_remove(found.branch))
+    }
+
+    /// Whether `branch` is at `place`, or is a pinned conflict copy of what is.
+    fn is_at(&self, branch: &Branch, place: &Place) -> bool {
+        let directory =
+            |place: &Place| self.directory_of(place.parent).map(|dir| dir.ino).ok_or(place.parent);
+        let mut names = branch.pinned_from.iter().chain([&branch.place.name]);
+        directory(&branch.place) == directory(place)
+            && names.any(|name| self.header.names.same(name, &place.name))
+    }
+
     /// Whether a call at this site has lately unlinked or replaced `ino`.
     pub fn was_unlinked(&self, ino: Ino) -> bool {
         load(self.rows, Table::Unlinked, unlinked_key(ino)) == Some(ino)

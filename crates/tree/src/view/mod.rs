@@ -36,6 +36,8 @@ pub struct Item {
     pub ino: Ino,
     /// Its version: what to give as a basis, after reading it.
     pub seen: Seen,
+    /// The place that it wants, which for a conflict copy may be another's.
+    pub place: Place,
     /// Its content.
     pub body: Body,
     /// Its attributes.
@@ -237,6 +239,7 @@ impl<'a> View<'a> {
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),
+            place: leader.place,
             body: leader.body,
             attrs: leader.attrs,
         }

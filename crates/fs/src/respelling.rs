@@ -1,0 +1,103 @@
+//! Renames that change only how a name is spelt, in a fleet that ignores case.
+//!
+//! Linux looks both names up, and if they are one inode it reports success without asking us. So the
+//! lookup of the new spelling must find nothing. A request does not say what a lookup is for, but
+//! `/proc` says which system call its thread is in, and with what arguments.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use hawser_model::NameRules;
+use hawser_tree::{At, Item};
+
+use crate::{Caller, FileSystem};
+
+const STICKY: u16 = 0o1000;
+const MAX_PATH_BYTES: usize = 4096;
+
+/// A thread that has just sent its request may not be asleep yet, and until then `/proc` will not say.
+const TRIES: usize = 1000;
+
+impl FileSystem {
+    /// Whether `caller` is looking `found` up by `at` only in order to give it that spelling.
+    pub(crate) async fn is_respelling(&self, caller: Caller, at: &At, found: &Item) -> bool {
+        if found.place.name == at.name || found.is_copy {
+            return false;
+        }
+        // The kernel checks no right to replace what it does not see, and a caller can forge its arguments.
+        let rows = self.0.site.view();
+        let Ok(dir) = rows.tree().stat(at.dir) else { return false };
+        if dir.attrs.mode & STICKY != 0 && ![0, dir.attrs.uid, found.attrs.uid].contains(&caller.uid) {
+            return false;
+        }
+        let rules = rows.tree().genesis().names;
+        let paths = tokio::task::spawn_blocking(move || paths_of_rename(caller.thread)).await;
+        paths.is_ok_and(|paths| paths.is_some_and(|paths| is_new_spelling(rules, at.name.as_bytes(), &paths)))
+    }
+}
+
+/// Whether the last part of the new path is `name`, that of the old is another spelling of it, and no
+/// other part of either could have caused the lookup.
+fn is_new_spelling(rules: NameRules, name: &[u8], paths: &[Vec<u8>; 2]) -> bool {
+    let [old, new] = paths
+        .each_ref()
+        .map(|path| Vec::from_iter(path.split(|byte| *byte == b'/').filter(|part| !part.is_empty())));
+    new.last() == Some(&name)
+        && old.last().is_some_and(|old| rules.key(old) == rules.key(name))
+        && old.iter().chain(&new).filter(|part| **part == name).count() == 1
+}
+
+/// The old and the new path, if `thread` is in a `rename` that is no exchange.
+fn paths_of_rename(thread: u32) -> Option<[Vec<u8>; 2]> {
+    let asleep = |call: &String| {
+        std::thread::yield_now();
+        !call.starts_with("running")
+    };
+    let call =
+        (0..TRIES).map_while(|_| fs::read_to_string(format!("/proc/{thread}/syscall")).ok()).find(asleep)?;
+    let mut words = call.split_whitespace();
+    let number: libc::c_long = words.next()?.parse().ok()?;
+    let arguments: Vec<u64> =
+        words.map_while(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect();
+    let addresses = match (number, &arguments[..]) {
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename, [old, new, ..]) => [old, new],
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        (libc::SYS_renameat, [_, old, _, new, ..]) => [old, new],
+        (libc::SYS_renameat2, [_, old, _, new, flags, ..])
+            if flags & u64::from(libc::RENAME_EXCHANGE) == 0 =>
+        {
+            [old, new]
+        }
+        _ => return None,
+    };
+    let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
+    let [old, new] = addresses.map(|address| read_path(&memory, *address));
+    Some([old?, new?])
+}
+
+/// In small aligned steps, so as to touch no page that the kernel has not read already.
+fn read_path(memory: &File, address: u64) -> Option<Vec<u8>> {
+    let (mut path, mut step) = (Vec::new(), [0; 256]);
+    while !path.contains(&0) && path.len() < MAX_PATH_BYTES {
+        let next = address.checked_add(path.len() as u64)?;
+        let step = &mut step[next as usize % 256..];
+        memory.read_exact_at(step, next).ok()?;
+        path.extend_from_slice(step);
+    }
+    path.truncate(path.iter().position(|byte| *byte == 0)?);
+    Some(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_part_of_the_new_path_is_hidden() {
+        let hides =
+            |old: &str, new: &str| is_new_spelling(NameRules::Folded, b"HULL", &[old.into(), new.into()]);
+        assert!(hides("a/hull", "a/HULL") && hides("Hull/", "HULL/"));
+        assert!(!hides("HULL", "keel") && !hides("keel", "HULL") && !hides("HULL/hull", "HULL/HULL"));
+    }
+}
