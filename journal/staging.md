@@ -59,3 +59,10 @@ After a lock is granted we tell the kernel to drop the file's pages, which waits
 is sent `SIGKILL` at that instant can neither answer the read nor leave the call, and does not finish dying until `umount -f` on its
 mount. It needs a second reader on the same node, a change from another node, and the kill, all at once; I have not seen it. Without
 that call, a mapping would stay old under a lock, which is a wrong answer rather than a wait.
+
+## Holds that no release ended
+
+A close holds a save back from other sites until the release, which names an inode number. Some holds stayed for good, and a sweep
+every 2 s was added before the cause was known. Reading the code gave two, and the simulator reproduced both. Each needs the open file
+to merge with an equal one. A save then holds both, and they part before the release; or a rename keeps only the other's number.
+Now a hold remembers the number under which it was taken. The sweep stays as a guard, and logs a warning if it ever finds one.

@@ -1,8 +1,7 @@
 //! Lets go of files that the site holds back for this node, though no handle here is writing them.
 //!
-//! A release names an inode. But an open file can merge with an equal one, or be split from its number
-//! by a conflict, and its hold then ends up on an inode that no release will name. Left alone, that
-//! save would never reach another site.
+//! No way for that to happen is known: a hold remembers the number that its release will name. But a
+//! save that stayed held would never reach another site, and nobody would be told, so this looks.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -39,6 +38,7 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<R
             let file = files.get_or_open(&site, item, rows.position());
             let Ok(_turn) = file.turn.try_lock() else { continue };
             if file.state.lock().await.holders.is_empty() {
+                tracing::warn!(ino = file.ino.0, "releasing a file that no handle was holding");
                 drop(site.call(uid, call).await);
             }
         }

@@ -7,6 +7,7 @@
 use hawser_model::{Body, Name, NameRules, NodeId, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::Ino;
 use crate::face::Face;
 use crate::view::Directory;
 
@@ -47,8 +48,9 @@ pub(crate) enum Before {
 /// The file is open, and its content may be half-written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hold {
-    /// The nodes that have yet to close it.
-    pub nodes: Vec<NodeId>,
+    /// The nodes that have yet to close it, each with the number by which it will release it. Merging
+    /// can carry a hold to a file that has another number.
+    pub holders: Vec<(NodeId, Ino)>,
     /// The last content that other sites may see, if it has had any.
     pub public: Option<(Body, Time)>,
     /// A program has been told that it is durable. Otherwise it has only been created.
@@ -68,6 +70,12 @@ impl Sketch {
     pub fn frozen(faces: Vec<Face>) -> Self {
         let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
         Self { draft: None, slots: faces.into_iter().map(unchanged).collect() }
+    }
+}
+
+impl Hold {
+    pub fn is_by(&self, node: NodeId) -> bool {
+        self.holders.iter().any(|&(holder, _)| holder == node)
     }
 }
 

@@ -156,8 +156,8 @@ impl Tree<'_> {
             for slot in draft.objects.iter().flat_map(|object| edit.open(*object)).collect::<Vec<_>>() {
                 let slot = edit.slot(slot);
                 let ended = slot.hold.take_if(|hold| {
-                    hold.nodes.retain(|holder| *holder != node);
-                    hold.nodes.is_empty()
+                    hold.holders.retain(|&(holder, _)| holder != node);
+                    hold.holders.is_empty()
                 });
                 let Some(hold) = ended else { continue };
                 slot.now.take_if(|_| !hold.saved);

@@ -27,7 +27,7 @@ impl Local<'_, '_> {
         self.keep(&dir);
 
         let ino = self.tree.header.next_ino();
-        let hold = held_by.map(|node| Hold { nodes: vec![node], public: None, saved: false });
+        let hold = held_by.map(|node| Hold { holders: vec![(node, ino)], public: None, saved: false });
         let inode = Inode { ino, body: body.clone(), mtime: self.tree.now, attrs: attrs.clone(), hold };
         self.edit(|edit| {
             let left = edit.vacancies(&vacated_by, &dir, &at.name);

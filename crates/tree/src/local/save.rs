@@ -1,10 +1,13 @@
 //! The calls that change a file's content or attributes.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{AttrChange, Attrs, Body, NodeId, ObjectId, Place, Seen, Time};
 
-use super::Local;
 use super::edit::{Edit, Inode};
 use super::namespace::require;
+use super::{Draft, Local};
+use crate::face::Face;
 use crate::record::Record;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
@@ -136,15 +139,31 @@ impl Local<'_, '_> {
         }
     }
 
+    /// Ends the node's hold on the file, and on any other to which merging has carried that hold.
     pub fn release(&mut self, ino: Ino, node: NodeId) {
-        let Ok(file) = self.tree.view().thing(ino) else { return };
+        let view = self.tree.view();
+        let faces = view.thing(ino).map_or(Vec::new(), |file| file.faces);
+        // Files that shared a hold stay in one draft. If the number itself is gone, it could be any.
+        let drafts: Vec<Draft> = match faces.is_empty() && !view.was_unlinked(ino) {
+            true => view.all_drafts().into_iter().map(|(_, draft)| draft).collect(),
+            false => {
+                faces.iter().filter_map(|face| view.draft(view.record(face.seen.object).draft()?)).collect()
+            }
+        };
+        let ends = |now: &Face, holder: (NodeId, Ino)| {
+            holder == (node, ino) || holder.0 == node && faces.iter().any(|face| face.ino == now.ino)
+        };
+        let objects: BTreeSet<ObjectId> = drafts.into_iter().flat_map(|draft| draft.objects).collect();
+        let slots = objects.into_iter().flat_map(|id| view.record(id).sketch).flat_map(|sketch| sketch.slots);
+        let held = slots.filter_map(|slot| slot.now.zip(slot.hold));
+        let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
         self.edit(|edit| {
-            for face in file.faces.iter().filter(|face| !face.is_directory()) {
+            for (face, _) in &held {
                 let slot = edit.slot_of(face);
                 edit.slot(slot).hold.take_if(|hold| {
-                    hold.nodes.retain(|holder| *holder != node);
+                    hold.holders.retain(|&by| !ends(face, by));
                     hold.saved = true;
-                    hold.nodes.is_empty()
+                    hold.holders.is_empty()
                 });
             }
         });
@@ -218,9 +237,9 @@ impl Edit<'_, '_> {
 fn saved(inode: Inode, save: &Save) -> Inode {
     let hold = save.held_by.map(|node| {
         let public = Some((inode.body.clone(), inode.mtime));
-        let mut hold = inode.hold.clone().unwrap_or(Hold { nodes: Vec::new(), public, saved: true });
-        hold.nodes.retain(|holder| *holder != node);
-        hold.nodes.push(node);
+        let mut hold = inode.hold.clone().unwrap_or(Hold { holders: Vec::new(), public, saved: true });
+        hold.holders.retain(|&holder| holder != (node, save.ino));
+        hold.holders.push((node, save.ino));
         Hold { saved: true, ..hold }
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
@@ -228,7 +247,7 @@ fn saved(inode: Inode, save: &Save) -> Inode {
 
 /// The inode that `save` makes of a file that is not shown.
 fn brought_back(ino: Ino, attrs: Attrs, save: &Save) -> Inode {
-    let hold = save.held_by.map(|node| Hold { nodes: vec![node], public: None, saved: true });
+    let hold = save.held_by.map(|node| Hold { holders: vec![(node, ino)], public: None, saved: true });
     Inode { ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold }
 }
 

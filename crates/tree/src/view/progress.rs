@@ -181,7 +181,7 @@ impl View<'_> {
     pub fn held_by(&self, node: NodeId) -> Vec<Ino> {
         let objects = self.all_drafts().into_iter().flat_map(|(_, draft)| draft.objects);
         let slots = objects.flat_map(|object| self.record(object).sketch).flat_map(|sketch| sketch.slots);
-        let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.nodes.contains(&node)));
+        let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.is_by(node)));
         held.filter_map(|slot| Some(slot.now?.ino)).collect()
     }
 
