@@ -29,3 +29,9 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 - The promise checker saw saves, and a read of the file being saved, wait 10 to 12 s on a full disk. Every round of reclaiming
   waited for all drafts, also those held by open files, which do not end; a call waited for up to two rounds, and a save is
   several calls. Now rounds never wait, and a call waits only for drafts that will free 64 KiB or more.
+- Seed 1010 still had a call wait over 10 s: for the round in progress, and then for a whole one of its own, each of which rewrote
+  every pack with 1% of waste. Nearly all of that work could not help the caller. A round now *sweeps* first, which says how much is
+  to be had, and then compacts pack by pack. A call goes on at the first pack that makes room for it. It is refused as soon as a sweep
+  that began after it shows that compacting would not repay what the reserve lacks, and such a call cuts an older round short.
+- The old rule was "make room, then try once more". With only enough room made for one call, another could take it, so a call now
+  tries until reclaiming has nothing more to give, and asks for twice as much each time.

@@ -52,7 +52,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("write 100,000 files of 1 KB: {:.1?}", started.elapsed());
 
     let started = Instant::now();
-    let reclaimed = store.reclaim(Effort::Routine, |_| Ok(()))?;
+    let mut waste = store.sweep(Effort::Routine, |_| Ok(()))?;
+    let reclaimed = (waste.blobs, waste.bytes());
+    while store.compact(&mut waste)?.is_some() {}
     println!("reclaim all but the large file: {:.1?}, {reclaimed:?}", started.elapsed());
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());

@@ -10,7 +10,7 @@
 //! - **A list is stored only while all that is under it is stored.** So "do we hold this file?" is
 //!   one lookup, and a transfer skips every subtree whose top it finds.
 //! - **Whatever is under a [`Pin`] stays.** Anything else stays only if the caller of
-//!   [`Store::reclaim`] names it.
+//!   [`Store::sweep`] names it.
 //!
 //! Every call blocks, and may be made from any thread. `docs/content.md` tells the whole story.
 
@@ -42,7 +42,7 @@ pub use edit::Patch;
 pub use error::{Error, Result};
 pub use hint::{Described, Hint};
 pub use pin::Pin;
-pub use reclaim::{Effort, Reclaimed};
+pub use reclaim::{Effort, Waste};
 pub use scrub::Scrub;
 pub use space::{Purpose, Space};
 pub use store::{Options, Store};

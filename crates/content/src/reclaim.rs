@@ -26,15 +26,27 @@ pub enum Effort {
     Thorough,
 }
 
-/// What one round did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reclaimed {
+/// What a sweep found: the packs that are worth rewriting, and are still to be.
+#[derive(Debug, Default)]
+pub struct Waste {
     /// Blobs that are no longer held.
     pub blobs: u64,
-    /// Disk space given back.
-    pub freed_bytes: u64,
-    /// Bytes copied to give it back.
-    pub copied_bytes: u64,
+    /// The emptiest last.
+    packs: Vec<Wasteful>,
+}
+
+#[derive(Debug)]
+struct Wasteful {
+    pack: PackId,
+    live_bytes: u64,
+    dead_bytes: u64,
+}
+
+impl Waste {
+    /// The disk space that [`Store::compact`] has yet to give back.
+    pub fn bytes(&self) -> u64 {
+        self.packs.iter().map(|pack| pack.dead_bytes).sum()
+    }
 }
 
 /// What must stay.
@@ -86,19 +98,33 @@ impl Marks<'_> {
 impl Store {
     /// Drops every blob that is neither pinned nor under a content that `roots` passes to its argument.
     ///
+    /// Their space comes back only through [`Self::compact`].
+    ///
     /// `roots` must look at the tree only once it is called: from then on, pins are being recorded,
     /// so whatever enters the tree later is safe too.
-    pub fn reclaim(
+    pub fn sweep(
         &self,
         effort: Effort,
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
-    ) -> Result<Reclaimed> {
+    ) -> Result<Waste> {
         let _alone = self.0.reclaiming.lock();
         self.0.pins.lock().start_recording();
         let swept = self.mark_and_sweep(roots);
         self.0.pins.lock().stop_recording();
         let (blobs, live_bytes) = swept?;
-        self.compact(effort, &live_bytes, Reclaimed { blobs, ..Reclaimed::default() })
+        let least_waste_percent = if effort == Effort::Routine { 50 } else { 1 };
+        let mut packs = Vec::new();
+        for pack in self.0.packs.list() {
+            let (length, live_bytes) =
+                (self.0.packs.length(pack)?, live_bytes.get(&pack).copied().unwrap_or(0));
+            let dead_bytes = length.saturating_sub(live_bytes);
+            if length > 0 && dead_bytes * 100 >= length * least_waste_percent {
+                packs.push(Wasteful { pack, live_bytes, dead_bytes });
+            }
+        }
+        // The emptiest give the most for the least copying, and make the room that the others need.
+        packs.sort_by_key(|pack| std::cmp::Reverse(pack.live_bytes));
+        Ok(Waste { blobs, packs })
     }
 
     /// Returns how many blobs went, and the bytes that each pack still holds.
@@ -125,12 +151,12 @@ impl Store {
         lists.sort_by_key(|(_, at): &(BlobId, Location)| std::cmp::Reverse(at.level));
         let mut removed = 0;
         for page in lists.chunks(PAGE_ENTRIES) {
-            removed += self.sweep(page, &mut marks, generation)?;
+            removed += self.remove_unmarked(page, &mut marks, generation)?;
         }
         let mut live_bytes = HashMap::new();
         self.for_each_page(|page| {
             let chunks: Vec<_> = page.iter().filter(|(_, at)| at.level == 0).copied().collect();
-            removed += self.sweep(&chunks, &mut marks, generation)?;
+            removed += self.remove_unmarked(&chunks, &mut marks, generation)?;
             for (_, location) in page.iter().filter(|(id, _)| marks.keeps(*id)) {
                 *live_bytes.entry(location.at.pack).or_default() += u64::from(location.bytes);
             }
@@ -150,7 +176,12 @@ impl Store {
     }
 
     /// Removes the unmarked among `entries`. Whoever pins one finds it either gone or safe.
-    fn sweep(&self, entries: &[(BlobId, Location)], marks: &mut Marks, generation: u64) -> Result<u64> {
+    fn remove_unmarked(
+        &self,
+        entries: &[(BlobId, Location)],
+        marks: &mut Marks,
+        generation: u64,
+    ) -> Result<u64> {
         // Most of the marking is done before the lock is taken for good.
         let pinned = self.0.pins.lock().take_recorded();
         marks.mark_all(pinned)?;
@@ -165,41 +196,28 @@ impl Store {
         Ok(dead.len() as u64)
     }
 
-    fn compact(
-        &self,
-        effort: Effort,
-        live_bytes: &HashMap<PackId, u64>,
-        mut done: Reclaimed,
-    ) -> Result<Reclaimed> {
-        let packs = &self.0.packs;
-        let least_waste_percent = if effort == Effort::Routine { 50 } else { 1 };
-        let mut wasteful = Vec::new();
-        for pack in packs.list() {
-            let (length, live) = (packs.length(pack)?, live_bytes.get(&pack).copied().unwrap_or(0));
-            if length > 0 && length.saturating_sub(live) * 100 >= length * least_waste_percent {
-                wasteful.push((live, pack));
+    /// Rewrites the emptiest pack of `waste`, and returns the bytes that this freed. `None` once there is
+    /// none left that the disk has room to copy.
+    pub fn compact(&self, waste: &mut Waste) -> Result<Option<u64>> {
+        let (_alone, packs) = (self.0.reclaiming.lock(), &self.0.packs);
+        let available_bytes = self.space()?.available_bytes;
+        let Some(Wasteful { pack, .. }) =
+            waste.packs.pop().filter(|next| next.live_bytes <= available_bytes / 2)
+        else {
+            waste.packs.clear();
+            return Ok(None);
+        };
+        packs.close(pack)?;
+        let (length, mut copied) = (packs.length(pack)?, 0);
+        for (location, blob) in packs.scan(Position { pack, offset: 0 })? {
+            if self.locate(blob.id)? == Some(location) {
+                packs.append(&blob)?;
+                copied += u64::from(record::length(&blob));
             }
         }
-        // The emptiest first: they make the room that the others need.
-        wasteful.sort();
-        for (live, pack) in wasteful {
-            if live > self.space()?.available_bytes / 2 {
-                break;
-            }
-            packs.close(pack)?;
-            let (length, mut copied) = (packs.length(pack)?, 0);
-            for (location, blob) in packs.scan(Position { pack, offset: 0 })? {
-                if self.locate(blob.id)? == Some(location) {
-                    packs.append(&blob)?;
-                    copied += u64::from(record::length(&blob));
-                }
-            }
-            self.sync_index()?;
-            self.0.index.write(packs, |index| index.persist())?;
-            packs.delete(pack)?;
-            done.copied_bytes += copied;
-            done.freed_bytes += length - copied;
-        }
-        Ok(done)
+        self.sync_index()?;
+        self.0.index.write(packs, |index| index.persist())?;
+        packs.delete(pack)?;
+        Ok(Some(length - copied))
     }
 }

@@ -37,6 +37,8 @@ pub struct Space {
     pub reserve_bytes: u64,
     /// The part of `free_bytes` that other sites' work leaves alone, when there is that much.
     pub headroom_bytes: u64,
+    /// What is missing from the reserve, and must be freed before saves get any.
+    pub deficit_bytes: u64,
 }
 
 impl Space {
@@ -57,6 +59,7 @@ impl Space {
             available_bytes,
             reserve_bytes,
             headroom_bytes,
+            deficit_bytes: reserve_bytes.saturating_sub(available_bytes + ballast),
         }
     }
 

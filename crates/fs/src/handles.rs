@@ -248,12 +248,14 @@ impl FileSystem {
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
         }
-        match self.stage(handle, &mut state, &edit) {
-            Err(Errno::NOSPC) => drop(state),
-            staged => return staged,
+        let mut staged = self.stage(handle, &mut state, &edit);
+        let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
+        drop(state);
+        let mut room = self.0.site.search_for_room(unsaved_bytes);
+        while staged == Err(Errno::NOSPC) && room.find().await {
+            staged = self.stage(handle, &mut *file.state.lock().await, &edit);
         }
-        self.0.site.make_room().await;
-        self.stage(handle, &mut *file.state.lock().await, &edit)
+        staged
     }
 
     /// The caller has the file's turn.

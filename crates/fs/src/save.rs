@@ -129,17 +129,15 @@ impl FileSystem {
             let stage = stage.clone();
             tokio::task::spawn_blocking(move || stage.build(base)).await.expect("saving does not panic")
         };
-        let built = match attempt().await {
-            Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) => {
-                site.hold(base).await.map_err(Cause::errno)?;
-                attempt().await
-            }
-            Err(hawser_content::Error::Full) => {
-                site.make_room().await;
-                attempt().await
-            }
-            built => built,
-        };
+        let mut built = attempt().await;
+        if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
+            site.hold(base).await.map_err(Cause::errno)?;
+            built = attempt().await;
+        }
+        let mut room = site.search_for_room(stage.room_needed());
+        while matches!(built, Err(hawser_content::Error::Full)) && room.find().await {
+            built = attempt().await;
+        }
         built.map(Some).map_err(Cause::errno)
     }
 

@@ -33,7 +33,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
-pub use bytes::BytesError;
+pub use bytes::{BytesError, RoomSearch};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};

@@ -2,17 +2,36 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hawser_content::{Effort, Reclaimed};
+use hawser_content::{Effort, Waste};
 use parking_lot::Mutex;
 
 use super::*;
 
-fn reclaim(store: &Store, roots: &[Content]) -> Reclaimed {
+/// Returns the bytes that were freed.
+fn compact(store: &Store, waste: &mut Waste) -> u64 {
+    std::iter::from_fn(|| store.compact(waste).unwrap()).sum()
+}
+
+fn sweep(store: &Store, roots: &[Content]) -> Waste {
     let name = |keep: &mut dyn FnMut(Content)| {
         roots.iter().for_each(|&content| keep(content));
         Ok(())
     };
-    store.reclaim(Effort::Thorough, name).unwrap()
+    store.sweep(Effort::Thorough, name).unwrap()
+}
+
+fn reclaim(store: &Store, roots: &[Content]) -> u64 {
+    compact(store, &mut sweep(store, roots))
+}
+
+#[test]
+fn a_sweep_says_how_much_compacting_will_free() {
+    let (_dir, store) = new_store();
+    let [kept, _] = [1, 2].map(|seed| store.save(&noise(seed, 3 * MIB)).unwrap().content);
+    let mut waste = sweep(&store, &[kept]);
+    let promised = waste.bytes();
+    assert!(promised >= 3 << 20);
+    assert_eq!((compact(&store, &mut waste), waste.bytes()), (promised, 0));
 }
 
 #[test]
@@ -21,7 +40,7 @@ fn only_what_is_named_or_pinned_stays() {
     let files = [noise(1, 3 * MIB), noise(2, 3 * MIB), [noise(1, 2 * MIB), noise(3, 5 * MIB)].concat()];
     let [named, pinned, dead] = [0, 1, 2].map(|file| store.save(&files[file]).unwrap().content);
     let pin = store.pin(pinned);
-    assert!(reclaim(&store, &[named]).freed_bytes >= 5 << 20);
+    assert!(reclaim(&store, &[named]) >= 5 << 20);
     assert!(pack_bytes(dir.path()) < 6 * MIB + 100 * KIB);
     assert_reads(&store, pinned, &files[1]);
     drop(pin);
@@ -45,7 +64,7 @@ fn a_save_and_a_transfer_that_are_under_way_keep_what_they_have() {
     for piece in written.chunks(MIB) {
         writer.write(piece).unwrap();
         feed(&mut assembly, &from, MIB / 2);
-        assert_eq!(reclaim(&store, &[]).blobs, 0);
+        assert_eq!(sweep(&store, &[]).blobs, 0);
     }
     feed(&mut assembly, &from, usize::MAX);
     assert_reads(&store, content, &sent);
@@ -61,7 +80,7 @@ fn a_file_that_enters_the_tree_after_the_tree_was_read_stays() {
         assert_eq!(store.save(&bytes).unwrap().fresh, []);
         Ok(())
     };
-    store.reclaim(Effort::Thorough, saved_meanwhile).unwrap();
+    compact(&store, &mut store.sweep(Effort::Thorough, saved_meanwhile).unwrap());
     assert_reads(&store, content, &bytes);
 }
 
@@ -69,7 +88,7 @@ fn a_file_that_enters_the_tree_after_the_tree_was_read_stays() {
 fn nothing_goes_if_the_roots_cannot_be_read() {
     let (_dir, store) = new_store();
     let content = store.save(b"hull").unwrap().content;
-    store.reclaim(Effort::Thorough, |_| Err(std::io::Error::other("no tree"))).unwrap_err();
+    store.sweep(Effort::Thorough, |_| Err(std::io::Error::other("no tree"))).unwrap_err();
     assert_reads(&store, content, b"hull");
 }
 
@@ -102,8 +121,12 @@ fn saving_and_reading_race_safely_with_reclaiming() {
             roots.into_iter().for_each(keep);
             Ok(())
         };
-        let rounds = std::iter::repeat_with(|| store.reclaim(Effort::Thorough, name));
-        let busy_rounds = rounds.filter(|round| !matches!(round, Ok(Reclaimed { blobs: 0, .. })));
+        let rounds = std::iter::repeat_with(|| {
+            let mut waste = store.sweep(Effort::Thorough, name)?;
+            while store.compact(&mut waste)?.is_some() {}
+            Ok::<_, hawser_content::Error>(waste.blobs)
+        });
+        let busy_rounds = rounds.filter(|round| !matches!(round, Ok(0)));
         let result: Result<Vec<_>, _> = busy_rounds.take(100).collect();
         done.store(true, Ordering::Relaxed);
         result.unwrap();

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, sh};
 
@@ -282,4 +283,70 @@ fn a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead() {
     });
     converge(&lab);
     assert_eq!(fs::read(&path).unwrap(), b"old old");
+}
+
+#[test]
+fn a_save_goes_on_as_soon_as_reclaiming_has_made_room_for_it() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology { adjustable_clocks: true, ..Topology::new([small("bergen")]) });
+    let mount = lab.mount("bergen");
+    // A little of this file lies in every pack, so all must be rewritten once it is deleted.
+    let mut journal = File::create(mount.join("journal")).unwrap();
+    for number in 0.. {
+        let saved = save(&mount.join(number.to_string()), &noise(number, MIB))
+            .and_then(|()| journal.write_all(&noise(1000 + number, MIB / 8)))
+            .and_then(|()| journal.sync_all());
+        if saved.is_err() {
+            assert_full(saved);
+            break;
+        }
+    }
+    drop(journal);
+    let packs = sh(lab.disk_dir("bergen"), "find . -name '*.pack'");
+    let is_left = |pack: &&str| lab.disk_dir("bergen").join(pack).exists();
+
+    let done = AtomicBool::new(false);
+    let (saved, left) = std::thread::scope(|scope| {
+        // A slow disk: it lets syncs through for a moment, ten times a second.
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                for (stalled, millis) in [(true, 100), (false, 2)] {
+                    lab.stall_syncs("bergen", stalled).unwrap();
+                    std::thread::sleep(std::time::Duration::from_millis(millis));
+                }
+            }
+        });
+        let saved = fs::remove_file(mount.join("journal"))
+            .and_then(|()| save(&mount.join("plan"), &noise(2000, MIB)));
+        done.store(true, Relaxed);
+        (saved, packs.lines().filter(is_left).count())
+    });
+    saved.unwrap();
+    assert!(left >= packs.lines().count() / 4, "the save waited until only {left} old packs were left");
+}
+
+#[test]
+fn other_sites_entries_leave_room_for_local_saves_and_resume() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), small("skarv")]));
+    let (shore, vessel) = (lab.mount("bergen"), lab.mount("skarv"));
+    lab.cut("skarv").unwrap();
+    // A link's target travels in its entry, so these need no content, and 16 MB of log.
+    for number in 0..4000 {
+        let target: String = noise(number, 4000).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
+        std::os::unix::fs::symlink(target, shore.join(format!("link {number}"))).unwrap();
+    }
+    let filler = lab.disk_dir("skarv").join("filler");
+    fs::write(&filler, noise(1, (free_mib(&vessel) - 16) * MIB)).unwrap();
+    lab.heal("skarv").unwrap();
+    eventually("the first entries", || vessel.join("link 0").is_symlink());
+    assert!(lab.wait("skarv", &[], std::time::Duration::from_secs(5)).is_err(), "they should not fit");
+    save(&vessel.join("survey"), &noise(2, 3 * MIB)).unwrap();
+
+    fs::remove_file(filler).unwrap();
+    converge(&lab);
 }

@@ -122,10 +122,14 @@ impl Stage {
         Ok(())
     }
 
+    /// About how much more of the disk saving it will take.
+    pub fn room_needed(&self) -> u64 {
+        self.seam_bytes + self.allowance.taken_bytes() as u64
+    }
+
     fn write(&mut self, offset: u64, data: &Bytes) -> Result<()> {
         let has_room = |stage: &Self| {
-            let bytes = stage.seam_bytes + (stage.allowance.taken_bytes() + data.len()) as u64;
-            stage.allowance.store().admit(bytes, Purpose::Save)
+            stage.allowance.store().admit(stage.room_needed() + data.len() as u64, Purpose::Save)
         };
         let mut fits = has_room(self).is_ok() && self.allowance.take(data.len());
         if !fits {

@@ -8,6 +8,7 @@ mod awaiting;
 mod fill;
 mod pull;
 mod room;
+mod search;
 mod secure;
 mod serve;
 
@@ -23,6 +24,7 @@ use tokio::sync::broadcast;
 
 use crate::Site;
 use pull::{Goal, Trouble};
+pub use search::RoomSearch;
 
 /// How soon a neighbour that could not be reached is tried again.
 const RETRY: Duration = Duration::from_millis(50);

@@ -4,20 +4,20 @@
 //! away gets a delta against. Once the disk is *pressed*, everything goes that the tree does not
 //! need, and then the deleted files that were being kept in case another site revives them.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_content::{BlobId, Effort, Purpose, Scrub, Space, Store};
+use futures_util::future::join_all;
+use hawser_content::{BlobId, Effort, Scrub, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
-use hawser_net::Service;
+use hawser_net::{NodeAddr, Service};
 use hawser_replica::Command;
-use hawser_tree::{DraftId, Need};
-use tokio::sync::{Notify, watch};
+use hawser_tree::Need;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::BytesError;
+use super::blocking;
+use super::search::Rounds;
 use super::serve::Give;
 use crate::{Role, Site, address_of};
 
@@ -31,15 +31,9 @@ const IDLE_ROUND_EVERY: Duration = Duration::from_secs(10);
 /// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
 const PRESSED_FOR: Duration = Duration::from_secs(600);
 
-/// The longest that a save waits for space to be reclaimed before it is refused.
-const MAX_WAIT: Duration = Duration::from_secs(60);
-
 /// Whoever finds a content in a view has this long to pin it, even if it has left the tree meanwhile.
 const TIME_TO_PIN: Duration = Duration::from_millis(100);
 
-/// Less than this would not bring a pack to be rewritten, or let a chunk be saved.
-const WORTH_WAITING_FOR_BYTES: u64 = 64 << 10;
-const LONGEST_DRAFT: Duration = Duration::from_secs(3);
 const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
 const DISCARDS_PER_COMMAND: usize = 256;
 const DISCARDS_PER_ROUND: usize = 1 << 18;
@@ -54,10 +48,7 @@ const SCRUB_REST: Duration = Duration::from_secs(7 * 86_400);
 
 #[derive(Default)]
 pub(super) struct Room {
-    wanted: Notify,
-    /// How many rounds of reclaiming have begun, and how many have ended.
-    begun: AtomicU64,
-    ended: watch::Sender<u64>,
+    pub rounds: Rounds,
     /// What other sites' entries have taken since the disk last had room for them.
     overdraft_bytes: AtomicU64,
 }
@@ -68,52 +59,6 @@ fn is_pressed(space: &Space) -> bool {
 }
 
 impl Site {
-    /// Reclaims what can be. Call it after a [`BytesError::Full`], and then try once more.
-    ///
-    /// The caller may hold a lock that readers need, so this waits no longer than is likely to help.
-    pub async fn make_room(&self) {
-        let rounds = async {
-            // A file that has just been deleted keeps its bytes while the delete is a draft. Sealing
-            // that early could split somebody's save by replacement, so this waits for it.
-            let mut deletes = self.view().tree().drafts();
-            deletes.retain(|draft| draft.timed && draft.retired_bytes > 0);
-            self.next_round().await;
-            let bytes = deletes.iter().fold(0, |sum, draft| draft.retired_bytes.saturating_add(sum));
-            if bytes >= WORTH_WAITING_FOR_BYTES
-                && self.content().space().is_ok_and(|space| is_pressed(&space))
-            {
-                self.outlast(deletes.iter().map(|draft| draft.id).collect()).await;
-                self.next_round().await;
-            }
-        };
-        let _ = timeout(MAX_WAIT, rounds).await;
-    }
-
-    async fn next_round(&self) {
-        let room = &self.0.keeper.room;
-        let (begun, mut ended) = (room.begun.load(Relaxed), room.ended.subscribe());
-        room.wanted.notify_one();
-        let _ = ended.wait_for(|&ended| ended > begun).await;
-    }
-
-    async fn outlast(&self, drafts: BTreeSet<DraftId>) {
-        let until = Instant::now() + LONGEST_DRAFT;
-        let is_left =
-            || self.view().tree().drafts().iter().any(|draft| draft.timed && drafts.contains(&draft.id));
-        while is_left() && Instant::now() < until {
-            sleep(TEND_EVERY).await;
-        }
-    }
-
-    /// Fails unless this node has, or can reclaim, room for a save of `bytes`.
-    pub async fn admit(&self, bytes: u64) -> Result<(), BytesError> {
-        let space = self.content().space()?;
-        if (space.free_bytes + 1..=space.total_bytes).contains(&bytes) {
-            self.make_room().await;
-        }
-        Ok(self.content().admit(bytes, Purpose::Save)?)
-    }
-
     /// Holds other sites' entries back before they take the room that is kept for saves. A few may
     /// pass even then, since they may be the deletes that free the disk.
     pub(crate) async fn wait_for_room_for(&self, entries: &Command) {
@@ -142,14 +87,14 @@ impl Site {
     }
 
     pub(super) async fn keep_room(&self) {
-        let room = &self.0.keeper.room;
+        let rounds = &self.0.keeper.room.rounds;
         let activity = || (self.view().position(), self.content().written_bytes());
         let (mut last_activity, mut ended_at, mut took) = (activity(), Instant::now(), Duration::ZERO);
         let mut pressed_at = None;
         loop {
-            let is_wanted = timeout(LOOK_EVERY, room.wanted.notified()).await.is_ok();
-            let Ok(space) = self.content().space() else { continue };
-            if is_wanted || is_pressed(&space) {
+            let is_wanted = timeout(LOOK_EVERY, rounds.until_wanted()).await.is_ok();
+            let space = self.content().space().ok();
+            if is_wanted || space.as_ref().is_some_and(is_pressed) {
                 pressed_at = Some(Instant::now());
             }
             let pressed = pressed_at.is_some_and(|at| at.elapsed() < PRESSED_FOR);
@@ -159,79 +104,91 @@ impl Site {
                     if activity() == last_activity { IDLE_ROUND_EVERY.max(took * 50) } else { took * 4 };
                 is_wanted || ended_at.elapsed() >= rest
             } else {
-                space.free_bytes < space.total_bytes / 4
-                    && activity().1 - last_activity.1 > space.total_bytes / 50
+                space.is_some_and(|space| {
+                    space.free_bytes < space.total_bytes / 4
+                        && activity().1 - last_activity.1 > space.total_bytes / 50
+                })
             };
             if !is_due {
                 continue;
             }
-            let (round, started) = (room.begun.fetch_add(1, Relaxed) + 1, Instant::now());
+            let started = Instant::now();
             last_activity = activity();
-            if pressed {
-                self.relieve().await;
-            } else {
-                self.confirmed().await;
-                self.reclaim(Effort::Routine).await;
-            }
-            room.ended.send_replace(round);
+            self.reclaim(if pressed { Effort::Thorough } else { Effort::Routine }).await;
             (ended_at, took) = (Instant::now(), started.elapsed());
-            self.hand_over_if_pressed().await;
+            if !rounds.is_wanted() {
+                self.hand_over_if_pressed().await;
+            }
         }
     }
 
-    async fn relieve(&self) {
-        self.release_named_pins().await;
-        let revivable = self.reclaim(Effort::Thorough).await;
-        if revivable.is_empty() {
-            return;
+    /// One round. It ends early for a call that needs a newer sweep, since the next finds the same waste.
+    async fn reclaim(&self, effort: Effort) {
+        let room = &self.0.keeper.room;
+        let (round, started) = (room.rounds.begin(), Instant::now());
+        if effort == Effort::Thorough {
+            self.release_named_pins().await;
+            self.discard_deleted_files().await;
+        } else {
+            self.confirmed().await;
         }
-        tracing::info!(
-            files = revivable.len(),
-            "the disk is nearly full; giving up the bytes of deleted files"
-        );
+        let site = self.clone();
+        let sweep = move |store: &Store| {
+            store.sweep(effort, |keep| {
+                site.name_roots(keep);
+                Ok(())
+            })
+        };
+        let cannot = |error: &_| tracing::warn!(%error, "cannot reclaim disk space just now");
+        let mut waste = self.with_store(sweep).await.inspect_err(cannot).unwrap_or_default();
+        room.rounds.report(round, waste.bytes());
+
+        // Calls that keep asking for sweeps must leave some time for compacting.
+        let (at_least_until, mut freed_bytes) = (Instant::now() + started.elapsed() / 4, 0);
+        while waste.bytes() > 0 && (Instant::now() < at_least_until || !room.rounds.is_wanted()) {
+            let freed;
+            (freed, waste) = self.with_store(move |store| (store.compact(&mut waste), waste)).await;
+            match freed.inspect_err(cannot) {
+                Ok(freed) => freed_bytes += freed.unwrap_or(0),
+                Err(_) => waste = Waste::default(),
+            }
+            room.rounds.report(round, waste.bytes());
+        }
+        if freed_bytes > 0 {
+            tracing::info!(bytes = freed_bytes, "reclaimed disk space");
+            let repay = |overdraft: u64| Some(overdraft.saturating_sub(freed_bytes));
+            let _ = room.overdraft_bytes.fetch_update(Relaxed, Relaxed, repay);
+        }
+    }
+
+    /// Gives up the deleted files that were being kept in case another site revives them.
+    async fn discard_deleted_files(&self) {
+        let view = self.view();
+        let revivable: Vec<ObjectId> = blocking(move || {
+            let tree = view.tree();
+            let objects = tree.retained(None);
+            let revivable =
+                objects.filter(|(_, needs)| needs.iter().any(|&(_, need)| need == Need::Revivable));
+            revivable.map(|(object, _)| object).take(DISCARDS_PER_ROUND).collect()
+        })
+        .await;
+        if !revivable.is_empty() {
+            tracing::info!(
+                files = revivable.len(),
+                "the disk is nearly full; giving up the bytes of deleted files"
+            );
+        }
         for objects in revivable.chunks(DISCARDS_PER_COMMAND) {
             if let Err(refusal) = self.execute_remote(Command::Discard(objects.to_vec())).await {
                 return tracing::warn!(%refusal, "cannot give up deleted files");
             }
         }
-        self.reclaim(Effort::Thorough).await;
-    }
-
-    /// Returns objects whose deleted versions were kept.
-    async fn reclaim(&self, effort: Effort) -> Vec<ObjectId> {
-        let site = self.clone();
-        let (outcome, revivable) = self
-            .with_store(move |store| {
-                let mut revivable = Vec::new();
-                let outcome = store.reclaim(effort, |keep| {
-                    site.name_roots(keep, &mut revivable);
-                    Ok(())
-                });
-                (outcome, revivable)
-            })
-            .await;
-        match outcome {
-            Ok(reclaimed) if reclaimed.freed_bytes > 0 => {
-                tracing::info!(bytes = reclaimed.freed_bytes, "reclaimed disk space");
-                let repay = |overdraft: u64| Some(overdraft.saturating_sub(reclaimed.freed_bytes));
-                let _ = self.0.keeper.room.overdraft_bytes.fetch_update(Relaxed, Relaxed, repay);
-            }
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, "cannot reclaim disk space just now"),
-        }
-        revivable
     }
 
     /// From one view, since a rename can hand a content from one object to another at any time.
-    fn name_roots(&self, keep: &mut dyn FnMut(Content), revivable: &mut Vec<ObjectId>) {
+    fn name_roots(&self, keep: &mut dyn FnMut(Content)) {
         let (view, started) = (self.view(), std::time::Instant::now());
-        for (object, needs) in view.tree().retained(None) {
-            needs.iter().for_each(|&(content, _)| keep(content));
-            if revivable.len() < DISCARDS_PER_ROUND && needs.iter().any(|&(_, need)| need == Need::Revivable)
-            {
-                revivable.push(object);
-            }
-        }
+        view.tree().retained(None).flat_map(|(_, needs)| needs).for_each(|(content, _)| keep(content));
         std::thread::sleep(TIME_TO_PIN.saturating_sub(started.elapsed()));
     }
 
@@ -239,24 +196,19 @@ impl Site {
     /// applied or has failed, so once that is gone, a fresh view says all there is to say.
     async fn release_named_pins(&self) {
         let awaiting = &self.0.keeper.awaiting_names;
-        let mut released = Vec::new();
-        for node in self
-            .nodes()
-            .iter()
-            .filter(|node| node.role != Role::Down && node.member.id != self.node())
-            .map(address_of)
-        {
+        let mut neighbours = self.nodes();
+        neighbours.retain(|node| node.role != Role::Down && node.member.id != self.node());
+        let ask = |node: NodeAddr| async move {
             let (ids, as_of) = awaiting.lock().sent_by(node.id, MAX_PINS_ASKED_ABOUT);
             if ids.is_empty() {
-                continue;
+                return None;
             }
             let reply = self.ask(&node, Service::Content, codec::encode(&Give::Unpinned(ids)).into());
-            if let Ok(Some(unpinned)) = timeout(NEIGHBOUR_DEADLINE, reply).await {
-                released.push((node.id, as_of, unpinned));
-            }
-        }
+            Some((node.id, as_of, timeout(NEIGHBOUR_DEADLINE, reply).await.ok()??))
+        };
+        let released = join_all(neighbours.iter().map(address_of).map(ask)).await;
         self.confirmed().await;
-        for (node, as_of, unpinned) in released {
+        for (node, as_of, unpinned) in released.into_iter().flatten() {
             awaiting.lock().release(node, as_of, &unpinned);
         }
     }

@@ -46,12 +46,15 @@ impl Site {
     async fn keep(self, from: NodeId, request: Bytes) -> Bytes {
         let pins = match codec::decode(&request) {
             Ok(Keep::Whole { contents, purpose, offered }) => {
+                let bytes = contents.iter().fold(0, |sum, content| content.size.saturating_add(sum));
                 let goals: Vec<_> =
                     contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
                 let mut pulled = self.pull_durably(goals.clone(), offered, Some(from)).await;
-                if let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose) {
-                    self.make_room().await;
-                    pulled = self.pull_durably(goals, Vec::new(), Some(from)).await;
+                let mut room = self.search_for_room(bytes);
+                while let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose)
+                    && room.find().await
+                {
+                    pulled = self.pull_durably(goals.clone(), Vec::new(), Some(from)).await;
                 }
                 pulled
             }
