@@ -1,64 +1,71 @@
 //! A tar stream as a source.
 
+use std::cell::RefCell;
+use std::ffi::OsStr;
 use std::io::{self, BufReader, Read};
-use std::os::unix::ffi::OsStringExt;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use hawser_model::{Attrs, Body, Special, Time};
-use tar::{Archive, Entry, EntryType};
+use tar::{Archive, Entry, EntryType, Header};
 
 use crate::Error;
 use crate::packer::{Found, Packer};
+use crate::pax::Records;
 
 pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> {
-    let mut archive = Archive::new(Unending(BufReader::with_capacity(1 << 20, stream)));
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        let (path, link) = (entry.path()?.into_owned(), entry.link_name()?.unwrap_or_default().into_owned());
-        let kind = entry.header().entry_type();
-        if kind == EntryType::XGlobalHeader {
-            continue;
-        }
-        let found = match describe(&path, &mut entry) {
-            Ok(found) => found,
-            Err(error) => {
-                packer.problem(&path, error)?;
-                continue;
-            }
-        };
-        match kind {
-            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-                packer.file(found, entry.size(), || Ok(entry))
-            }
-            EntryType::Link => packer.copy(found, &link),
-            EntryType::Directory => packer.add(found, Body::Directory),
-            EntryType::Symlink => packer.add(found, Body::Symlink(link.into_os_string().into_vec())),
-            EntryType::Fifo => packer.add(found, Body::Special(Special::Fifo)),
-            other => {
-                packer.problem(&path, format!("entries of the kind {other:?} are not imported from tar"))
-            }
-        }?;
+    let tape = RefCell::default();
+    let mut archive = Archive::new(Stream { bytes: BufReader::with_capacity(1 << 20, stream), tape: &tape });
+    let mut entries = archive.entries()?;
+    loop {
+        tape.replace(Some(Vec::new()));
+        let Some(mut entry) = entries.next().transpose()? else { return Ok(()) };
+        let headers = tape.take().unwrap_or_default();
+        add(&mut entry, &Records::find(&headers)?, packer)?;
+        // So that what is skipped is not taped.
+        io::copy(&mut entry, &mut io::sink())?;
     }
-    Ok(())
 }
 
-fn describe<'a>(path: &'a Path, entry: &mut Entry<impl Read>) -> io::Result<Found<'a>> {
-    let (header, id) = (entry.header(), |id: u64| u32::try_from(id).map_err(io::Error::other));
-    let mut attrs = Attrs::new((header.mode()? & 0o7777) as u16, id(header.uid()?)?, id(header.gid()?)?);
-    let mut mtime = Time::from_parts(header.mtime()? as i64, 0);
-    for extension in entry.pax_extensions()?.into_iter().flatten() {
-        let extension = extension?;
-        let (key, value) = (extension.key_bytes(), extension.value_bytes());
-        if let Some(name) = key.strip_prefix(b"SCHILY.xattr.") {
-            attrs.xattrs.insert(name.to_vec(), value.to_vec());
-        } else if key == b"mtime" {
-            mtime = extension.value().ok().and_then(decimal_time).unwrap_or(mtime);
-        } else if key.starts_with(b"GNU.sparse.") {
-            return Err(io::Error::other(
-                "sparse files in the pax format cannot be read; leave out --sparse",
-            ));
-        }
+fn add(entry: &mut Entry<impl Read>, records: &Records, packer: &mut Packer) -> Result<(), Error> {
+    let (kind, size) = (entry.header().entry_type(), entry.size());
+    let path_of = |key, plain: &[u8]| PathBuf::from(OsStr::from_bytes(records.get(key).unwrap_or(plain)));
+    let path = path_of("path", &entry.path_bytes());
+    let link = path_of("linkpath", &entry.link_name_bytes().unwrap_or_default());
+    if records.number("size").is_some_and(|stated| stated != size) {
+        return Err(io::Error::other(format!("the size of {} cannot be made out", path.display())).into());
     }
+    let found = match describe(&path, entry.header(), records) {
+        _ if kind == EntryType::XGlobalHeader => return Ok(()),
+        Ok(found) => found,
+        Err(error) => return packer.problem(&path, error),
+    };
+    match kind {
+        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+            packer.file(found, size, || Ok(entry))
+        }
+        EntryType::Link => packer.copy(found, &link),
+        EntryType::Directory => packer.add(found, Body::Directory),
+        EntryType::Symlink => packer.add(found, Body::Symlink(link.as_os_str().as_bytes().to_vec())),
+        EntryType::Fifo => packer.add(found, Body::Special(Special::Fifo)),
+        other => packer.problem(&path, format!("entries of the kind {other:?} are not imported from tar")),
+    }
+}
+
+fn describe<'a>(path: &'a Path, header: &Header, records: &Records) -> io::Result<Found<'a>> {
+    if records.is_sparse() {
+        return Err(io::Error::other("sparse files in the pax format cannot be read; leave out --sparse"));
+    }
+    let id = |key, plain: io::Result<u64>| {
+        u32::try_from(records.number(key).map_or(plain, Ok)?).map_err(io::Error::other)
+    };
+    let mut attrs =
+        Attrs::new((header.mode()? & 0o7777) as u16, id("uid", header.uid())?, id("gid", header.gid())?);
+    attrs.xattrs.extend(records.xattrs());
+    let mtime = match records.text("mtime").and_then(decimal_time) {
+        Some(mtime) => mtime,
+        None => Time::from_parts(header.mtime()? as i64, 0),
+    };
     Ok(Found { path, mtime, attrs })
 }
 
@@ -68,14 +75,21 @@ fn decimal_time(text: &str) -> Option<Time> {
     format!("{seconds}{fraction:0<9.9}").parse().ok().map(Time)
 }
 
-/// An archive ends with a mark of its own, so a stream that ends before that has been cut short.
-struct Unending<R>(R);
+/// What the tar library reads from.
+struct Stream<'a, R> {
+    bytes: R,
+    /// While there is one, it gets a copy of all that is read.
+    tape: &'a RefCell<Option<Vec<u8>>>,
+}
 
-impl<R: Read> Read for Unending<R> {
+impl<R: Read> Read for Stream<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.0.read(buffer)? {
-            0 if !buffer.is_empty() => Err(io::Error::other("the tar stream ends too soon")),
-            read => Ok(read),
+        let read = self.bytes.read(buffer)?;
+        // An archive ends with a mark of its own, so a stream that ends before that has been cut short.
+        if read == 0 && !buffer.is_empty() {
+            return Err(io::Error::other("the tar stream ends too soon"));
         }
+        self.tape.borrow_mut().iter_mut().for_each(|tape| tape.extend(&buffer[..read]));
+        Ok(read)
     }
 }

@@ -7,6 +7,7 @@
 mod archive;
 mod directory;
 mod packer;
+mod pax;
 
 use std::io::{self, Read};
 use std::path::PathBuf;

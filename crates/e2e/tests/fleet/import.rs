@@ -89,3 +89,21 @@ fn names_that_differ_only_by_case_are_reported_where_they_cannot_both_be_kept() 
     assert!(clash.status.code() == Some(1) && errors(&clash).contains("2 left out"), "{}", errors(&clash));
     assert_eq!(sh(lab.mount("shore"), "cat mark.h; stat -c %a plans"), "1\n700\n");
 }
+
+#[test]
+fn a_tar_stream_keeps_binary_attributes_and_odd_names() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    sh(
+        old.path(),
+        r#"long=$(printf 'x%.0s' $(seq 200)); mkdir -m 700 "$long"; echo 1 > "$long/$(printf 'å\nb')"
+        ln -s "$long/$long" link; echo 2 > file; chown 4000000:4000001 file; touch -d '1960-01-01 0:0:0.25' file
+        setfattr -n user.DOSATTRIB -v 0x000a0a41 "$long" file; setfattr -n 'user.a=b%c' -v 1 file"#,
+    );
+    let output = import(&lab, "shore", old.path(), "tar c --format=pax --xattrs . | $import -");
+    assert!(output.status.success(), "{}", errors(&output));
+    assert_same_tree(&[old.path().to_owned(), lab.mount("shore")]);
+    assert_eq!(sh(lab.mount("shore"), "getfattr -d file x*"), sh(old.path(), "getfattr -d file x*"));
+}
