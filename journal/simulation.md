@@ -64,12 +64,25 @@ That change ([claims.md](claims.md)) and the fixes that followed it brought new 
 
 The runs marked 100,000 with 12 failures and about 95,000 never ended either, and nor did one more, which died without a word. We
 put that down to a busy machine three times. It was one seed between 40,000 and 59,999: a directory that was folded alone walked
-through ancestors that were themselves half-way through replay ([replay.md](replay.md)). A seed has no time limit, and should have.
-We did not find out which seed it was, so this bug has no named history.
+through ancestors that were themselves half-way through replay ([replay.md](replay.md)).
+Now a seed that runs for two minutes fails with its history, and a walk that meets a cycle stops the replica. We never learnt which
+seed it was, so we wrote the history by hand: `a_move_is_not_redone_through_directories_that_are_half_way_through_replay`. It fails
+without the fix.
 
 A review also found that the check of a site's own saves excused too much. Made stricter, it showed a save out of sight behind a
-name that waited for a fork. That is fixed. One weakness of the checks remains: in seed 31892 an overwritten version stays as a
-needless copy, and passes because its bytes were saved twice.
+name that waited for a fork. That is fixed.
+
+## Seed 31892: a copy that looks needless, and is not
+
+Bytes that had been overwritten were still shown at the end, and the check excused them because two versions held them. Shrunk,
+it is this. Two sites save the same bytes to one file, so its two forks show as one. A site that sees both saves again, which writes
+to each. A site that has seen only its own fork renames it, and the two part. Both now hold the second save, under two names;
+somebody overwrites one, and the other stays.
+
+That is the rule for merged things, the same that lets two "New folder"s part again. Whoever overwrote the one could see the other
+under its own name, and left it. So the rules stand, and the case has a named test. The excuse was too wide, though: it passed any
+bytes that were in two versions. `check/superseded.rs` now follows versions as well. All that showed as a file when it was
+overwritten must be gone at the end, whatever its bytes.
 
 ## Bugs in the tree and the replica
 

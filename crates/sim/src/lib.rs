@@ -8,6 +8,7 @@ mod check;
 mod generate;
 pub mod history;
 pub mod hostile;
+mod life;
 mod metered;
 pub mod programs;
 mod reference;
@@ -18,14 +19,15 @@ mod world;
 
 use std::fmt;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use check::{Checked, Promise, Violation};
 use generate::Generator;
-use history::{History, Step};
+use history::History;
+use life::{TIME_LIMIT, live};
 pub use metered::Metered;
+pub use shrink::shrink;
 pub use tally::Tally;
 pub use world::{World, signing_key};
 
@@ -43,7 +45,7 @@ pub struct Failure {
 impl Failure {
     /// The same failure, with as few steps as possible.
     pub fn shrunk(self) -> Self {
-        let (history, violation) = shrink::shrink(self.history, self.violation);
+        let (history, violation) = shrink(self.history, self.violation);
         Self { seed: self.seed, history, violation }
     }
 }
@@ -68,12 +70,8 @@ pub struct Report {
 /// Runs the history of one seed.
 pub fn run_seed(seed: u64) -> Result<Tally, Box<Failure>> {
     let mut generator = Generator::new(seed);
-    let mut history = History { setup: generator.setup(), steps: Vec::new() };
-    let outcome =
-        live(history.setup, |world| generator.next(world).inspect(|step| history.steps.push(step.clone())));
-    outcome
-        .map(|world| world.into_tally())
-        .map_err(|violation| Box::new(Failure { seed, history, violation }))
+    let (history, outcome) = live(generator.setup(), TIME_LIMIT, move |world| generator.next(world));
+    outcome.map(World::into_tally).map_err(|violation| Box::new(Failure { seed, history, violation }))
 }
 
 /// Runs `seeds` on all cores, and stops early after `patience` failures.
@@ -105,22 +103,6 @@ pub fn run_seeds(seeds: Range<u64>, patience: usize) -> Report {
 
 /// Runs a history, and returns the fleet once it has settled.
 pub fn replay(history: &History) -> Checked<World> {
-    let mut steps = history.steps.iter().cloned();
-    live(history.setup, |_| steps.next())
-}
-
-fn live(setup: history::Setup, mut next: impl FnMut(&World) -> Option<Step>) -> Checked<World> {
-    let life = AssertUnwindSafe(|| {
-        let mut world = World::new(setup)?;
-        while let Some(step) = next(&world) {
-            world.step(&step)?;
-        }
-        world.step(&Step::Settle)?;
-        Ok(world)
-    });
-    catch_unwind(life).unwrap_or_else(|panic| {
-        let message =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Promise::NoPanic.broken(message.unwrap_or_default()))
-    })
+    let mut steps = history.steps.clone().into_iter();
+    live(history.setup, TIME_LIMIT, move |_| steps.next()).1
 }

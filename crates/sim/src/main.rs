@@ -22,7 +22,7 @@ enum Arguments {
         #[arg(long, default_value_t = 1)]
         failures: usize,
     },
-    /// Runs a history from a file, and prints the tree that the fleet settles on.
+    /// Runs a history from a file, and prints the tree that the fleet settles on, or the shrunk failure.
     Replay {
         /// A failure as `run` printed it.
         file: PathBuf,
@@ -67,8 +67,16 @@ fn main() -> anyhow::Result<ExitCode> {
         Arguments::Replay { file } => {
             let text =
                 std::fs::read_to_string(&file).with_context(|| format!("reading {}", file.display()))?;
-            let world = hawser_sim::replay(&text.parse::<History>()?)?;
-            println!("{}", world.shown(PRIMARY));
+            let history: History = text.parse()?;
+            match hawser_sim::replay(&history) {
+                Ok(world) => println!("{}", world.shown(PRIMARY)),
+                Err(violation) => {
+                    std::panic::set_hook(Box::new(|_| {}));
+                    let (history, violation) = hawser_sim::shrink(history, violation);
+                    println!("// {}\n{history}", violation.to_string().replace('\n', "\n// "));
+                    return Ok(ExitCode::FAILURE);
+                }
+            }
             Ok(ExitCode::SUCCESS)
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use hawser_model::{Body, Content, ContentId, Name, NameRules};
+use hawser_model::{Body, Content, ContentId, Name, NameRules, Seen};
 use hawser_tree::{At, Ino, Item, View};
 
 use crate::check::{Checked, Promise::ValidTree, ensure};
@@ -23,6 +23,8 @@ pub struct Node {
     pub path: Path,
     /// What `stat` says.
     pub item: Item,
+    /// The versions that show as this one thing.
+    pub members: Vec<Seen>,
 }
 
 /// What a site shows.
@@ -38,7 +40,7 @@ impl Tree {
     pub fn read(view: &View) -> Checked<Self> {
         let mut tree = Self { rules: view.genesis().names, nodes: BTreeMap::new() };
         let root = view.stat(Ino::ROOT).map_err(|error| ValidTree.broken(format!("the root: {error}")))?;
-        let mut unread = vec![Node { at: None, path: Path::new(), item: root }];
+        let mut unread = vec![Node { at: None, path: Path::new(), members: vec![root.seen], item: root }];
         while let Some(node) = unread.pop() {
             let (ino, path) = (node.item.ino, &node.path);
             ensure!(!tree.nodes.contains_key(&ino), ValidTree, "{path} is reached twice");
@@ -119,14 +121,14 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
         let page = page.map_err(|error| ValidTree.broken(format!("listing {}: {error}", parent.path)))?;
         for listed in page.names {
             let path = join(&parent.path, &listed.name.to_string());
-
             let key = view.genesis().names.key(listed.name.as_bytes()).into_owned();
             ensure!(keys.insert(key), ValidTree, "{path} is listed twice");
             let item = view.lookup(dir, &listed.name);
             let item = item.map_err(|error| ValidTree.broken(format!("{path} is listed, but: {error}")))?;
             let agree = (item.ino, item.body.kind()) == (listed.ino, listed.kind);
             ensure!(agree, ValidTree, "list and lookup differ on {path}");
-            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item });
+            let members = view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen).collect();
+            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members });
         }
         cursor = page.next;
         if cursor.is_none() {

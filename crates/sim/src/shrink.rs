@@ -1,10 +1,14 @@
 //! Makes a failing history as short as it can be while it breaks the same promise.
 
 use crate::history::History;
-use crate::{Violation, replay};
+use crate::{Promise, Violation, replay};
 
 /// Drops ever smaller runs of steps, until no single step can go.
 pub fn shrink(mut history: History, mut violation: Violation) -> (History, Violation) {
+    // Each try that still hung would take the whole time limit, and a core for good.
+    if violation.promise == Promise::Terminates {
+        return (history, violation);
+    }
     let mut run = history.steps.len().div_ceil(2).max(1);
     loop {
         let length = history.steps.len();

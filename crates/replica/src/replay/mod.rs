@@ -275,6 +275,8 @@ impl Surroundings for Around<'_, '_> {
     }
 
     fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId> {
+        // A walk round a cycle comes, sooner or later, to where it was half-way.
+        assert_ne!(self.walked.get(self.walked.len() / 2), Some(&directory), "directories form a cycle");
         self.walked.push(directory);
         self.replay.inspect(self.tree, directory, |work| work.parent(self.layer))
     }

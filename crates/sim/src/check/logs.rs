@@ -98,14 +98,14 @@ impl Archive {
         self.entries.retain(|id, _| held(*id));
     }
 
+    /// Every version that has been logged.
+    pub fn versions(&self) -> impl Iterator<Item = (Seen, &Body)> {
+        self.entries.values().flat_map(|entry| &entry.ops).filter_map(version_made)
+    }
+
     /// How many versions hold `body`.
     pub fn versions_with(&self, body: &Body) -> usize {
-        self.entries
-            .values()
-            .flat_map(|entry| &entry.ops)
-            .filter_map(version_made)
-            .filter(|(_, made)| *made == body)
-            .count()
+        self.versions().filter(|(_, made)| *made == body).count()
     }
 }
 

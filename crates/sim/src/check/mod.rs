@@ -10,6 +10,7 @@ pub mod replacement;
 pub mod replica;
 pub mod saves;
 mod stale;
+pub mod superseded;
 
 use std::fmt;
 
@@ -54,6 +55,8 @@ pub enum Promise {
     NoNeedlessConflict,
     /// No input makes a replica stop.
     NoPanic,
+    /// No input makes a replica go round in circles.
+    Terminates,
 }
 
 impl Promise {

@@ -146,6 +146,7 @@ impl Ledger {
             ensure!(shown || *replaced, Promise::NoLostSave, "site {site} saved {text}, and all show {tree}");
             // A save that was deleted before it left its draft has overwritten nothing at other sites.
             let is_final = |heir: &Body| is_work(heir) && !self.spread.contains(heir) && versions(heir) > 0;
+            // One save makes several versions if files have merged, and `superseded` tells those apart.
             let superseded = !self.spread.contains(body)
                 && self.overwritten.get(body).is_some_and(is_final)
                 && versions(body) == 1;

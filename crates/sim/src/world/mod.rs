@@ -19,6 +19,7 @@ use hawser_tree::storage::MemoryRows;
 use crate::check::logs::Archive;
 use crate::check::replica::Digests;
 use crate::check::saves::Ledger;
+use crate::check::superseded::Overwrites;
 use crate::check::{Checked, Promise};
 use crate::history::{PRIMARY, Setup, SiteIndex, Step};
 use crate::shown::Tree;
@@ -41,6 +42,7 @@ pub struct World {
     commands: u32,
     archive: Archive,
     ledger: Ledger,
+    overwrites: Overwrites,
     digests: Digests,
     /// What the primary has held, and has since reclaimed.
     ashore: HashSet<Content>,
@@ -61,6 +63,7 @@ impl World {
             commands: 0,
             archive: Archive::default(),
             ledger: Ledger::default(),
+            overwrites: Overwrites::default(),
             digests: Digests::default(),
             ashore: HashSet::new(),
             writer: None,

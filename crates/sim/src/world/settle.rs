@@ -59,6 +59,7 @@ impl World {
         self.writer = None;
 
         self.ledger.check_settled(self.shown(PRIMARY), |body| self.archive.versions_with(body))?;
+        self.overwrites.check_settled(self.shown(PRIMARY), &self.archive)?;
         let conflicts = self.view(PRIMARY).conflicts();
         let copies = self.shown(PRIMARY).nodes().any(|node| node.item.is_copy);
         ensure!(self.concurrent || conflicts.is_empty() && !copies, NoNeedlessConflict, "{conflicts:?}");

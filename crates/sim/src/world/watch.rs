@@ -113,6 +113,7 @@ impl World {
         site.disk.holds.record(call, now, item);
         site.disk.vacated.check(user, &called, &View::new(&site.disk.rows))?;
         self.ledger.record(index, &called);
+        self.overwrites.record(&called);
         let (stale, own_copy) = (called.is_stale(), called.own_copy().map(|node| node.item.ino));
         site.disk.past.record(call, before, own_copy);
         self.tally.count_if(stale, "call: stale editor");

@@ -96,6 +96,15 @@ fn merged_directories_part_again_if_one_was_renamed() {
 }
 
 #[test]
+fn equal_files_part_again_if_one_was_renamed_and_each_keeps_the_save_made_to_both() {
+    let same = [write("f", "same")];
+    let story = Race { before: &[write("f", "old")], skarv: &same, terne: &same }.run();
+    let story = story.meet(TERNE, LUNDE).meet(SKARV, LUNDE).at(LUNDE, &[write("f", "both")]);
+    let story = story.at(TERNE, &[mv("f", "g")]).commit(&[SKARV, TERNE]).shows(BERGEN, &["f=both", "g=both"]);
+    story.at(SKARV, &[write("g", "one")]).settle().shows(BERGEN, &["f=both", "g=one"]);
+}
+
+#[test]
 fn directories_that_different_people_may_read_do_not_merge() {
     let race =
         Race { before: &[], skarv: &[mkdir("d"), Act::Chmod("d".into(), 0o700)], terne: &[mkdir("d")] };

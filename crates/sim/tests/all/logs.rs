@@ -48,3 +48,14 @@ fn a_long_log_travels_in_slices_and_resumes_where_it_was_cut() {
         .commit(&[TERNE, LUNDE])
         .ends_with(&["f=bergen", "f (conflict from Skarv)=save 299"], &["edit-edit f: Skarv"]);
 }
+
+/// Half-way through Skarv's last batch, `a` is still shown in `b`, and `b` is in `a` already.
+#[test]
+fn a_move_is_not_redone_through_directories_that_are_half_way_through_replay() {
+    let story = Story::after(&[mkdir("x"), mkdir("a"), mkdir("b"), mkdir("c")]);
+    let story = story.at(SKARV, &[mv("a", "c/a")]).at(BERGEN, &[mv("a", "b/a")]);
+    let story = story.meet(BERGEN, TERNE).meet(TERNE, SKARV).shows(SKARV, &["b/", "b/a/", "c/", "x/"]);
+    let story = story.at(BERGEN, &[mv("b/a", "a"), mv("b", "a/b")]).meet(BERGEN, LUNDE);
+    let story = story.at(LUNDE, &[mv("x", "a/b/x")]).meet(LUNDE, SKARV);
+    story.shows(SKARV, &["c/", "c/a/", "c/a/b/", "c/a/b/x/"]).settle();
+}

@@ -1,0 +1,59 @@
+//! Living through one history, so that a panic or an endless loop is a failure like any other.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use crate::history::{History, Setup, Step};
+use crate::{Checked, Promise, World};
+
+/// A seed takes about 50 ms, and the longest a few seconds. The rest is room for a starved machine.
+pub const TIME_LIMIT: Duration = Duration::from_secs(120);
+
+/// Takes steps from `next` until it has none, and settles. Returns the steps begun, and the outcome.
+///
+/// A thread cannot be stopped, so one that passes `limit` is left to spin until the process ends.
+pub fn live(
+    setup: Setup,
+    limit: Duration,
+    mut next: impl FnMut(&World) -> Option<Step> + Send + 'static,
+) -> (History, Checked<World>) {
+    // The steps pile up unread. `ended` is dropped when the thread returns or panics.
+    let ((begin, begun), (ended, end)) = (mpsc::channel(), mpsc::channel::<()>());
+    let life = thread::spawn(move || {
+        let _ended = ended;
+        let mut world = World::new(setup)?;
+        while let Some(step) = next(&world) {
+            _ = begin.send(step.clone());
+            world.step(&step)?;
+        }
+        world.step(&Step::Settle)?;
+        Ok(world)
+    });
+    let outcome = match end.recv_timeout(limit) {
+        Err(RecvTimeoutError::Timeout) => {
+            Err(Promise::Terminates.broken(format!("it is still running after {limit:?}")))
+        }
+        _ => life.join().unwrap_or_else(|panic| {
+            let message =
+                panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Promise::NoPanic.broken(message.unwrap_or_default()))
+        }),
+    };
+    (History { setup, steps: begun.try_iter().collect() }, outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::NameRules;
+
+    use super::*;
+
+    #[test]
+    fn a_history_that_hangs_fails() {
+        let (_release, blocked) = mpsc::channel::<Step>();
+        let setup = Setup { sites: 2, names: NameRules::Exact };
+        let (_, outcome) = live(setup, Duration::from_millis(100), move |_| blocked.recv().ok());
+        assert_eq!(outcome.err().map(|violation| violation.promise), Some(Promise::Terminates));
+    }
+}
