@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
 use hawser_replica::{Command, Reply};
-use hawser_tree::{Call, Item, RenameMode, Save};
+use hawser_tree::{Call, Item, LastShown, RenameMode, Save};
 
 use super::World;
 use crate::check::Checked;
@@ -112,7 +112,11 @@ impl World {
             basis: Some(loaded.filter(|_| shown.is_some()).unwrap_or(opened.seen)),
             held_by,
             reclaim: shown.is_some_and(|node| node.item.is_copy && !opened.is_copy),
-            last_shown: None,
+            last_shown: Some(Box::new(LastShown {
+                seen: opened.seen,
+                place: opened.place,
+                attrs: opened.attrs,
+            })),
         };
         self.tally.count_if(shown.is_none(), "call: save through an old handle");
         self.sites[site].bytes.insert(content);
