@@ -59,6 +59,8 @@ What went wrong on the way:
   fetch last. Every site now asks in the order of the file.
 - **A slow peer was taken for a silent one.** A parcel that took over 30 s was dropped when it came, and asked for again, for
   ever. Review found it. Late blobs are now kept, nothing is asked twice, and such a peer gets longer each time.
+- **A file that shrank was never fetched**, if its author left while the larger version was coming. Only the list of the old size
+  was walked again. Random saves and cuts found it at seed 147 (`fetch/tests/weather.rs`), and 1,600 seeds pass since.
 - **A deleted file kept coming.** Up to 16 MiB of asks were already at the sender. They are now cancelled.
 
 ## Known costs

@@ -13,6 +13,9 @@ over the link's IP rate, for 80 s after 20 s of warm-up, from one run each. The 
 of 130 to 180 on 32 cores), so the two final runs had real-time priority. Bytes count when they are delivered in order,
 which moves a figure by about one point either way. `--tcp` gives the BBR column.
 
+Both designs are in the history. Commit edaefeb is the last whose links are TCP with BBR, and fae24ae replaced them with the
+paced sender. BBR stays only as the fallback where UDP is blocked.
+
 | Link | TCP with BBR | Paced, over QUIC |
 |---|---|---|
 | 2 Mbit/s, 600 ms, 1% | 87.3% | **95.2%** |

@@ -261,7 +261,10 @@ impl Puller {
     pub(super) fn give_up(&mut self, now: Duration, key: Key) {
         let Some(job) = self.remove(key) else { return };
         let Some(wanted) = job.wanted else { return self.intake.repairs.handle_miss(now) };
-        self.intake.sweeps[wanted.class()].handle_miss(now);
+        // The version that has superseded it may be of any size.
+        for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {
+            self.intake.sweeps[class].handle_miss(now);
+        }
         let author_lacks = self.peers.get(&wanted.author).is_some_and(|author| !author.is_silent);
         if job.outdated && author_lacks {
             self.handle_changed(wanted.seen.object);

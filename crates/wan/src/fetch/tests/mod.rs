@@ -3,4 +3,5 @@
 mod pulling;
 mod relaying;
 mod spending;
+mod weather;
 mod world;

@@ -210,3 +210,15 @@ fn a_link_on_which_each_parcel_takes_minutes_still_delivers_each_blob_once() {
     assert_eq!(world.sites[HERE].landed.len(), 3);
     assert!(world.sites[AUTHOR].sent_bytes < sizes.iter().sum::<usize>() + 5000);
 }
+
+#[test]
+fn a_file_that_shrinks_is_fetched_elsewhere_when_its_author_leaves_half_way() {
+    let mut world = World::new();
+    world.connect(HERE, PRIMARY);
+    world.save(1, &noise(1, 8 * MIB));
+    world.run(4);
+    world.announce(HERE, 1, world.store(PRIMARY, b"short"));
+    world.run(1);
+    world.cut(HERE, AUTHOR);
+    world.finish_within(60);
+}

@@ -136,6 +136,10 @@ impl World {
         }
     }
 
+    pub fn is_linked(&self, a: usize, b: usize) -> bool {
+        self.links.contains_key(&(a, b))
+    }
+
     pub fn connect_all(&mut self) {
         (0..self.sites.len()).for_each(|a| (0..a).for_each(|b| self.connect(a, b)));
     }
