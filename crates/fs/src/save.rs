@@ -1,8 +1,9 @@
 //! Turns a file's unsaved writes into a version that is durable on a majority of the site's nodes.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use hawser_content::Saved;
+use hawser_content::{Purpose, Saved};
 use hawser_model::{Body, Content};
 use hawser_site::{Family, Lock, LockLost, Mode};
 use hawser_tree::{Call, CallError, Ino, Item, LastShown, Save};
@@ -17,6 +18,10 @@ use crate::{Errno, FileSystem, Result};
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
 const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
+
+/// A neighbour keeps bytes that nothing names only until it restarts, or for two minutes. A save that
+/// was held up for longer than this makes sure of them again, now that they have a name.
+const SURELY_KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// Why a file is being saved.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,6 +91,7 @@ impl FileSystem {
 
         let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
         let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
+        let securing_since = Instant::now();
         if let Some(built) = built.as_ref().filter(|_| !file.is_unlinked()) {
             site.secure(built).await.map_err(Cause::errno)?;
         }
@@ -115,6 +121,10 @@ impl FileSystem {
         let mtime = state.metadata(file.ino).mtime;
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         self.finish_save(&mut state, item, occasion);
+        drop(state);
+        if built.is_some() && !file.is_unlinked() && securing_since.elapsed() > SURELY_KEPT_FOR {
+            site.secure_all(&[content], Purpose::Save).await.map_err(Cause::errno)?;
+        }
         Ok(Attempt::Done)
     }
 

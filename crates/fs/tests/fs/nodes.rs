@@ -1,8 +1,10 @@
 //! Programs on different nodes of one site.
 
-use hawser_fs::{Caller, Errno, HandleId, LockRequest};
+use std::time::Duration;
+
+use hawser_fs::{Caller, Edit, Errno, FileSystem, HandleId, LockRequest};
 use hawser_model::Body;
-use hawser_site::testing::PATIENCE;
+use hawser_site::testing::{Group, PATIENCE, until};
 use hawser_site::{Family, Mode};
 use hawser_tree::Ino;
 use tokio::task::JoinSet;
@@ -210,4 +212,34 @@ async fn a_new_file_keeps_its_place_though_its_node_was_taken_for_dead() {
     let names = b.names().await;
     assert!(names.len() == 4 && names[3].starts_with("taken (conflict from bergen"), "{names:?}");
     assert_eq!([b.get("taken").await, b.get(&names[3]).await], ["theirs", "mine"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_that_was_held_up_replaces_the_bytes_that_neighbours_have_dropped_meanwhile() {
+    let mut group = Group::start(3).await;
+    let leader = group.leader().await;
+    let others: Vec<usize> = group.all().filter(|&node| node != leader).collect();
+    let fs = FileSystem::new(group.site(leader));
+    let handle = fs.create(USER, Ino::ROOT, b"model", 0o644, REWRITE).await.unwrap().handle;
+    let mut bytes = vec![0; 48 << 20];
+    rand::RngCore::fill_bytes(&mut rand::rng(), &mut bytes);
+    let content = group.site(leader).content().save(&bytes).unwrap().content;
+    fs.edit(handle, Edit::Write { offset: 0, data: bytes.into() }, false).await.unwrap();
+
+    others.iter().for_each(|&node| group.deafen(node, true));
+    let saving = tokio::spawn(async move { fs.sync(handle).await });
+    let holders = |group: &Group| {
+        others.iter().filter(|&&node| group.site(node).content().holds(content).unwrap()).count()
+    };
+    until("the neighbours have the bytes", async || holders(&group) == 2).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for &node in &others {
+        group.stop(node).await;
+    }
+    for &node in &others {
+        std::fs::remove_dir_all(group.dir(node).join("content")).unwrap();
+        group.restart(node).await;
+    }
+    saving.await.unwrap().unwrap();
+    assert!(holders(&group) > 0);
 }
