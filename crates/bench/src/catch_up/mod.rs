@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Nodes at each site.
     #[arg(long, default_value_t = 1)]
     nodes: usize,
-    /// Vessels that return together. They share the size's vessel operations.
+    /// Vessels that return together. Each makes all of the size's operations at sea.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     vessels: u8,
     /// Each vessel's link, in Mbit/s.
@@ -86,8 +86,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         lab.cut(vessel)?;
         lab.reshape(vessel, Link::new(arguments.mbit, arguments.round_trip_ms, arguments.loss_percent))?;
     }
-    let operations =
-        |side| if side == SHORE { counts.shore_operations } else { counts.vessel_operations / vessels };
+    let operations = |side| if side == SHORE { counts.shore_operations } else { counts.vessel_operations };
     let sides: Vec<_> =
         sites.iter().enumerate().map(|(side, site)| (lab.mount(site), operations(side))).collect();
     stage("working apart", || workload.work(&sides))?;
@@ -149,18 +148,21 @@ fn compare(fleet: &Fleet, workload: &Workload, mbit: f64, counts: &Counts) -> Re
     Ok(())
 }
 
-/// Prints the figures of the vessel with the highest floor.
+/// Prints each vessel's figures. All are given the time that the whole fleet took, so the worst ratio is
+/// that of the lowest floor. It comes last.
 fn report(mbit: f64, counts: &Counts, floors: &[u64], wire: &[Wire], elapsed: Duration) {
-    let all: u64 = floors.iter().sum();
-    let vessel =
-        (1..floors.len()).max_by_key(|&vessel| floors[vessel].max(all - floors[vessel])).expect("a vessel");
-    let (up, down, wire) = (floors[vessel], all - floors[vessel], wire[vessel]);
-    let floor_seconds = up.max(down) as f64 * 8.0 / (mbit * 1e6);
-    let per_operation = all / (counts.shore_operations + counts.vessel_operations) as u64;
-    println!("net change: {down} bytes to the vessel, {up} from it, {per_operation} for each operation");
-    println!("wire: {} bytes to the vessel, {} from it", wire.received_bytes, wire.sent_bytes);
-    let seconds = elapsed.as_secs_f64();
-    println!("catch-up {seconds:.1} s, floor {floor_seconds:.1} s, ratio {:.3}", seconds / floor_seconds);
+    let (all, seconds) = (floors.iter().sum::<u64>(), elapsed.as_secs_f64());
+    let per_operation =
+        all / (counts.shore_operations + (floors.len() - 1) * counts.vessel_operations) as u64;
+    let mut vessels: Vec<_> =
+        floors.iter().zip(wire).skip(1).map(|(&up, wire)| (up, all - up, wire)).collect();
+    vessels.sort_by_key(|&(up, down, _)| std::cmp::Reverse(up.max(down)));
+    for (up, down, wire) in vessels {
+        let floor_seconds = up.max(down) as f64 * 8.0 / (mbit * 1e6);
+        println!("net change: {down} bytes to the vessel, {up} from it, {per_operation} for each operation");
+        println!("wire: {} bytes to the vessel, {} from it", wire.received_bytes, wire.sent_bytes);
+        println!("catch-up {seconds:.1} s, floor {floor_seconds:.1} s, ratio {:.3}", seconds / floor_seconds);
+    }
 }
 
 impl Fleet {

@@ -22,7 +22,6 @@ const AUTHOR: &str = "office2";
 const READERS: [(&str, f64); 2] = [("office3", 1.0), (VESSEL, 5.0)];
 
 const SAVE_BYTES: usize = 20 * KB;
-const BACKLOG_FILE_BYTES: usize = 200 * KB;
 
 /// Time for the backlog's names to arrive, and for its bytes to fill every queue.
 const HEAD_START: Duration = Duration::from_secs(30);
@@ -38,6 +37,9 @@ pub struct Arguments {
     /// The size of the large file, and of the backlog. Each must outlast the saves.
     #[arg(long, default_value_t = 3000)]
     megabytes: usize,
+    /// The size of each file in the backlog.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..))]
+    backlog_file_kb: u16,
     /// What else is going on.
     #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog"])]
     situations: Vec<Situation>,
@@ -49,7 +51,7 @@ enum Situation {
     PrimaryCutOff,
     /// The same site has just saved one large file.
     LargeFile,
-    /// It has just saved as much in files of 200 KB.
+    /// It has just saved as much in many files.
     Backlog,
 }
 
@@ -60,13 +62,14 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
 fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<()> {
     let bed = Testbed::start(run, firm(3, 1, 2.0))?;
     let (root, bytes) = (bed.root(AUTHOR), arguments.megabytes * MB);
+    let file_bytes = usize::from(arguments.backlog_file_kb) * KB;
     bed.follow(AUTHOR)?;
     match situation {
         Situation::Quiet => {}
         Situation::PrimaryCutOff => bed.lab.cut(PRIMARY)?,
         Situation::LargeFile => fs::write(root.join("large"), noise(run.seed, bytes))?,
-        Situation::Backlog => (0..bytes / BACKLOG_FILE_BYTES).into_par_iter().try_for_each(|n| {
-            fs::write(root.join(format!("backlog-{n}")), noise(run.seed ^ n as u64, BACKLOG_FILE_BYTES))
+        Situation::Backlog => (0..bytes / file_bytes).into_par_iter().try_for_each(|n| {
+            fs::write(root.join(format!("backlog-{n}")), noise(run.seed ^ n as u64, file_bytes))
         })?,
     }
     let behind = matches!(situation, Situation::LargeFile | Situation::Backlog);
