@@ -13,33 +13,38 @@ use tokio::sync::RwLock;
 
 use crate::open_files::OpenFiles;
 
-/// The longest that a stray hold delays a save.
+/// A stray hold delays a save by at most twice this.
 const SWEEP_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<RwLock<()>>) {
     site.ready().await;
+    let mut suspects = HashSet::new();
     loop {
         tokio::time::sleep(SWEEP_EVERY).await;
         let rows = site.view();
         let held = rows.tree().held_by(site.node());
         let mut strays: Vec<Item> = held.into_iter().filter_map(|ino| rows.tree().stat(ino).ok()).collect();
         drop_those_in_use(&mut strays, &rows, &files);
+        // A file looks the same while its create or its release is under way, so it must be seen twice.
+        let earlier = std::mem::replace(&mut suspects, strays.iter().map(|item| item.ino).collect());
+        strays.retain(|item| earlier.contains(&item.ino));
+        if !suspects.is_empty() {
+            site.confirmed().await;
+        }
         if strays.is_empty() {
             continue;
         }
-        // A new file is held a moment before it has a handle.
         drop(creating.write().await);
         drop_those_in_use(&mut strays, &rows, &files);
-        // Most were in use when `rows` was taken, and have been released since.
-        let still_held = as_shown(&rows, site.view().tree().held_by(site.node()));
-        for item in strays.into_iter().filter(|item| still_held.contains(&item.ino)) {
+        for item in strays {
             // With its turn, so that a program that opens it just now does not lose its own hold.
-            let (uid, call) = (item.attrs.uid, Call::Release { ino: item.ino, node: site.node() });
+            let (uid, ino) = (item.attrs.uid, item.ino);
             let file = files.get_or_open(&site, item, rows.position());
             let Ok(_turn) = file.turn.try_lock() else { continue };
-            if file.state.lock().await.holders.is_empty() {
-                tracing::warn!(ino = file.ino.0, "releasing a file that no handle was holding");
-                drop(site.call(uid, call).await);
+            let is_held = || as_shown(&rows, site.view().tree().held_by(site.node())).contains(&ino);
+            if file.state.lock().await.holders.is_empty() && is_held() {
+                tracing::warn!(ino = ino.0, "releasing a file that no handle was holding");
+                drop(site.call(uid, Call::Release { ino, node: site.node() }).await);
             }
         }
     }

@@ -30,7 +30,7 @@ pub(super) const MAX_SUSPECTS: usize = 1 << 18;
 
 const OBJECTS_PER_PAGE: usize = 512;
 
-/// The wait before another sweep, which doubles while sweeps leave something lacking.
+/// The wait before another sweep, which doubles while a voter's sweeps leave something lacking.
 const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
 
 const SHARE_DEADLINE: Duration = Duration::from_secs(2);
@@ -132,7 +132,8 @@ impl Site {
                 pause = SWEEP_PAUSE.start;
             }
             sleep(pause).await;
-            pause = (pause * 2).min(SWEEP_PAUSE.end);
+            // The site cannot afford to lose another node while this one waits to vote.
+            pause = if votes { (pause * 2).min(SWEEP_PAUSE.end) } else { SWEEP_PAUSE.start };
             filled = self.sweep().await;
         }
     }
