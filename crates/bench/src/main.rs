@@ -7,6 +7,7 @@ mod files;
 mod floor;
 mod fresh_reads;
 mod link;
+mod local;
 mod measure;
 mod replay;
 mod testbed;
@@ -40,6 +41,8 @@ enum Benchmark {
     CatchUp(catch_up::Arguments),
     /// Opens and saves of popular files on all nodes of one site, also as a node fails.
     FreshReads(fresh_reads::Arguments),
+    /// Saves, opens and listings on one three-node site, against the disk that it runs on.
+    Local(local::Arguments),
     /// One node of three fails at peak load, and an empty one is rebuilt.
     Failover(failover::Arguments),
     /// The log alone: two replicas on real stores trade a long separation's entries, with no link or content.
@@ -68,6 +71,7 @@ fn main() -> anyhow::Result<()> {
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
+        Benchmark::Local(arguments) => local::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
