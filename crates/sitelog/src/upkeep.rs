@@ -18,7 +18,7 @@ use crate::link::QUICK;
 use crate::membership::is_voter;
 use crate::node::{Node, member};
 use crate::peers::DOWN_AFTER;
-use crate::types::{Raft, entry_bytes};
+use crate::types::{Raft, Roster, entry_bytes};
 use crate::wire::{Probe, Request, Response};
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -127,7 +127,13 @@ impl Node {
             let role = match report {
                 None => Role::Down,
                 Some(_) if leader == Some(id) => Role::Leader,
-                Some(report) if voter && is_fit(report) && report.serves => Role::Follower,
+                Some(report)
+                    if has_seat([&own.applied_roster, &own.roster], id)
+                        && is_fit(report)
+                        && report.serves =>
+                {
+                    Role::Follower
+                }
                 Some(_) => Role::CatchingUp,
             };
             member.address = peers.address(id).unwrap_or(member.address);
@@ -184,4 +190,31 @@ impl Node {
 
 fn is_fit(report: &Report) -> bool {
     report.ready && report.standing == Standing::Trusted
+}
+
+/// Whether `id` votes before, during and after any change that is under way. Until a newcomer does,
+/// a restart of the site would still wait for the node that it replaces.
+fn has_seat(rosters: [&Roster; 2], id: u64) -> bool {
+    let mut electorates = rosters.into_iter().flat_map(Roster::get_joint_config).peekable();
+    electorates.peek().is_some() && electorates.all(|voters| voters.contains(&id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Membership;
+
+    #[test]
+    fn a_replacement_is_no_follower_until_its_predecessor_is_gone_for_good() {
+        let roster = |electorates: &[[u64; 3]]| {
+            Roster::new(
+                None,
+                Membership::new_with_defaults(electorates.iter().map(|&ids| ids.into()).collect(), []),
+            )
+        };
+        let (old, joint, new) = (roster(&[[1, 2, 3]]), roster(&[[1, 2, 3], [1, 2, 4]]), roster(&[[1, 2, 4]]));
+        let steps = [[&old, &joint], [&joint, &joint], [&joint, &new], [&new, &new]];
+        assert_eq!(steps.map(|rosters| has_seat(rosters, 4)), [false, false, false, true]);
+        assert_eq!(steps.map(|rosters| has_seat(rosters, 2)), [true; 4]);
+    }
 }
