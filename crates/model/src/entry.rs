@@ -91,6 +91,8 @@ impl Entry {
             | Action::Delete { .. }
             | Action::Stored
             | Action::Dropped
+            | Action::Lack { .. }
+            | Action::Abandon
             | Action::Claim => Ok(()),
         }
     }

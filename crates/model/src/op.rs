@@ -67,6 +67,13 @@ pub enum Action {
     Dropped,
     /// The version, made by this entry, keeps its name against the others that want it.
     Claim,
+    /// The version's author has lost its bytes, and this entry's site does not have them either.
+    Lack {
+        /// How many versions precede the newest one that the site does have of the same file.
+        has: Option<u64>,
+    },
+    /// Every site lacks the version. The same entry puts an earlier one back, or deletes the file.
+    Abandon,
 }
 
 impl Op {

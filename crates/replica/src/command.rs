@@ -61,6 +61,8 @@ pub enum Command {
     Land(Vec<Seen>),
     /// This site gives up the bytes of these objects' deleted versions.
     Discard(Vec<ObjectId>),
+    /// No node of this site has the bytes of these versions, which are [doubted](hawser_tree::View::doubted).
+    Lack(Vec<Seen>),
     /// Admits a site, or publishes this site's addresses.
     Fleet(FleetChange),
 }
@@ -184,6 +186,12 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);
+        }
+        Command::Lack(versions) => {
+            for seen in versions {
+                let ops = tree.lack(*seen);
+                writer.write_from_here(tree, &ops);
+            }
         }
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
     }

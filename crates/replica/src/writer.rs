@@ -43,8 +43,7 @@ impl Writer {
         for id in std::mem::take(&mut self.perhaps_lost) {
             let committed = committed_state(&tree.view(), tree.rows(), id);
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
-            self.write_all(tree, &ops);
-            ops.iter().filter_map(Op::made).for_each(|version| drop(tree.land(version)));
+            self.write_from_here(tree, &ops);
         }
         let changed = self.head != self.loaded;
         if changed {
@@ -86,6 +85,12 @@ impl Writer {
     /// Logs operations that no user asked for, and that do not depend on each other.
     pub fn write_all(&mut self, tree: &mut Tree, ops: &[Op]) {
         ops.chunks(TARGET_ENTRIES as usize).for_each(|ops| self.write(tree, 0, ops.to_vec(), None));
+    }
+
+    /// Like [`Self::write_all`], where any new version is made of bytes that are here.
+    pub fn write_from_here(&mut self, tree: &mut Tree, ops: &[Op]) {
+        self.write_all(tree, ops);
+        ops.iter().filter_map(Op::made).for_each(|version| drop(tree.land(version)));
     }
 
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.

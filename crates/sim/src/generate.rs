@@ -54,7 +54,7 @@ const REARRANGING: [(u32, Draw<Vec<Act>>); 4] = [
 ];
 
 /// What else happens, and how often in an even mix.
-const WEATHER: [(u32, Draw<Step>); 21] = [
+const WEATHER: [(u32, Draw<Step>); 23] = [
     (16, |g, _, s| Step::Wait(s, *[50, 700, 2_500, 2_500].choose(&mut g.rng).expect("not empty"))),
     (6, |_, _, s| Step::Seal(s)),
     (1, |g, _, s| Step::Skew(s, g.rng.random_range(-4_000_000_000..4_000_000_000))),
@@ -75,6 +75,8 @@ const WEATHER: [(u32, Draw<Step>); 21] = [
     (2, |_, _, s| Step::Restart(s)),
     (2, |_, _, s| Step::Backup(s)),
     (1, |_, _, s| Step::Restore(s)),
+    (1, |_, _, s| Step::Lose(s)),
+    (2, |_, _, s| Step::Doubt(s)),
     (1, |_, _, _| Step::Settle),
 ];
 

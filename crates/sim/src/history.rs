@@ -82,6 +82,10 @@ pub enum Step {
     Backup(SiteIndex),
     /// A site other than the primary starts from its last copy, and is not told so.
     Restore(SiteIndex),
+    /// Like `Restore`, but the bytes that it has gained since are gone too.
+    Lose(SiteIndex),
+    /// A site says which doubted versions it lacks.
+    Doubt(SiteIndex),
 
     /// All files are closed, all faults end, and the fleet runs until it is quiet.
     Settle,

@@ -67,6 +67,8 @@ impl Tree<'_> {
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
+        let doubted = |record: &Record| record.doubted(self.header.origin.site).next().is_some();
+        self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
         let wanted = |branch: &Branch| (branch.head.id, branch.head.stored);
         if !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
             self.touched.add(Event::Wants(id));

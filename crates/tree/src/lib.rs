@@ -9,6 +9,7 @@
 //!
 //! All state is in [`storage`], and the work for a call or an operation does not grow with the tree.
 
+mod abandon;
 mod call;
 mod conflict_name;
 mod discard;
@@ -27,7 +28,9 @@ mod view;
 pub use call::{At, Call, CallError, Event, Ino, LastShown, RenameMode, Save};
 pub use header::{Digest, Totals};
 pub use local::{Imported, Journal, Shipment};
-pub use object::{Arrival, Branch, Dismissal, Note, NoteKind, Object, OldVersion, Position, Stamp, Version};
+pub use object::{
+    Arrival, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
+};
 pub use sketch::DraftId;
 pub use tree::Tree;
 pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, View, Want};

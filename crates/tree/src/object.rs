@@ -43,6 +43,17 @@ pub struct Branch {
     pub late_touch: Option<(VersionId, Time)>,
     /// What was not applied to it as asked.
     pub notes: Vec<Note>,
+    /// The sites that have said that they lack the head's bytes.
+    pub doubts: Vec<Doubt>,
+}
+
+/// One site's word that it lacks a version whose author has lost it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The site.
+    pub site: SiteId,
+    /// The depth of the newest version that it has of the same branch.
+    pub has: Option<u64>,
 }
 
 /// One saved state.
@@ -143,6 +154,8 @@ pub enum NoteKind {
     MoveMetMove(Place),
     /// A move to this place would have put a directory inside itself.
     MoveMetCycle(Place),
+    /// A save was lost with its site's disks, and an earlier version was put back.
+    Lost,
 }
 
 impl Object {
@@ -242,6 +255,7 @@ impl Branch {
             dismissed: None,
             late_touch: None,
             notes,
+            doubts: Vec::new(),
         }
     }
 

@@ -10,7 +10,7 @@ use hawser_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::object::{Arrival, Branch, Dismissal, NoteKind, Object, OldVersion, Stamp, Version};
+use crate::object::{Arrival, Branch, Dismissal, Doubt, NoteKind, Object, OldVersion, Stamp, Version};
 
 /// What the rules need from outside the object that they change.
 pub trait Surroundings {
@@ -133,10 +133,22 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
+        Action::Lack { has } => {
+            if branch.head.id == seen.version.id && !branch.head.stored {
+                let site = context.arrival.by.site;
+                branch.doubts.retain(|doubt| doubt.site != site);
+                branch.doubts.push(Doubt { site, has: *has });
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Abandon => {
+            branch.note(NoteKind::Lost, seen.version.by);
+            Ok(Outcome::Applied)
+        }
         Action::Stored => {
             seen.version = Version { stored: true, dropped: false, ..seen.version };
             if branch.head.id == seen.version.id {
-                (branch.head, branch.fallback) = (seen.version, None);
+                (branch.head, branch.fallback, branch.doubts) = (seen.version, None, Vec::new());
             } else {
                 if !branch.head.stored {
                     branch.fallback = branch.fallback.max(Some((seen.version.depth, seen.version.id)));
@@ -168,6 +180,7 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     let old = branch.head.stored.then_some((branch.head.depth, branch.head.id));
     branch.fallback = old.or(branch.fallback).filter(|_| !new.stored);
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
+    branch.doubts.clear();
     branch.head = new;
     let Some(removal) = removal else { return Outcome::Applied };
     // It comes back as a newcomer, and cannot take the name from a file made there meanwhile.

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::fetch::Fetcher;
 use crate::log::Trader;
 use crate::mark::Marks;
-use crate::{Config, Contact, LinkError};
+use crate::{Config, Contact, LinkError, doubt};
 
 pub(crate) struct Gateway {
     site: Site,
@@ -46,7 +46,7 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { trader.run().await });
         tasks.spawn(async move { fetcher.run().await });
-        tokio::join!(self.serve_links(), self.watch_fleet(), self.watch_primary());
+        tokio::join!(self.serve_links(), self.watch_fleet(), self.watch_primary(), doubt::answer(&self.site));
     }
 
     async fn serve_links(&self) {

@@ -3,6 +3,7 @@
 //! Every node runs a [`Wan`], but only the site's leader, as its *gateway*, holds links. A gateway
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
+mod doubt;
 mod fetch;
 mod gateway;
 mod hurry;

@@ -107,6 +107,12 @@ impl Ledger {
         self.allow_fallbacks();
     }
 
+    /// The only copy of some bytes has gone with a site's disks.
+    pub fn lose(&mut self, body: Body) {
+        self.saves.iter_mut().filter(|saved| saved.body == body).for_each(|saved| saved.replaced = true);
+        self.heirs.entry(body).or_default().push(None);
+    }
+
     /// From now on, anything saved so far may come back although it was overwritten.
     pub fn allow_fallbacks(&mut self) {
         self.spread.extend(self.saves.iter().map(|saved| saved.body.clone()));

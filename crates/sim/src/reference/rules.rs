@@ -41,6 +41,8 @@ rules! {
     SetAttrs => "rule: set attributes",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
+    Lack => "rule: a site lacks a lost save",
+    Abandon => "rule: a lost save is abandoned",
     Claim => "rule: a save claims a contested name",
 }
 
@@ -99,6 +101,11 @@ impl Reference {
             }
             Action::Stored | Action::Create { .. } => Rule::Stored,
             Action::Dropped => Rule::Dropped,
+            Action::Lack { .. } => Rule::Lack,
+            Action::Abandon => {
+                self.lines[index].records.insert((LostSave, self.versions[&seen.version].made.site));
+                Rule::Abandon
+            }
             Action::Claim => {
                 self.versions.get_mut(&seen.version).expect("found above").claims = true;
                 Rule::Claim

@@ -41,6 +41,13 @@ impl World {
         Ok(true)
     }
 
+    pub(super) fn doubt(&mut self, site: SiteIndex) -> Checked {
+        let view = self.view(site);
+        let lacked = view.doubted().filter(|(_, content)| !self.sites[site].bytes.contains(content));
+        let lacked: Vec<_> = lacked.map(|(seen, _)| seen).collect();
+        if lacked.is_empty() { Ok(()) } else { self.order(site, Command::Lack(lacked)) }
+    }
+
     pub(super) fn reclaim(&mut self, index: SiteIndex) -> Checked {
         let view = self.view(index);
         let retained = view.retained(None).flat_map(|(_, contents)| contents).map(|(content, _)| content);

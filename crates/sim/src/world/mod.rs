@@ -11,7 +11,7 @@ mod watch;
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use hawser_model::{Content, FleetChange, FleetId, Genesis, Origin, Time};
+use hawser_model::{Body, Content, FleetChange, FleetId, Genesis, Origin, Time};
 use hawser_replica::{Command, Exchange};
 use hawser_tree::View;
 use hawser_tree::storage::MemoryRows;
@@ -162,7 +162,9 @@ impl World {
                     mark: self.ledger.mark(),
                 });
             }
-            Step::Restore(site) => self.restore(site)?,
+            Step::Restore(site) => self.restore(site, true)?,
+            Step::Lose(site) => self.restore(site, false)?,
+            Step::Doubt(site) => self.doubt(site)?,
             Step::Settle => self.settle()?,
         }
         Ok(())
@@ -184,20 +186,22 @@ impl World {
         (0..2).try_for_each(|user| self.order(site, Command::NodeGone(users::node_of(user))))
     }
 
-    /// The site keeps its newer bytes. Losing the only copy of a version calls for an administrator.
-    fn restore(&mut self, index: SiteIndex) -> Checked {
+    fn restore(&mut self, index: SiteIndex, keeps_bytes: bool) -> Checked {
         let site = &mut self.sites[index];
         let Some(Backup { disk, bytes, mark }) = site.backup.take().filter(|_| index != PRIMARY) else {
             return Ok(());
         };
         self.tally.count("fault: site restored from an old disk");
-        site.bytes.extend(bytes);
+        let newer = std::mem::replace(&mut site.bytes, bytes);
+        site.bytes.extend(newer.iter().filter(|_| keeps_bytes));
         site.shown = Tree::read(&View::new(&disk.rows))?;
         (site.disk, site.restored, self.concurrent) = (disk, true, true);
 
         let sites = &self.sites;
         self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
         self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
+        let lost = newer.into_iter().filter(|content| sites.iter().all(|site| !site.bytes.contains(content)));
+        lost.for_each(|content| self.ledger.lose(Body::File(content)));
         self.restart(index)
     }
 

@@ -48,6 +48,7 @@ impl World {
             for site in sites.clone() {
                 self.fetch_from_all(site);
                 self.land(site)?;
+                self.doubt(site)?;
             }
             if commands == self.commands {
                 break;

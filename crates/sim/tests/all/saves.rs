@@ -240,3 +240,30 @@ fn a_save_stays_in_sight_when_another_site_renames_it_over_a_file_that_is_open_h
         .commit(&[TERNE, SKARV])
         .shows(SKARV, &["f=skarv", "f (conflict from Skarv)=open"]);
 }
+
+/// Skarv saves `f` twice and makes `g`. Terne gets the first save, and only the entries of the rest.
+fn skarv_is_about_to_lose_its_disks() -> Story {
+    Story::after(&[write("f", "old")])
+        .step(Step::Backup(SKARV))
+        .at(SKARV, &[write("f", "first")])
+        .meet(SKARV, TERNE)
+        .at(SKARV, &[write("f", "second"), write("g", "new")])
+        .step(Step::Talk(SKARV, TERNE))
+}
+
+#[test]
+fn a_save_whose_bytes_are_lost_gives_way_to_the_newest_version_that_any_site_has() {
+    skarv_is_about_to_lose_its_disks()
+        .step(Step::Lose(SKARV))
+        .settle()
+        .ends_with(&["f=first"], &["lost-save f: Skarv"]);
+}
+
+#[test]
+fn a_save_is_not_given_up_while_an_absent_site_may_have_its_bytes() {
+    let mut story = skarv_is_about_to_lose_its_disks().meet(SKARV, LUNDE).step(Step::Lose(SKARV));
+    for site in [SKARV, TERNE, BERGEN].repeat(4) {
+        story = story.meet(BERGEN, TERNE).meet(BERGEN, SKARV).step(Step::Doubt(site));
+    }
+    story.shows(BERGEN, &["f=old"]).settle().ends_with(&["f=second", "g=new"], &[]);
+}

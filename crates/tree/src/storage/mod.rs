@@ -72,16 +72,18 @@ pub enum Table {
     Reissued = 24,
     /// Objects whose draft hides bytes that another site has given them.
     Hiding = 25,
+    /// Objects with bytes on their way here that their author has lost.
+    Doubted = 26,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 26] = {
+    pub const ALL: [Self; 27] = {
         use Table::*;
         [
             Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
             Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
-            Crossed, Reissued, Hiding,
+            Crossed, Reissued, Hiding, Doubted,
         ]
     };
 }

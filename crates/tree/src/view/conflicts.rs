@@ -48,6 +48,8 @@ pub enum ConflictKind {
     MoveMove,
     /// A move would have put a directory inside itself, and was skipped.
     MoveCycle,
+    /// A save was lost with its site's disks before it reached another. An earlier version is back.
+    LostSave,
 }
 
 impl ConflictKind {
@@ -61,6 +63,7 @@ impl ConflictKind {
             Self::DirectoryKept => "directory-kept",
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
+            Self::LostSave => "lost-save",
         }
     }
 }
@@ -137,6 +140,7 @@ impl View<'_> {
                 NoteKind::DeleteMetEdit => (ConflictKind::EditDelete, None),
                 NoteKind::DeleteMetMove => (ConflictKind::MoveDelete, None),
                 NoteKind::DeleteMetContents => (ConflictKind::DirectoryKept, None),
+                NoteKind::Lost => (ConflictKind::LostSave, None),
                 NoteKind::MoveMetMove(place) => (ConflictKind::MoveMove, self.path_of(place)),
                 NoteKind::MoveMetCycle(place) => (ConflictKind::MoveCycle, self.path_of(place)),
             };

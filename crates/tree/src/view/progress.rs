@@ -218,7 +218,7 @@ impl View<'_> {
     }
 
     /// The rows of a table that is keyed by object.
-    pub(super) fn scan_after(
+    pub(crate) fn scan_after(
         &self,
         table: Table,
         after: Option<ObjectId>,

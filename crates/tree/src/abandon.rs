@@ -1,0 +1,90 @@
+//! Giving up on a version whose bytes were lost with their author's disks.
+//!
+//! Entries travel ahead of bytes, so the fleet can know of a version that no site can supply. Its
+//! author finds that out, by wanting a version of its own, and says so in the log. Every other site
+//! that lacks the bytes says so too, with the newest earlier version that it has. Only when *all* have
+//! spoken is the version lost. Then the site with the newest earlier version saves that one again.
+//!
+//! Time plays no part. While one vessel is away it may hold the bytes, so the file stays incoming.
+
+use hawser_model::{Action, Content, Op, Seen, SiteId};
+
+use crate::object::{Branch, Doubt, Version};
+use crate::record::Record;
+use crate::storage::Table;
+use crate::{Tree, View};
+
+/// What a site that lacks a version's bytes has still to do about it.
+enum Duty {
+    /// To say that it lacks them, and the depth of what it has instead.
+    Speak(Option<u64>),
+    /// To put this version back, or to delete the file if no site has any.
+    PutBack(Option<Version>),
+}
+
+impl View<'_> {
+    /// The versions about which this site must act if it does not have their bytes after all.
+    pub fn doubted(&self) -> impl Iterator<Item = (Seen, Content)> {
+        self.scan_after(Table::Doubted, None).flat_map(|(object, _)| {
+            let record = self.record(object);
+            let due = record.doubted(self.site()).filter(|branch| self.duty(&record, branch).is_some());
+            let head = |branch: &Branch| {
+                Some((Seen { object, version: branch.head.id }, branch.head.body.bytes_apart()?))
+            };
+            due.filter_map(head).collect::<Vec<_>>()
+        })
+    }
+
+    fn duty(&self, record: &Record, branch: &Branch) -> Option<Duty> {
+        let site = self.site();
+        let earlier = record.earlier_version(branch);
+        let has = earlier.as_ref().map(|version| version.depth);
+        if !branch.doubts.contains(&Doubt { site, has }) {
+            return Some(Duty::Speak(has));
+        }
+        let spoke = |site| branch.doubts.iter().any(|doubt| doubt.site == site);
+        let best = branch.doubts.iter().max_by_key(|doubt| (doubt.has, doubt.site))?;
+        (best.site == site && self.members().iter().all(|member| spoke(member.id)))
+            .then_some(Duty::PutBack(earlier))
+    }
+}
+
+impl Record {
+    /// Incoming branches whose author, which may be `site`, has lost their bytes.
+    pub(crate) fn doubted(&self, site: SiteId) -> impl Iterator<Item = &Branch> {
+        self.incoming().filter(move |branch| {
+            !branch.head.stored && (branch.head.by.site == site || !branch.doubts.is_empty())
+        })
+    }
+
+    /// What is here of a branch. One that was deleted before the lost save revived it does not count.
+    fn earlier_version(&self, branch: &Branch) -> Option<Version> {
+        let branches = &self.object.as_ref()?.branches;
+        let mut here = self.landed_versions().map(|(found, _)| found);
+        let found = here.find(|found| branches[found.branch].head.id == branch.head.id)?;
+        branch
+            .dismissed
+            .is_none_or(|dismissal| dismissal.depth < found.version.depth)
+            .then_some(found.version)
+    }
+}
+
+impl Tree<'_> {
+    /// The operations that follow from this site's lacking a version. Any that they make is here.
+    pub fn lack(&mut self, seen: Seen) -> Vec<Op> {
+        let view = self.view();
+        let record = view.record(seen.object);
+        let Some(branch) = record.doubted(view.site()).find(|branch| branch.head.id == seen.version) else {
+            return Vec::new();
+        };
+        let actions = match view.duty(&record, branch) {
+            None => Vec::new(),
+            Some(Duty::Speak(has)) => vec![Action::Lack { has }],
+            Some(Duty::PutBack(None)) => vec![Action::Abandon, Action::Delete { from: branch.place.clone() }],
+            Some(Duty::PutBack(Some(Version { body, mtime, .. }))) => {
+                vec![Action::Abandon, Action::Write { version: self.header.next_version(), body, mtime }]
+            }
+        };
+        actions.into_iter().map(|action| Op { seen, action }).collect()
+    }
+}

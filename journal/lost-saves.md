@@ -1,0 +1,30 @@
+# When a site loses the only copy of a save
+
+## The problem
+
+Entries travel ahead of bytes. If a site then loses all its disks, or is restored from a backup, the fleet knows of versions that
+nobody can supply. Every site wanted them for ever, and `hawser wait` never returned anywhere. The promise checker showed it in five
+seeds of five, as soon as it destroyed a site that was in the middle of saving. The simulator could not: its restored sites kept their bytes.
+
+## Options
+
+Compared on paper; only the last was built.
+
+1. **Give up after a time.** Wrong: a vessel that is away for three weeks may hold the bytes.
+2. **Leave it to an administrator.** A restored site does not know that it was restored, and nobody would know which files to name.
+3. **The author asks every site over the links.** That needs its own relaying, signatures and retries, and a memory that outlasts a gateway.
+4. **Sites answer in the log.** The log has all of those already, and the simulator runs it. Chosen.
+
+## How it works
+
+A site that wants a version which it saved itself has lost it, and logs `Lack`. Any other site that lacks the bytes on all its
+nodes then logs the same, with the depth of the newest earlier version that it has. A site that has the bytes says nothing, and supplies
+them as usual. Once every member has spoken, the one with the newest earlier version saves that again, with a `lost-save` record.
+
+The first idea was to let the primary put the last stored version back. That would drop a later save which had reached an office but not the primary.
+
+## Costs
+
+- The file stays incoming for as long as any member is away, and for good if its author never returns.
+- A new file of which no site has any version is deleted. No other site ever showed it, and it has no record but a line in the nodes' logs.
+- Each site logs one small operation for each such version, also when some other site turns out to have it.
