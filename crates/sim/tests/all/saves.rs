@@ -267,3 +267,22 @@ fn a_save_is_not_given_up_while_an_absent_site_may_have_its_bytes() {
     }
     story.shows(BERGEN, &["f=old"]).settle().ends_with(&["f=second", "g=new"], &[]);
 }
+
+#[test]
+fn a_later_backup_does_not_replace_a_version_that_once_passed_through_the_backups_name() {
+    let load = |path: &str| [Act::Load(path.into())];
+    let backs_up = |text| Program::AutoCad.save("f.dwg", text);
+    // Skarv's editor moves Terne's version to the backup's name without having read it.
+    let story = Story::after(&[write("f.dwg", "old"), write("f.dwg.bak", "older")])
+        .at(SKARV, &[load("f.dwg"), load("f.dwg.bak")].concat())
+        .at(TERNE, &[write("f.dwg", "terne"), rm("f.dwg.bak")])
+        .settle()
+        .at(SKARV, &backs_up("skarv 1"))
+        .settle()
+        .at(BERGEN, &[write("f.dwg.bak", "bergen")])
+        .settle()
+        .at(SKARV, &backs_up("skarv 2"))
+        .settle();
+    let shown = story.0.shown(BERGEN).listing();
+    assert!(shown.contains(&"f (conflict from Terne).dwg=terne".into()), "{shown:?}");
+}

@@ -128,7 +128,8 @@ impl Edit<'_, '_> {
 
     /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
     pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Seen) {
-        let own_copy = self.own_copy(dir, basis);
+        let name = self.face(unseen[0]).place.name.clone();
+        let own_copy = self.own_copy(dir, &name, basis);
         let same_file = unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object);
         let place = self.displace(dir, unseen, &inode);
         // What was public of this inode may be the version just displaced.
@@ -165,12 +166,15 @@ impl Edit<'_, '_> {
         }
     }
 
-    /// The caller's last save, if it has since become a conflict copy in `dir`.
-    fn own_copy(&mut self, dir: &Directory, basis: Seen) -> Option<Vec<SlotRef>> {
+    /// The caller's last save, if it has since become a conflict copy of `name`. A copy of another name
+    /// has only passed through this one, as an original does on its way to becoming a backup.
+    fn own_copy(&mut self, dir: &Directory, name: &Name, basis: Seen) -> Option<Vec<SlotRef>> {
         let view = self.tree.view();
         let face =
             view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
-        let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
+        let copy = view.thing(face.ino).ok().filter(|thing| !thing.is_directory())?;
+        let mut originals = copy.original_name().into_iter().chain(&face.pinned_from);
+        originals.find(|original| view.header.names.same(original, name))?;
         // Somebody else at this site may still be writing it.
         let mut slots = view.record(basis.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
         let held = slots.any(|slot| slot.hold.is_some() && slot.now.is_some_and(|now| now.ino == face.ino));
