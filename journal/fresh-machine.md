@@ -1,0 +1,26 @@
+# A fresh machine
+
+`make demo` and `make test` promise to install what they need on Debian 12. Every build had used a toolchain that was there already, so
+nobody had seen that work. We tried it in a root made by `debootstrap --variant=minbase`, with only `make`, `git`, `sudo` and
+`ca-certificates` added, the three usual archives (main, updates, security), and an empty environment. It ran in its own mount
+namespace, on this machine's kernel.
+
+| Tried | Result |
+|---|---|
+| `make demo` as root | Installs `rustc-web` 1.96, builds, and plays the story to its end: 2 min 13 s on 18 shared cores |
+| The same as a user with `sudo`, once the packages were there | Passes, shaped. The user can read the mounts afterwards |
+| The same as a user without | Passes unshaped on loopback, and `make demo-stop` leaves no mount. See below |
+| `make test`: set-up, the outside suites, format, clippy, build | Pass |
+| Its 14 fleet tests that need outside programs (git, sqlite, rsync, fio, fsx, pjdfstest and others) | Pass |
+
+The rest of `make test` was not run there, and nothing was run on two cores.
+
+## What it found
+
+- **Without root, the demo failed at first:** `fusermount3` cannot unmount for a user unless `/etc/mtab` exists. A machine makes that
+  link when it boots, and our root had never booted. We made the link, and changed nothing in Hawser.
+- **Only the security archive has a current `rustc-web`.** The main one has 1.85. An old `rustup` toolchain that comes first on the `PATH`
+  would hide it too. `scripts/setup` now checks the version after installing, and says what to do. We did not try either case.
+- **A user who cannot install packages** got only `sudo`'s complaint. Set-up now prints the command for root to run.
+
+We had expected the newer clippy to find fault, or a test to use a program that is not in the list. Neither happened.
