@@ -47,3 +47,13 @@ pub use scrub::Scrub;
 pub use space::{Purpose, Space};
 pub use store::{Options, Store};
 pub use writer::{Saved, Writer};
+
+/// Whether a file of a closed store will never be written again, so that a copy of the store may share it.
+pub fn is_final(path: &std::path::Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "pack")
+}
+
+/// Whether a path within a store only takes up room, so that a copy needs none of it.
+pub fn is_padding(path: &std::path::Path) -> bool {
+    path.as_os_str() == "ballast"
+}

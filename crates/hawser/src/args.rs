@@ -24,6 +24,11 @@ pub(crate) enum Command {
     Invite(Invite),
     /// Prepare a data directory as the node that a token invites
     Join(Join),
+    /// Copy a stopped node of the primary site, to start other sites from with `join --seed`
+    ///
+    /// On the node's own file system this needs little room, and the node may start again within seconds.
+    /// A seed holds every file of the tree, but no key.
+    Seed(Seed),
     /// Run a node in the foreground, until SIGTERM
     Serve(Serve),
     /// Show how the site stands, or one file or directory
@@ -128,6 +133,17 @@ pub(crate) struct Join {
     /// Every node of the site is lost: start the site again from this one
     #[arg(long)]
     pub(crate) rebuild: bool,
+    /// Start the site from what `hawser seed` made, so that only later changes cross the link
+    #[arg(long, value_name = "DIR")]
+    pub(crate) seed: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Seed {
+    #[command(flatten)]
+    pub(crate) node: Own,
+    /// An empty or new directory for the seed
+    pub(crate) to: PathBuf,
 }
 
 #[derive(clap::Args)]

@@ -17,6 +17,7 @@ fn main() -> ExitCode {
     let outcome = match args::Args::parse().command {
         Command::Init(args) => run::init(args),
         Command::Join(args) => run::join(args),
+        Command::Seed(args) => run::seed(args),
         Command::Serve(args) => run::serve(args),
         Command::Reset(args) => run::reset(args),
         Command::Invite(args) => ask::invite(args),

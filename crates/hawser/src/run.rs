@@ -26,13 +26,28 @@ pub(crate) fn init(args: args::Init) -> Result<()> {
 
 pub(crate) fn join(args: args::Join) -> Result<()> {
     keep_files_private(&args.node.data)?;
-    let joining = hawser_node::join(&args.node.data, addresses(args.port), &args.token, args.rebuild);
+    let joining = hawser_node::join(
+        &args.node.data,
+        addresses(args.port),
+        &args.token,
+        args.rebuild,
+        args.seed.as_deref(),
+    );
     let Prepared { site, neighbours } = Runtime::new()?.block_on(joining)?;
     match neighbours.join(", ").as_str() {
         "" => eprintln!("Joined the fleet as the only node of {site}."),
         neighbours => eprintln!("Joined {site}, and will catch up from {neighbours}."),
     }
     suggest_serving(&args.node.data);
+    Ok(())
+}
+
+pub(crate) fn seed(args: args::Seed) -> Result<()> {
+    keep_files_private(&args.to)?;
+    let copied = || eprintln!("Copied. The node may be started again, while the seed is checked and signed.");
+    let made = hawser_node::seed(&args.node.data, &args.to, copied)?;
+    eprintln!("The seed holds {} files and directories, in {}.", made.items, crate::print::size(made.bytes));
+    eprintln!("Next: carry it to the new site, and add --seed DIR to `hawser join`.");
     Ok(())
 }
 

@@ -40,7 +40,7 @@ impl Lab {
         nodes.sort_by_key(|node| node.disk.is_blank());
         for node in nodes {
             if node.disk.is_blank() {
-                self.enrol(node)?;
+                self.enrol(node, None)?;
             }
             let mut serve = self.hawser_command(node, None)?;
             serve.args(["serve", "--data"]).arg(node.disk.data()).arg("--mount").arg(&node.mount);
@@ -50,7 +50,12 @@ impl Lab {
         Ok(())
     }
 
-    fn enrol(&self, node: &Node) -> Result<()> {
+    /// Has a node with an empty disk join from a seed, without starting it.
+    pub fn join_from_seed(&self, node: &str, seed: &std::path::Path) -> Result<()> {
+        self.enrol(self.first(node), Some(path_str(seed)?))
+    }
+
+    fn enrol(&self, node: &Node, seed: Option<&str>) -> Result<()> {
         let site = &self.topology.sites[node.site].name;
         let token = retry(&format!("an invitation for {}", node.name), PATIENCE, || {
             let neighbours = self.nodes.iter().filter(|other| other.site == node.site);
@@ -62,8 +67,9 @@ impl Lab {
             answer
         })?;
         let (data, listen) = (node.disk.data(), node.address.to_string());
-        let join = ["join", "--data", path_str(&data)?, "--listen", &listen, "--token", token.trim()];
-        if let Err(error) = self.ask(node, &join, PATIENCE) {
+        let mut join = vec!["join", "--data", path_str(&data)?, "--listen", &listen, "--token", token.trim()];
+        join.extend(seed.into_iter().flat_map(|seed| ["--seed", seed]));
+        if let Err(error) = self.ask(node, &join, if seed.is_some() { 30 * PATIENCE } else { PATIENCE }) {
             node.disk.wipe()?;
             return Err(error);
         }

@@ -58,6 +58,18 @@ pub enum Error {
          data directory from a backup; the site then takes later commits back from the other sites"
     )]
     OnlyPrimaryNode,
+    /// Only the primary can vouch for the commit order.
+    #[error("a seed must be made at the primary site, {0}\nhint: stop one of its nodes, and run this there")]
+    SeedElsewhere(hawser_model::SiteName),
+    /// A node that joins a site must take that site's state, and no other.
+    #[error(
+        "that site has nodes already ({0}), and a seed only starts a site\nhint: get a new token and join without \
+         --seed, or add --rebuild if those nodes are all lost"
+    )]
+    SeedTooLate(String),
+    /// A seed cannot be made or used.
+    #[error(transparent)]
+    Seed(#[from] hawser_seed::Error),
     /// The port is taken, or the address is not this machine's.
     #[error(
         "cannot listen on {0}: {1}\nhint: check that the address is this machine's, and that nothing else uses the port"

@@ -106,6 +106,16 @@ impl Home {
         Ok(aside)
     }
 
+    /// Undoes a preparation that has failed half-way, so that it can be tried again.
+    pub(crate) fn abandon(self, existed: bool) {
+        for path in entries(&self.dir).unwrap_or_default().into_iter().map(|name| self.dir.join(name)) {
+            let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
+        }
+        if !existed {
+            let _ = fs::remove_dir(&self.dir);
+        }
+    }
+
     fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
         let path = self.dir.join(name);
         let bytes = match fs::read(&path) {

@@ -21,4 +21,4 @@ pub use hawser_import::Progress as ImportProgress;
 pub use hawser_wan::Goal;
 pub use report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
 pub use serve::{ServeOptions, serve};
-pub use setup::{Addresses, Prepared, init, join, reset};
+pub use setup::{Addresses, Prepared, init, join, reset, seed};

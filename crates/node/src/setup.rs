@@ -1,10 +1,11 @@
-//! Prepares a data directory: for a new fleet, from a token, or afresh after damage.
+//! Prepares a data directory: for a new fleet, from a token, or afresh after damage. Also makes seeds.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use hawser_model::{Genesis, NameRules, NodeId, SiteName, Time, codec};
 use hawser_net::NodeAddr;
+use hawser_seed::Seed;
 use hawser_trust::{Credentials, Token};
 use serde::{Deserialize, Serialize};
 
@@ -42,23 +43,40 @@ pub fn init(dir: &Path, site: SiteName, addresses: Addresses, names: NameRules) 
     };
     let grant =
         Grant { credentials, genesis, primary_addresses: Vec::new(), neighbour_addresses: Vec::new() };
-    settle(&home, addresses, grant)
+    settle(&home, addresses, grant, None)
 }
 
 /// Redeems `token`, and makes `dir` the node that it invites. With `rebuild`, the site has lost all of
-/// its nodes, and this one starts it again.
-pub async fn join(dir: &Path, addresses: Addresses, token: &str, rebuild: bool) -> Result<Prepared, Error> {
+/// its nodes, and this one starts it again. With a `seed`, the site starts with what that holds.
+pub async fn join(
+    dir: &Path,
+    addresses: Addresses,
+    token: &str,
+    rebuild: bool,
+    seed: Option<&Path>,
+) -> Result<Prepared, Error> {
     let token: Token = token.parse()?;
     let existed = dir.exists();
     // Before the token is spent.
-    let home = Home::create(dir)?;
+    let (seed, home) = (seed.map(Seed::open).transpose()?, Home::create(dir)?);
     let application = Application { token, address: addresses.advertise.clone(), rebuild };
-    let grant = apply(&application).await.inspect_err(|_| {
-        if !existed {
-            let _ = std::fs::remove_dir(dir);
-        }
-    })?;
-    settle(&home, addresses, grant)
+    let joined = apply(&application).await.and_then(|grant| settle(&home, addresses, grant, seed.as_ref()));
+    joined.inspect_err(|_| home.abandon(existed))
+}
+
+/// Makes a seed in `to` from the stopped node in `dir`, and calls `copied` once that may run again.
+pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed::Summary, Error> {
+    let home = Home::open(dir)?;
+    let Identity { credentials, genesis, .. } = home.identity()?;
+    if credentials.site() != genesis.primary.id {
+        return Err(Error::SeedElsewhere(genesis.primary.name));
+    }
+    let (existed, seed) = (to.exists(), Home::create(to)?);
+    let made = hawser_seed::make(dir, to, &credentials.signing_key(), || {
+        drop(home);
+        copied();
+    });
+    Ok(made.inspect_err(|_| seed.abandon(existed))?)
 }
 
 /// Sets aside all that the node in `dir` has stored, and makes it a new, empty node of the same site.
@@ -74,7 +92,7 @@ pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
     }
     let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
     let grant = Grant { credentials, genesis, primary_addresses, neighbour_addresses };
-    Ok((settle(&home, addresses, grant)?, aside))
+    Ok((settle(&home, addresses, grant, None)?, aside))
 }
 
 async fn apply(application: &Application) -> Result<Grant, Error> {
@@ -90,12 +108,21 @@ async fn apply(application: &Application) -> Result<Grant, Error> {
 }
 
 /// The identity is written last, so that a directory which has one is complete.
-fn settle(home: &Home, addresses: Addresses, grant: Grant) -> Result<Prepared, Error> {
+fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) -> Result<Prepared, Error> {
     let Grant { credentials, genesis, primary_addresses, neighbour_addresses } = grant;
     let node = NodeId(rand::random());
     if neighbour_addresses.is_empty() {
-        hawser_site::found(home.dir(), &NodeAddr { id: node, address: addresses.advertise.clone() })
-            .map_err(|error| crate::error::at(home.dir())(std::io::Error::other(error)))?;
+        let me = NodeAddr { id: node, address: addresses.advertise.clone() };
+        let founded = match seed {
+            Some(seed) => {
+                seed.plant(home.dir(), &genesis)?;
+                hawser_site::found_on_seed(home.dir(), &me, &credentials.member(vec![me.address.clone()]))
+            }
+            None => hawser_site::found(home.dir(), &me),
+        };
+        founded.map_err(|error| crate::error::at(home.dir())(std::io::Error::other(error)))?;
+    } else if seed.is_some() {
+        return Err(Error::SeedTooLate(neighbour_addresses.join(", ")));
     }
     let prepared =
         Prepared { site: credentials.site_name().clone(), neighbours: neighbour_addresses.clone() };

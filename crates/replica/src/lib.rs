@@ -12,6 +12,7 @@ mod exchange;
 mod ingest;
 mod log;
 mod replay;
+pub mod seed;
 mod status;
 mod vector;
 mod writer;

@@ -14,6 +14,7 @@ mod leases;
 mod locks;
 mod machine;
 mod order;
+mod seed;
 mod start;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -38,7 +39,8 @@ pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};
 use order::{Answer, Order, Stamped};
-pub use start::{Config, StartError, found};
+pub use seed::{disown, found_on_seed};
+pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
 pub use view::View;
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.

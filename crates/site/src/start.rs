@@ -20,9 +20,11 @@ use crate::machine::Machine;
 use crate::order::Order;
 use crate::{Shared, Site, or_wait};
 
-const ROWS_DIR: &str = "rows";
-const LOG_DIR: &str = "log";
-const CONTENT_DIR: &str = "content";
+/// Where a data directory has the metadata.
+pub const ROWS_DIR: &str = "rows";
+pub(crate) const LOG_DIR: &str = "log";
+/// Where it has the bytes of files.
+pub const CONTENT_DIR: &str = "content";
 
 /// A node without a majority must still be able to stop.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -169,7 +171,7 @@ fn open_stores(
     Ok((store, damage, hawser_content::Store::open(&dir.join(CONTENT_DIR), Default::default())?))
 }
 
-fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {
+pub(crate) fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {
     sitelog::Member { id, address }
 }
 

@@ -98,6 +98,17 @@ impl State {
     }
 }
 
+/// The notes of a machine that has applied only the entry that founds its site.
+pub(crate) fn notes_after_founding(Entry { log_id, payload }: Entry) -> Notes {
+    let EntryPayload::Membership(membership) = payload else {
+        unreachable!("a site begins with its members")
+    };
+    let members = Members { roster: Roster::new(Some(log_id), membership), ..Members::default() };
+    let position = Position { applied: Some(log_id), ..Position::default() };
+    let state = State { position, members: Arc::new(members), ..State::default() };
+    state.keys().into_iter().filter_map(|key| Some((key, state.note(key)?))).collect()
+}
+
 struct Applier {
     me: u64,
     machine: Box<dyn StateMachine>,

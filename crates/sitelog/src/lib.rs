@@ -36,7 +36,7 @@ pub use group::{Group, Member, NodeStatus, Role};
 pub use link::{Reply, Transport};
 pub use machine::{Era, Index, Notes, Pieces, StateMachine};
 pub use recovery::{RecoveryPlan, Survivor};
-pub use sitelog::{Config, SiteLog, found};
+pub use sitelog::{Config, SiteLog, found, found_on_state};
 pub use submit::Applied;
 
 /// The longest command, and the longest piece of a snapshot.

@@ -14,19 +14,19 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Standing;
-use crate::applier::{Machine, Progress};
+use crate::applier::{Machine, Progress, notes_after_founding};
 use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
 use crate::link::{Link, SLOW, Transport};
-use crate::machine::{Index, StateMachine};
+use crate::machine::{Index, Notes, StateMachine};
 use crate::membership::{self, is_voter};
 use crate::node::{Node, member};
 use crate::peers::DOWN_AFTER;
 use crate::recovery::RecoveryPlan;
 use crate::store::Store;
 use crate::submit::{self, Applied, Submission};
-use crate::types::{LeaderId, Vote, membership_entry};
+use crate::types::{Entry, LeaderId, Vote, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
 use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, upkeep};
@@ -60,12 +60,25 @@ impl Config {
 /// This is apart from [`SiteLog::open`] so that a node which has lost its log never founds its site
 /// a second time. A node that joins a site just opens an empty directory.
 pub fn found(dir: &Path, me: &Member) -> Result<(), OpenError> {
+    Ok(Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Append(first_entry(dir, me)?)])?)
+}
+
+/// Like [`found`], for a state machine that is not empty, and that must store the notes returned.
+///
+/// The log begins after that state, so a node that joins is sent a snapshot, and one that loses its
+/// state does not take the log for the whole story.
+pub fn found_on_state(dir: &Path, me: &Member) -> Result<Notes, OpenError> {
+    let entry = first_entry(dir, me)?;
+    Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Reset(Some(entry.log_id))])?;
+    Ok(notes_after_founding(entry))
+}
+
+fn first_entry(dir: &Path, me: &Member) -> Result<Entry, OpenError> {
     if !wal::list(dir)?.is_empty() {
         return Err(OpenError::Exists(dir.to_owned()));
     }
     let membership = BTreeMap::from([(me.id.0, BasicNode::new(&me.address))]).into();
-    let entry = membership_entry(LeaderId { term: 0, node_id: me.id.0 }, 0, membership);
-    Ok(Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Append(entry)])?)
+    Ok(membership_entry(LeaderId { term: 0, node_id: me.id.0 }, 0, membership))
 }
 
 /// One node's part in its site's log. Clones share it, and it stops when the last is dropped.

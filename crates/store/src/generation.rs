@@ -167,7 +167,7 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
         let (source, copy) = (entry.path(), to.join(entry.file_name()));
         if source.is_dir() {
             copy_files(&source, &copy)?;
-        } else if from.ends_with("tables") {
+        } else if crate::is_final(&source) {
             fs::hard_link(source, copy)?;
         } else {
             copy_sparsely(&source, &copy)?;

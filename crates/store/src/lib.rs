@@ -198,3 +198,8 @@ fn free_bytes(dir: &Path) -> io::Result<u64> {
 fn full_key(table: u8, key: &[u8]) -> Vec<u8> {
     [&[table], key].concat()
 }
+
+/// Whether a file of a closed store will never be written again, so that a copy of the store may share it.
+pub fn is_final(path: &Path) -> bool {
+    path.parent().is_some_and(|dir| dir.ends_with("tables"))
+}

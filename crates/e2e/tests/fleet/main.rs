@@ -21,6 +21,7 @@ mod reference;
 mod relaying;
 mod restores;
 mod save_patterns;
+mod seeds;
 mod signals;
 mod suites;
 mod trust;

@@ -167,6 +167,15 @@ impl Tree<'_> {
         }
     }
 
+    /// Shows the log alone. This loses saves, so it is only for a copy of the rows that is to be another site's.
+    pub fn forget_drafts(&mut self) {
+        for (id, _) in self.view().all_drafts() {
+            for object in self.take_draft(id).objects {
+                self.store(object, Record { sketch: None, ..self.view().record(object) });
+            }
+        }
+    }
+
     /// Begins a new life of this site.
     ///
     /// These rows may be an old copy, whose drafts were sealed in a future that it has forgotten.

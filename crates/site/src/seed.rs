@@ -1,0 +1,39 @@
+//! A copy of one site's rows, on its way to being another's.
+
+use std::io;
+use std::path::Path;
+use std::time::SystemTime;
+
+use ed25519_dalek::SigningKey;
+use hawser_model::{Member, Time};
+use hawser_net::NodeAddr;
+use hawser_replica::seed;
+use hawser_store::{OpenError, Store};
+use hawser_tree::storage::{Rows, Table, Txn};
+
+use crate::order::Row;
+use crate::start::{LOG_DIR, ROWS_DIR, StartError, member};
+
+/// Takes from a copy of the primary's rows all that was that site's own, and signs its commits.
+pub fn disown(store: &mut Store, key: &SigningKey) -> io::Result<()> {
+    let rows = store.snapshot().clone();
+    seed::sign_commits(&rows, key).try_for_each(|changes| store.commit(changes, &[]))?;
+    let mut txn = Txn::resume(&rows, seed::forget_drafts(&rows, SystemTime::now().into()));
+    rows.scan(Table::Host, &[], &[]).for_each(|(key, _)| txn.delete(Table::Host, key));
+    let notes: Vec<_> = store.notes().into_keys().map(|note| (note, None)).collect();
+    store.commit(txn.into_changes(), &notes)?;
+    store.sync()
+}
+
+/// Like [`crate::found`], where `dir` has stores that were [`disown`]ed.
+pub fn found_on_seed(dir: &Path, node: &NodeAddr, site: &Member) -> Result<(), StartError> {
+    let mut store = Store::open(&dir.join(ROWS_DIR))?;
+    let (rows, now): (_, Time) = (store.snapshot().clone(), SystemTime::now().into());
+    let mut txn = Txn::resume(&rows, seed::hand_over(&rows, now, site));
+    // With a clock, the first era draws an origin as any later one does.
+    txn.put(Table::Host, Row::Clock.key(), &now);
+    let notes = hawser_sitelog::found_on_state(&dir.join(LOG_DIR), &member(node.clone()))?;
+    let notes: Vec<_> = notes.into_iter().map(|(key, note)| (key, Some(note))).collect();
+    let written = store.commit(txn.into_changes(), &notes).and_then(|()| store.sync());
+    Ok(written.map_err(|error| OpenError::Io(dir.join(ROWS_DIR), error))?)
+}
