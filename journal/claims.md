@@ -36,6 +36,16 @@ Those three runs still lost one save and left four needless copies. We found thr
 
 Six runs without faults then passed.
 
+## A save lost by way of the backup's name
+
+Later the checker found one more (seed 5002). An editor moved a version that it had not read to `plan.bak`, so that version became its basis
+for *that* name. The save then recalled it, and it stayed as a conflict copy of the drawing. At the editor's next save the backup was another
+site's, so the editor was stale there, and its "own copy" was replaced as usual: the drawing's copy. An own copy must now be a copy of the name being saved.
+
+The random histories could not see it, as they forgive whoever *could* have seen a save. So the simulator now has the checker's exact test too
+(`sim/tests/all/editors.rs`): four editors, one drawing, and only the versions that nobody built on remain. Writing it showed that the
+simulated handles differed from real ones in two ways, and one small bug: a copy's tag changed when a draft was sealed. 2,400 of its seeds passed after that.
+
 ## What it costs
 
 A copy is labelled with whoever last saved or placed it, so its name changes if its author, still unaware, saves it on a

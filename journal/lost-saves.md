@@ -28,3 +28,9 @@ The first idea was to let the primary put the last stored version back. That wou
 - The file stays incoming for as long as any member is away, and for good if its author never returns.
 - A new file of which no site has any version is deleted. No other site ever showed it, and it has no record but a line in the nodes' logs.
 - Each site logs one small operation for each such version, also when some other site turns out to have it.
+
+## What a restore still gets wrong
+
+A backup of a busy site holds drafts, which were sealed in the future that the site forgets. It seals them again, so those files can be doubled,
+or return after a delete: nine cases from one backup in the checker. Nothing is lost. We could match the two sealings by their ids, but that
+cannot mend a backup taken between a save's two renames, so we left it and [say so](../docs/site.md).

@@ -120,14 +120,14 @@ pub(crate) fn refresh_arrivals(id: ObjectId, record: &mut Record) {
         return;
     }
     let sealed = record.sealed_faces(id);
-    for Slot { before, now, .. } in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
+    for Slot { before, now, vacancies, .. } in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
         let Before::Shown(before) = before else { continue };
         let Some(sealed) =
             sealed.iter().find(|face| (face.seen, &face.place) == (before.seen, &before.place))
         else {
             continue;
         };
-        if let Some(now) = now {
+        for now in now.iter_mut().chain(vacancies.iter_mut().map(|vacancy| &mut vacancy.face)) {
             now.line = sealed.line;
             if now.arrival == before.arrival {
                 now.arrival = sealed.arrival;

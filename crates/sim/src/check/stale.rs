@@ -57,7 +57,8 @@ impl Called<'_> {
         shown: &Inodes,
     ) -> Checked {
         let (Some(basis), there) = self.target() else { return Ok(()) };
-        let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }));
+        let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }))
+            && there.is_none_or(|node| node.item.is_copy);
         let Some(at) = shown.get(&written).and_then(|inode| inode.at.as_ref()) else { return Ok(()) };
         if there.is_some_and(|node| node.item.seen == basis) && !reclaims {
             return Ok(());
@@ -66,6 +67,12 @@ impl Called<'_> {
         let own_copy = self.own_copy().map(|node| node.item.ino);
         expected.retain(|ino, inode| Some(*ino) != own_copy || !beside(inode));
         if reclaims {
+            // If the caller has not seen the copy either, that stays as it is, under a new number.
+            let unseen = there.filter(|copy| copy.item.seen != basis).map(Inode::of);
+            let is_kept = |(ino, inode): &(&Ino, &Inode)| {
+                self.before.node(**ino).is_none() && Some(*inode) == unseen.as_ref()
+            };
+            expected.extend(shown.iter().find(is_kept).map(|(ino, kept)| (*ino, kept.clone())));
             expected
                 .entry(written)
                 .and_modify(|file| file.at = file.at.take().map(|old| At { name: at.name.clone(), ..old }));

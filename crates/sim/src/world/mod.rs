@@ -80,6 +80,7 @@ impl World {
             }
         }
         (1..setup.sites).try_for_each(|site| world.step(&Step::Meet(PRIMARY, site)))?;
+        (1..setup.sites).try_for_each(|site| world.step(&Step::Backup(site)))?;
         Ok(world)
     }
 

@@ -73,9 +73,13 @@ impl World {
             }
         };
         let Some(call) = call else { return Ok(()) };
-        if let (Some(item), Act::Rename(_, to) | Act::RenameNew(_, to)) = (self.call(site, user, call)?, act)
+        if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) =
+            (self.call(site, user, call)?, act)
         {
-            self.process(site, user).saved(to, &item);
+            let process = self.process(site, user);
+            process.saved(to, &item);
+            // A save counts for the name that the file has by then.
+            process.open.iter_mut().filter(|open| open.1 == *from).for_each(|open| open.1 = to.clone());
         }
         Ok(())
     }
@@ -109,9 +113,9 @@ impl World {
             content,
             mtime: self.wall_clock(site),
             built_on: None,
-            basis: Some(loaded.filter(|_| shown.is_some()).unwrap_or(opened.seen)),
+            basis: Some(loaded.unwrap_or(opened.seen)),
             held_by,
-            reclaim: shown.is_some_and(|node| node.item.is_copy && !opened.is_copy),
+            reclaim: !opened.is_copy,
             last_shown: Some(Box::new(LastShown {
                 seen: opened.seen,
                 place: opened.place,

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod conflicts;
+mod editors;
 mod fuzz;
 mod logs;
 mod refusals;

@@ -1,0 +1,129 @@
+//! One editor at each site, all saving one drawing while entries and bytes arrive in any order.
+//!
+//! The random histories forgive a save that was replaced by anybody who *could* see it. Here each save
+//! says which version its editor had, so the end is known exactly: the versions that no editor built
+//! on remain, each under the drawing's name or as a conflict copy of it, and no others do.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use hawser_sim::history::{Act, SiteIndex, Step};
+use hawser_sim::programs::Program;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::story::*;
+
+const DRAWING: &str = "f.dwg";
+const BACKUP: &str = "f.dwg.bak";
+
+/// Any list of turns makes sense, so a failure can be shrunk by dropping some.
+#[derive(Clone, Debug)]
+enum Turn {
+    /// Reads the drawing, and keeps it open if it is to be patched in place.
+    Load(SiteIndex, bool),
+    /// Begins a save unless one is under way, and makes so many of its calls.
+    Save(SiteIndex, Program, usize),
+    Other(Step),
+}
+
+#[derive(Default)]
+struct Editor {
+    has: String,
+    is_open: bool,
+    calls: VecDeque<Act>,
+}
+
+fn draw(seed: u64) -> Vec<Turn> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let turn = |rng: &mut ChaCha8Rng| {
+        let (site, peer) = (rng.random_range(0..4), rng.random_range(0..4));
+        match rng.random_range(0..20) {
+            0..2 => Turn::Load(site, rng.random_ratio(1, 3)),
+            2..8 => Turn::Save(site, *Program::ALL.choose(rng).unwrap(), *[1, 2, 9, 9].choose(rng).unwrap()),
+            8..11 => Turn::Other(Step::Wait(site, 2_500)),
+            11..14 => Turn::Other(Step::Talk(site, peer)),
+            14..16 => Turn::Other(Step::Meet(site, peer)),
+            16..18 => Turn::Other(Step::Fetch(site, peer, rng.random())),
+            18 => Turn::Other(Step::Land(site)),
+            _ => Turn::Other(if rng.random() { Step::NewLeader(site) } else { Step::Land(site) }),
+        }
+    };
+    (0..rng.random_range(30..120)).map(|_| turn(rng)).collect()
+}
+
+fn text_of(story: &Story, site: SiteIndex) -> Option<String> {
+    let lines = story.0.shown(site).listing();
+    lines.iter().find_map(|line| Some(line.strip_prefix(DRAWING)?.strip_prefix('=')?.to_owned()))
+}
+
+fn play(turns: &[Turn]) -> Result<(), String> {
+    let mut story = Story::after(&[write(DRAWING, "v0"), write(BACKUP, "older")]);
+    let mut editors: [Editor; 4] = Default::default();
+    for (site, editor) in editors.iter_mut().enumerate() {
+        story = story.begin(site, &[Act::Load(DRAWING.into()), Act::Load(BACKUP.into())]);
+        editor.has = "v0".into();
+    }
+    let (mut leaves, mut saves) = (BTreeSet::from(["v0".to_owned()]), 0);
+    for turn in turns {
+        let mut steps = Vec::new();
+        match *turn {
+            Turn::Load(site, keeps_open) if editors[site].calls.is_empty() => {
+                editors[site].has = text_of(&story, site).ok_or(format!("site {site} has no drawing"))?;
+                editors[site].is_open = keeps_open;
+                let open = keeps_open.then(|| Act::Open(DRAWING.into()));
+                let acts = [Act::Release, Act::Load(DRAWING.into())].into_iter().chain(open);
+                steps.extend(acts.map(|act| Step::Do(site, 0, act)));
+            }
+            Turn::Save(site, program, calls) => {
+                let editor = &mut editors[site];
+                if editor.calls.is_empty() {
+                    saves += 1;
+                    let text = format!("v{saves}");
+                    editor.calls = match std::mem::take(&mut editor.is_open) {
+                        true => [Act::Fsync(text.clone()), Act::Release].into(),
+                        false => program.save(DRAWING, &text).into(),
+                    };
+                    leaves.remove(&std::mem::replace(&mut editor.has, text.clone()));
+                    leaves.insert(text);
+                }
+                let calls = editor.calls.drain(..calls.min(editor.calls.len()));
+                steps.extend(calls.map(|act| Step::Do(site, 0, act)));
+            }
+            // A save that takes over 2 s is no longer promised to be one.
+            Turn::Other(Step::Wait(site, _)) if !editors[site].calls.is_empty() => {}
+            Turn::Other(ref step) => steps.push(step.clone()),
+            Turn::Load(..) => {}
+        }
+        steps.iter().try_for_each(|step| story.0.step(step)).map_err(|broken| broken.to_string())?;
+    }
+    let rest = editors
+        .iter()
+        .enumerate()
+        .flat_map(|(site, editor)| editor.calls.iter().map(move |act| Step::Do(site, 0, act.clone())));
+    rest.chain([Step::Settle])
+        .try_for_each(|step| story.0.step(&step))
+        .map_err(|broken| broken.to_string())?;
+
+    let shown = story.0.shown(BERGEN).listing();
+    let drawings = shown.iter().filter_map(|line| Some(line.split_once(".dwg=")?.1.to_owned()));
+    let mut texts: Vec<String> = drawings.collect();
+    texts.sort();
+    let is_right = texts.iter().eq(&leaves) && text_of(&story, BERGEN).is_some();
+    if is_right { Ok(()) } else { Err(format!("{leaves:?} should remain, and all show {shown:?}")) }
+}
+
+#[test]
+fn exactly_the_versions_that_no_editor_built_on_remain() {
+    for seed in 0..300 {
+        let mut turns = draw(seed);
+        let Err(mut failure) = play(&turns) else { continue };
+        for at in (0..turns.len()).rev().cycle().take(3 * turns.len()) {
+            let shorter = [&turns[..at.min(turns.len())], &turns[(at + 1).min(turns.len())..]].concat();
+            if let Err(again) = play(&shorter) {
+                (turns, failure) = (shorter, again);
+            }
+        }
+        panic!("seed {seed}: {failure}\n{turns:?}");
+    }
+}
