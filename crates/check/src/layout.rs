@@ -6,6 +6,7 @@
 //! | `own/SITE/board/plan.dwg`, `log`, `ledger`, `claims/` | every node of one site | the nodes must agree |
 //! | `shared/K/plan.dwg` | one editor at each site | each save names the version that its author saw |
 //! | `tree/` | everyone | moves, deletes and names collide |
+//! | `notes/SITE/` | that site, in a run's finale | no save depends on another |
 //! | `hoard/` | whoever is to fill a disk | |
 
 use std::str::FromStr;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// The directory of the mount under which everything happens. Recorded paths start below it.
 pub const ROOT: &str = "check";
+/// Where Hawser puts a save that has no other place, as seen from [`ROOT`].
+pub const RECOVERED: &str = "../Recovered";
 /// Holds the [`Fleet`], so that a client need only be told which node it is on.
 pub const FLEET_FILE: &str = "fleet.json";
 /// How many documents each node has to itself. The first is large.
@@ -101,6 +104,16 @@ pub fn shared_document(index: usize) -> String {
     format!("shared/{index}/plan.dwg")
 }
 
+/// Where a site saves files that nobody changes afterwards.
+pub fn notes(site: &str) -> String {
+    format!("notes/{site}")
+}
+
+/// Whether this is one of the [`notes`], or their directory.
+pub fn is_note(path: &str) -> bool {
+    path.starts_with("notes/")
+}
+
 /// Something that the nodes of one site add to, and never take from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Collection {
@@ -137,7 +150,7 @@ pub enum Area<'a> {
     Shared,
     /// Anything goes.
     Tree,
-    /// The hoard, and the top of the layout.
+    /// Notes, the hoard, and the top of the layout.
     Other,
 }
 

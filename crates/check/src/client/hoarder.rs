@@ -1,4 +1,4 @@
-//! A user who fills the disk, and then makes room.
+//! Users who fill disks: their own site's, or another's.
 
 use std::fs;
 use std::thread::sleep;
@@ -13,6 +13,12 @@ const FILE_BYTES: usize = 4 << 20;
 const MOST_FILES: usize = 200;
 /// How long a node may take to reclaim what was deleted.
 const RECLAIMING: Duration = Duration::from_secs(45);
+/// More than the room that an influx leaves.
+const FLOOD_BYTES: u64 = 80 << 20;
+
+pub fn flood(session: &mut Session) {
+    pile_up(session, &mut Vec::new(), FLOOD_BYTES);
+}
 
 pub fn hoard(session: &mut Session) {
     let mut paths = Vec::new();

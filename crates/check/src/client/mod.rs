@@ -10,6 +10,7 @@ mod mover;
 mod neighbour;
 mod patterns;
 mod reader;
+mod scribe;
 mod session;
 mod survey;
 
@@ -64,6 +65,10 @@ pub enum Role {
     Watcher,
     /// Fills the disk, deletes what it saved, saves again, and ends
     Hoarder,
+    /// Saves a great deal, and ends
+    Flooder,
+    /// Saves new files, and reads those of every site
+    Scribe,
 }
 
 impl Role {
@@ -100,6 +105,11 @@ pub fn play(post: &Post, role: Role, seed: u64, duration: Duration) -> Result<()
                 hoarder::hoard(&mut session);
                 break;
             }
+            Role::Flooder => {
+                hoarder::flood(&mut session);
+                break;
+            }
+            Role::Scribe => scribe::step(&mut session),
             _ if resting => 100,
             Role::Author => desk.write_own(&mut session),
             Role::Editor => desk.edit_shared(&mut session),

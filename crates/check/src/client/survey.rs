@@ -13,7 +13,9 @@ use super::content::{Content, recognise};
 use super::neighbour::items_of;
 use super::session::{Session, names_in, state_of};
 use crate::history::{Entry, Error, Op, Outcome, Pattern};
-use crate::layout::{Collection, FLEET_FILE, Fleet, ROOT, SHARED_DOCUMENTS, parent_of, shared_document};
+use crate::layout::{
+    Collection, FLEET_FILE, Fleet, RECOVERED, ROOT, SHARED_DOCUMENTS, notes, parent_of, shared_document,
+};
 
 /// No run makes a tree nearly so deep, so this is where a cycle ends.
 const DEEPEST: usize = 200;
@@ -29,6 +31,7 @@ pub fn prepare(post: &Post, fleet: &Fleet) -> Result<()> {
     }
     for site in &fleet.0 {
         fs::create_dir(top.join(Collection::Claims.path(&site.name)))?;
+        fs::create_dir_all(top.join(notes(&site.name)))?;
         fs::write(top.join(Collection::Log.path(&site.name)), "")?;
         fs::write(top.join(Collection::Ledger.path(&site.name)), "")?;
     }
@@ -54,6 +57,9 @@ pub fn survey(post: &Post) -> Result<()> {
         // No client writes beside the layout, so whatever is there came from Hawser.
         for name in names_in(&post.mount)?.into_iter().filter(|name| name != ROOT) {
             tree.insert(format!("../{name}"), Entry::default());
+        }
+        if tree.contains_key(RECOVERED) {
+            walk(top, RECOVERED, &mut tree)?;
         }
         Ok(Outcome::Tree(tree))
     });

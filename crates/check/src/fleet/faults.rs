@@ -33,6 +33,8 @@ impl<'a> Injector<'a> {
         match planned.kind {
             Partition | CutBetween | Flap | BadLink => self.between_sites(planned, rng),
             Isolate | CutInside | Clock => self.around_nodes(planned, rng),
+            // The rest of it is the finale.
+            OldSite => self.back_up(planned.site),
             _ => self.to_nodes(planned, rng),
         }
     }
@@ -52,7 +54,7 @@ impl<'a> Injector<'a> {
             Partition => self.part(Partition, &[site], wait),
             Flap => {
                 let half_period = Duration::from_secs(*[30, 30, 15, 2].choose(rng).expect("some periods"));
-                let end = self.deadline.min(Instant::now() + planned.lasts.min(10 * half_period));
+                let end = self.deadline().min(Instant::now() + planned.lasts.min(10 * half_period));
                 while Instant::now() < end {
                     self.part(Flap, slice::from_ref(&site), || self.rest(half_period))?;
                     self.rest(half_period);
@@ -76,7 +78,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Lets the sites of `side` reach only each other.
-    fn part<T>(&'a self, kind: FaultKind, side: &[String], meanwhile: impl FnOnce() -> T) -> Result<T> {
+    pub fn part<T>(&'a self, kind: FaultKind, side: &[String], meanwhile: impl FnOnce() -> T) -> Result<T> {
         let others = self.fleet.0.iter().map(|site| site.name.clone()).filter(|site| !side.contains(site));
         while_cut(self.begin(kind, side, ""), both_ways(side, &others.collect::<Vec<_>>()), meanwhile)
     }
@@ -126,7 +128,7 @@ impl<'a> Injector<'a> {
             Pause | FullDisk | Hoard => Need::Nodes,
             _ => Need::Restart,
         };
-        let Some(mut pass) = site.gate.enter(&nodes, need, self.deadline.min(Instant::now() + TURN)) else {
+        let Some(mut pass) = site.gate.enter(&nodes, need, self.deadline().min(Instant::now() + TURN)) else {
             return Ok(());
         };
         // A whole site is hit in one instant.
@@ -213,7 +215,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Starts nodes. One with an empty disk must join, which other faults may hinder for a while.
-    fn bring_up(&self, nodes: &[String]) -> Result<()> {
+    pub fn bring_up(&self, nodes: &[String]) -> Result<()> {
         for node in nodes {
             while let Err(error) = self.lab.launch(node) {
                 if self.is_hopeless() {

@@ -26,8 +26,7 @@ pub struct Injector<'a> {
     pub fleet: &'a Fleet,
     pub clients: &'a Clients<'a>,
     pub sites: Vec<SiteState>,
-    /// When faults stop.
-    pub deadline: Instant,
+    deadline: Mutex<Instant>,
     recorder: Recorder,
     numbers: AtomicUsize,
     cuts: Mutex<BTreeMap<usize, Vec<(String, String)>>>,
@@ -39,6 +38,8 @@ pub struct SiteState {
     /// The only node whose data is ever harmed. From outside nobody can tell when it has all its
     /// bytes back, and two losses before that are more than three copies can bear.
     pub frail: OnceLock<String>,
+    /// Set once all its disks have been copied.
+    pub backed_up: OnceLock<()>,
 }
 
 /// A fault in progress.
@@ -58,6 +59,7 @@ impl<'a> Injector<'a> {
     ) -> Self {
         recorder.injecting();
         let sites = fleet.0.iter().map(|_| SiteState::default()).collect();
+        let deadline = deadline.into();
         Self { lab, fleet, clients, sites, deadline, recorder, numbers: 0.into(), cuts: Mutex::default() }
     }
 
@@ -69,13 +71,23 @@ impl<'a> Injector<'a> {
         ongoing
     }
 
+    /// When faults stop.
+    pub fn deadline(&self) -> Instant {
+        *self.deadline.lock()
+    }
+
+    /// Lets faults go on for this long from now.
+    pub fn prolong(&self, duration: Duration) {
+        *self.deadline.lock() = Instant::now() + duration;
+    }
+
     /// Sleeps, but not past the deadline.
     pub fn rest(&self, duration: Duration) {
-        sleep(duration.min(self.deadline.saturating_duration_since(Instant::now())));
+        sleep(duration.min(self.deadline().saturating_duration_since(Instant::now())));
     }
 
     pub fn is_hopeless(&self) -> bool {
-        Instant::now() > self.deadline + LAST_CHANCE
+        Instant::now() > self.deadline() + LAST_CHANCE
     }
 
     /// The nodes that a fault is aimed at, and then the site's other nodes.
@@ -138,6 +150,13 @@ impl Ongoing<'_> {
             }
         }
         self.fault.over = self.injector.recorder.now();
+        self.record();
+    }
+
+    /// Ends the fault now, because another has taken its nodes over.
+    pub fn end(mut self) {
+        self.lasts(|| ());
+        self.fault.over = self.fault.lifted;
         self.record();
     }
 

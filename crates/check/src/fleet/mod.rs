@@ -2,6 +2,7 @@
 
 mod disks;
 mod faults;
+mod finale;
 mod gate;
 mod injector;
 mod plan;
@@ -71,14 +72,21 @@ impl Run {
         clients.await_all(vec![prepare.spawn()?], PATIENCE)?;
         lab.settle(PATIENCE).context("the fleet did not settle before any fault")?;
 
-        let roles = nodes.iter().flat_map(|node| Role::STEADY.map(|role| clients.start(node, role)));
+        let roles =
+            nodes.iter().flat_map(|node| Role::STEADY.map(|role| clients.start(node, role, self.length)));
         let working = roles.collect::<Result<Vec<_>>>()?;
         let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
         let injector = Injector::new(&lab, &fleet, &clients, recorder, Instant::now() + self.length);
+        let finale = plan::finale(self.seed, &fleet, &self.faults, self.length);
         self.supervise(&injector, || {
-            self.inject_all(&injector)?;
+            self.inject_all(&injector, finale.as_ref())?;
             clients.await_all(working, PATIENCE / 6)?;
             lab.settle(PATIENCE).context("the healed fleet did not settle")?;
+            if let Some(finale) = &finale {
+                injector.finale(finale).with_context(|| format!("in the finale {:?}", finale.kind))?;
+                lab.settle(PATIENCE)
+                    .with_context(|| format!("the fleet did not settle after {:?}", finale.kind))?;
+            }
             let surveys = nodes.iter().map(|node| clients.command(node, "survey").spawn());
             clients.await_all(surveys.collect::<Result<_, _>>()?, PATIENCE)
         })
@@ -97,9 +105,11 @@ impl Run {
         Ok(lab)
     }
 
-    fn inject_all<'a>(&self, injector: &'a Injector<'a>) -> Result<()> {
-        let started = injector.deadline - self.length;
-        let plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
+    fn inject_all<'a>(&self, injector: &'a Injector<'a>, finale: Option<&plan::Planned>) -> Result<()> {
+        let started = injector.deadline() - self.length;
+        let mut plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
+        plan.extend(finale.filter(|finale| finale.kind == FaultKind::OldSite).cloned());
+        plan.sort_by_key(|planned| planned.at);
         thread::scope(|scope| {
             let start = |planned| {
                 let &plan::Planned { at, kind, .. } = planned;
@@ -149,15 +159,15 @@ impl Clients<'_> {
         command
     }
 
-    fn start(&self, node: &str, role: Role) -> Result<Child> {
+    fn start(&self, node: &str, role: Role, length: Duration) -> Result<Child> {
         let mut command = self.command(node, "work");
         command.args(["--role", &role.name(), "--seed", &self.run.seed.to_string()]);
-        command.args(["--seconds", &self.run.length.as_secs().to_string()]);
+        command.args(["--seconds", &length.as_secs().to_string()]);
         command.spawn().context("cannot start a client")
     }
 
     fn run(&self, node: &str, role: Role) -> Result<()> {
-        self.await_all(vec![self.start(node, role)?], PATIENCE)
+        self.await_all(vec![self.start(node, role, self.run.length)?], PATIENCE)
     }
 
     fn await_all(&self, clients: Vec<Child>, patience: Duration) -> Result<()> {

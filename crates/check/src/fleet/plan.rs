@@ -33,9 +33,10 @@ pub struct Planned {
 /// others many at once, and no common fault always hides a rare one.
 pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Vec<Planned> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let allowed: Vec<_> = allowed.iter().copied().filter(|kind| !kind.is_finale()).collect();
     let mut kinds: Vec<_> = allowed.iter().copied().filter(|_| rng.random_ratio(2, 3)).collect();
     if kinds.len() < 3 {
-        kinds = allowed.to_vec();
+        kinds = allowed;
     }
     let mean_gap_ms = *[2000, 2000, 3500, 3500, 6000, 12_000].choose(&mut rng).expect("some paces");
     let weight = |kind: &FaultKind| match kind {
@@ -73,4 +74,20 @@ pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -
         at += Duration::from_millis(rng.random_range(0..2 * mean_gap_ms));
     }
     faults
+}
+
+/// Consecutive seeds take the finales in turn. `at` is when a backup is made for one that needs it.
+pub fn finale(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Option<Planned> {
+    let fits = |kind: &FaultKind| match kind {
+        PrimaryAway => fleet.0.len() >= 3,
+        LostMinority | LostMajority => fleet.0.len() >= 2 && fleet.0[1].nodes >= 3,
+        _ => kind.is_finale() && fleet.0.len() >= 2,
+    };
+    let kinds: Vec<_> = allowed.iter().copied().filter(fits).collect();
+    let kind = kinds[seed.checked_rem(kinds.len() as u64)? as usize];
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    // The primary's loss of its disks may take back commits, which no check allows for.
+    let site = rng.random_range(usize::from(kind.loses_saves())..fleet.0.len());
+    let at = length.mul_f64(rng.random());
+    Some(Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() })
 }

@@ -40,6 +40,18 @@ pub enum FaultKind {
     BadLink,
     /// Wall clocks jump by days
     Clock,
+    /// Finale: all of a site's disks go back to a copy made during the run
+    OldSite,
+    /// Finale: a site loses a minority of its nodes, restarts the others, and runs `hawser recover`
+    LostMinority,
+    /// Finale: a site loses all nodes but one that is behind, and runs `hawser recover`
+    LostMajority,
+    /// Finale: a site loses every node, and joins with `--rebuild`
+    LostSite,
+    /// Finale: another site saves more than a site has room for
+    Influx,
+    /// Finale: a long partition that leaves some sites together without the primary
+    PrimaryAway,
     /// Not injected: a node ended by itself
     #[value(skip)]
     Exit,
@@ -49,7 +61,22 @@ impl FaultKind {
     /// Whether the nodes' processes end, and their mounts with them.
     pub fn ends_nodes(self) -> bool {
         use FaultKind::*;
-        matches!(self, Kill | Stop | PowerLoss | EmptyDisk | OldDisk | Damage | Exit)
+        matches!(self, Kill | Stop | PowerLoss | EmptyDisk | OldDisk | Damage | Exit) || self.is_disaster()
+    }
+
+    /// Whether it comes alone, after all other faults.
+    pub fn is_finale(self) -> bool {
+        self.is_disaster() || matches!(self, Self::Influx | Self::PrimaryAway)
+    }
+
+    /// Whether the site needs an administrator.
+    pub fn is_disaster(self) -> bool {
+        self.loses_saves() || self == Self::LostMinority
+    }
+
+    /// Whether the site may forget its latest saves.
+    pub fn loses_saves(self) -> bool {
+        matches!(self, Self::OldSite | Self::LostMajority | Self::LostSite)
     }
 
     /// Whether the nodes may be unable to work with the rest of their site.

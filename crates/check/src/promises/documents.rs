@@ -194,8 +194,13 @@ fn check_not_superseded<'a>(evidence: &Evidence<'a>, look: Look<'a>, verdict: &m
     if evidence.unravelled(look.path).is_some_and(|apart| apart.start < look.call.end) {
         return;
     }
+    let not_back_yet = |save| {
+        look.call.op != Op::Survey
+            && evidence.forgotten(save).is_some_and(|loss| loss.in_force < look.call.end)
+    };
     let own = evidence.saves_of(look.path).iter().filter(|saved| {
         saved.call.site() == look.call.site()
+            && !not_back_yet(saved.call)
             && saved.call.acknowledged()
             && evidence.before(saved.call.end, look.call.start)
     });

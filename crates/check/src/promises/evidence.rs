@@ -6,9 +6,9 @@ use std::ops::Deref;
 use rustix::io::Errno;
 
 use crate::history::{
-    Call, Entry, FaultKind, History, Micros, NEVER, Op, Outcome, SECOND, Save, Seen, Version,
+    Call, Entry, Fault, FaultKind, History, Micros, NEVER, Op, Outcome, SECOND, Save, Seen, Version,
 };
-use crate::layout::file_key;
+use crate::layout::{file_key, site_of};
 
 /// A save by replacement is one change only if its name is refilled this soon.
 const REPLACEMENT_WINDOW: Micros = 2 * SECOND;
@@ -109,6 +109,15 @@ impl<'a> Evidence<'a> {
                 && fault.hits(a) != fault.hits(b)
                 && fault.in_force <= from
                 && to <= fault.lifted
+        })
+    }
+
+    /// The later loss of disks after which a call's site may not know of it, until other sites tell it.
+    pub fn forgotten(&self, call: &Call) -> Option<&Fault> {
+        self.faults().iter().find(|fault| {
+            fault.kind.loses_saves()
+                && site_of(&fault.targets[0]) == call.site()
+                && call.start < fault.in_force
         })
     }
 

@@ -7,6 +7,7 @@ mod collections;
 mod commit;
 mod documents;
 mod evidence;
+mod notes;
 mod outages;
 mod partitions;
 mod service;
@@ -52,6 +53,8 @@ pub enum Promise {
     NoRefusal,
     /// Deleting frees space while other sites are away.
     DeletingFreesSpace,
+    /// Other sites' work leaves room for a site's own.
+    RoomForLocalSaves,
     /// Calls wait only for a majority of their own site.
     NoWaiting,
     /// A node stays up, and comes back without help.
@@ -91,6 +94,7 @@ pub fn judge(history: &History, slowness: u64) -> Verdict {
         documents::check,
         collections::check,
         survival::check,
+        notes::check,
         commit::check,
         settled::check,
         partitions::check,

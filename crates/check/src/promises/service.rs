@@ -17,8 +17,11 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     let end = evidence.end();
     for call in &evidence.calls {
         if matches!(call.outcome, Outcome::Failed(_)) && !may_fail(evidence, call) {
-            let refill = matches!(call.op, Op::Refill(_));
-            let promise = if refill { Promise::DeletingFreesSpace } else { Promise::NoRefusal };
+            let promise = match call.op {
+                Op::Refill(_) => Promise::DeletingFreesSpace,
+                _ if crowded_out(evidence, call) => Promise::RoomForLocalSaves,
+                _ => Promise::NoRefusal,
+            };
             verdict.accuse(promise, "a call failed, and no fault explains that", &[call]);
         }
         verdict.count("saves refused for lack of room", usize::from(call.failed_with(&[Errno::NOSPC])));
@@ -73,6 +76,12 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
         _ => call.failed_with(&[Errno::NOSPC]) && lacks_room(evidence, call),
     };
     in_a_race || mount_is_dead || node_is_ending || excused
+}
+
+fn crowded_out(evidence: &Evidence, call: &Call) -> bool {
+    let met = |fault: &Fault| fault.hits(&call.node) && fault.began <= call.end && call.start <= fault.over;
+    call.failed_with(&[Errno::NOSPC])
+        && evidence.faults().iter().any(|fault| fault.kind == FaultKind::Influx && met(fault))
 }
 
 /// Whether the call needs room, and met a full disk. Reads and deletes need none.
