@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
-use super::outages::ever;
+use super::evidence::{Evidence, LOST_RACE, Survey};
 use super::{Promise, Verdict};
-use crate::history::{Call, Conflict, Op, Outcome, Seen};
-use crate::layout::{Area, RECOVERED, ROOT, file_key, is_conflict_copy, name_of};
+use crate::history::{Call, Conflict, Op, Outcome};
+use crate::layout::{Area, RECOVERED, ROOT, file_key, is_conflict_copy};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     check_names(evidence, verdict);
@@ -29,7 +28,7 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
         Area::Tree if path.matches('/').count() > directories + 1 => {
             verdict.accuse(Promise::ValidTree, "a path has more directories than were ever made", &[call]);
         }
-        _ if path.starts_with("../") && !path.starts_with(RECOVERED) => {
+        _ if path.starts_with("../") => {
             verdict.accuse(Promise::ValidTree, format!("nobody made {path}"), &[call])
         }
         _ => {}
@@ -53,34 +52,15 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
     }
 }
 
-/// `Recovered/` holds only new files whose names were taken while their nodes were away.
+/// `Recovered/` is for a save whose directory the log has never heard of, and no client makes one.
 fn check_recovered(evidence: &Evidence, survey: &Survey, verdict: &mut Verdict) {
-    let displaced = |saved: &Saved| {
-        let took_its_name = |other: &Call| {
-            let made = match &other.op {
-                Op::Save(save) => &save.path,
-                Op::MakeDir(path) | Op::Move(_, path) => path,
-                _ => return false,
-            };
-            *made == saved.save.path
-                && other.node != saved.call.node
-                && !other.failed_with(LOST_RACE)
-                && evidence.overlap(other, saved.call)
-        };
-        let Call { node, start, end, .. } = saved.call;
-        ever(evidence, node, *start, *end, |it| it.is_stranded()) && evidence.calls.iter().any(took_its_name)
-    };
-    for (path, entry) in survey.tree.iter().filter(|(path, _)| path.starts_with(RECOVERED)) {
-        let saved = match entry.seen {
-            Some(Seen::Whole(version)) => evidence.by_version.get(&version),
-            _ => None,
-        };
-        let holds_something = || survey.tree.keys().any(|other| other.starts_with(&format!("{path}/")));
-        let belongs = |saved: &Saved| name_of(path) == name_of(&saved.save.path) && displaced(saved);
-        if !saved.is_some_and(belongs) && !holds_something() {
-            let calls: Vec<_> = saved.map(|saved| saved.call).into_iter().chain([survey.call]).collect();
-            verdict.accuse(Promise::ValidTree, format!("nothing accounts for {path}"), &calls);
-        }
+    for (path, version) in survey.versions().filter(|(path, _)| path.starts_with(RECOVERED)) {
+        let calls = Vec::from_iter(evidence.by_version.get(&version).map(|saved| saved.call));
+        verdict.accuse(
+            Promise::ValidTree,
+            format!("a save had a place of its own, yet is at {path}"),
+            &calls,
+        );
     }
 }
 

@@ -120,17 +120,12 @@ fn a_deleted_file_comes_back_only_for_a_concurrent_change() {
 }
 
 #[test]
-fn a_new_file_is_recovered_only_if_its_name_was_taken_while_its_node_was_away() {
-    for (away, taken) in [(true, false), (false, true)] {
-        only_if_guilty(ValidTree, |story, guilty| {
-            story.fault(FaultKind::Isolate, &[if away || !guilty { "ship-1" } else { "tug-1" }], 4.0, 16.0);
-            story.save(5.0, "ship-1", "tree/notes.txt", 1, None, Create).end = micros(14.0);
-            story.ends_with("../Recovered/k3f9/notes.txt", 1);
-            let at = if taken || !guilty { 13.0 } else { 19.0 };
-            story.save(at, "ship-2", "tree/notes.txt", 2, None, Create);
-            story.ends_with("tree/notes.txt", 2);
-        });
-    }
+fn a_new_file_keeps_its_place_however_long_its_node_was_away() {
+    only_if_guilty(ValidTree, |story, guilty| {
+        story.fault(FaultKind::Isolate, &["ship-1"], 4.0, 16.0);
+        story.save(5.0, "ship-1", FILE, 1, None, Create).end = micros(16.0);
+        story.ends_with(if guilty { "../Recovered/k3f9/f00000001.txt" } else { FILE }, 1);
+    });
 }
 
 #[test]
