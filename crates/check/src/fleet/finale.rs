@@ -32,16 +32,11 @@ const PRIMARY_AWAY: Duration = Duration::from_secs(26);
 const INFLUX_ROOM: u64 = 48 << 20;
 
 impl<'a> Injector<'a> {
-    /// Copies all of a site's disks in one instant, for its finale.
+    /// Copies all of a site's disks. The fleet must have settled: `docs/site.md` says that changes
+    /// which a backup catches half-way may be doubled, and no check allows for that.
     pub fn back_up(&'a self, site: usize) -> Result<()> {
-        let (plan, state) = (&self.fleet.0[site], &self.sites[site]);
-        let nodes = plan.node_names();
-        let Some(mut pass) = state.gate.enter(&nodes, Need::Rebuild, self.deadline()) else { return Ok(()) };
-        let mut ongoing = self.begin(Pause, &nodes, "for a backup");
-        ongoing.lasts(|| self.lab.snapshot_disk(&plan.name, BACKUP))?;
-        state.backed_up.get_or_init(|| ());
-        pass.release_nodes();
-        ongoing.finish();
+        self.lab.snapshot_disk(&self.fleet.0[site].name, BACKUP)?;
+        self.sites[site].backed_up.get_or_init(|| ());
         Ok(())
     }
 
@@ -103,6 +98,10 @@ impl<'a> Injector<'a> {
         let site = &self.fleet.0[planned.site].name;
         if kind == OldSite && state.backed_up.get().is_none() {
             self.back_up(planned.site)?;
+            let nodes = self.fleet.0[planned.site].node_names();
+            let clients = Role::STEADY.map(|role| self.start_all(&nodes, role, 2 * SPELL));
+            clients.into_iter().try_for_each(|clients| self.clients.await_all(clients?, PATIENCE))?;
+            lab.settle(PATIENCE)?;
         }
         // The node whose data has been harmed is the first to be lost, since it may be the worse for it.
         let mut nodes = self.fleet.0[planned.site].node_names();

@@ -50,16 +50,10 @@ pub struct Ongoing<'a> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(
-        lab: &'a Lab,
-        fleet: &'a Fleet,
-        clients: &'a Clients,
-        recorder: Recorder,
-        deadline: Instant,
-    ) -> Self {
+    pub fn new(lab: &'a Lab, fleet: &'a Fleet, clients: &'a Clients, recorder: Recorder) -> Self {
         recorder.injecting();
         let sites = fleet.0.iter().map(|_| SiteState::default()).collect();
-        let deadline = deadline.into();
+        let deadline = Instant::now().into();
         Self { lab, fleet, clients, sites, deadline, recorder, numbers: 0.into(), cuts: Mutex::default() }
     }
 

@@ -72,14 +72,20 @@ impl Run {
         clients.await_all(vec![prepare.spawn()?], PATIENCE)?;
         lab.settle(PATIENCE).context("the fleet did not settle before any fault")?;
 
+        let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
+        let injector = Injector::new(&lab, &fleet, &clients, recorder);
+        let finale = plan::finale(self.seed, &fleet, &self.faults, self.length);
+        // Half of the backups are older than all the work. The finale makes the others.
+        if let Some(finale) = finale.as_ref().filter(|it| it.kind == FaultKind::OldSite && it.seed % 2 == 0) {
+            injector.back_up(finale.site)?;
+        }
+
         let roles =
             nodes.iter().flat_map(|node| Role::STEADY.map(|role| clients.start(node, role, self.length)));
         let working = roles.collect::<Result<Vec<_>>>()?;
-        let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
-        let injector = Injector::new(&lab, &fleet, &clients, recorder, Instant::now() + self.length);
-        let finale = plan::finale(self.seed, &fleet, &self.faults, self.length);
+        injector.prolong(self.length);
         self.supervise(&injector, || {
-            self.inject_all(&injector, finale.as_ref())?;
+            self.inject_all(&injector)?;
             clients.await_all(working, PATIENCE / 6)?;
             lab.settle(PATIENCE).context("the healed fleet did not settle")?;
             if let Some(finale) = &finale {
@@ -105,11 +111,9 @@ impl Run {
         Ok(lab)
     }
 
-    fn inject_all<'a>(&self, injector: &'a Injector<'a>, finale: Option<&plan::Planned>) -> Result<()> {
+    fn inject_all<'a>(&self, injector: &'a Injector<'a>) -> Result<()> {
         let started = injector.deadline() - self.length;
-        let mut plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
-        plan.extend(finale.filter(|finale| finale.kind == FaultKind::OldSite).cloned());
-        plan.sort_by_key(|planned| planned.at);
+        let plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
         thread::scope(|scope| {
             let start = |planned| {
                 let &plan::Planned { at, kind, .. } = planned;

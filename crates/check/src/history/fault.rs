@@ -40,7 +40,7 @@ pub enum FaultKind {
     BadLink,
     /// Wall clocks jump by days
     Clock,
-    /// Finale: all of a site's disks go back to a copy made during the run
+    /// Finale: all of a site's disks go back to an earlier copy
     OldSite,
     /// Finale: a site loses a minority of its nodes, restarts the others, and runs `hawser recover`
     LostMinority,

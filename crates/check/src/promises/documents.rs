@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::evidence::{Evidence, Saved};
 use super::{Promise, Verdict};
-use crate::history::{Call, Micros, Op, Outcome, Seen};
-use crate::layout::{Area, SHARED_DOCUMENTS, shared_document};
+use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Seen};
+use crate::layout::{Area, SHARED_DOCUMENTS, is_note, shared_document};
 
 /// By how much one node may lead another in showing a change that has not returned at their site.
 const NODE_LAG: Micros = 300_000;
@@ -94,7 +94,18 @@ fn beside(evidence: &Evidence, saved: Saved, look: Look) -> bool {
 fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
     let (save, beside) = (saved.save, beside(evidence, saved, look));
     let being_written = beside && save.pattern.in_place();
-    let left_empty = save.pattern.empties() && saved.came_apart();
+    // A survivor may have had the new name but not yet the save. That shows only there, and passes.
+    let half_known = || {
+        let survived = |loss: &Fault| {
+            loss.kind == FaultKind::LostMajority
+                && loss.hits(&look.call.node)
+                && loss.in_force < look.call.start
+        };
+        is_note(look.path)
+            && look.call.op != Op::Survey
+            && evidence.forgotten(saved.call).is_some_and(survived)
+    };
+    let left_empty = save.pattern.empties() && (saved.came_apart() || half_known());
     !evidence.before(look.call.end, saved.call.start)
         && match look.seen {
             Seen::Whole(version) => version == save.version,

@@ -61,6 +61,14 @@ fn only_a_site_with_old_disks_shows_what_it_had_replaced() {
 }
 
 #[test]
+fn a_note_that_a_survivor_half_knows_is_empty_nowhere_else() {
+    only_if_guilty(WholeVersions, |story, guilty| {
+        disaster(story, LostMajority);
+        story.read(8.0, if guilty { "tug-1" } else { "ship-1" }, BEFORE, Seen::Empty);
+    });
+}
+
+#[test]
 fn incoming_work_is_no_reason_to_refuse_a_save() {
     only_if_guilty(RoomForLocalSaves, |story, guilty| {
         story.fault(if guilty { Influx } else { FullDisk }, &["ship-1"], 4.0, 6.0);
