@@ -8,13 +8,16 @@ use crate::Signature;
 
 /// A sender stops adding to a batch at this many entries or notices. A batch is applied as one step,
 /// so this bounds how long a local save can queue behind it.
-pub(crate) const TARGET_ENTRIES: u64 = 256;
+pub(crate) const TARGET_ENTRIES: u64 = 64;
 
 /// A sender also stops at this many bytes of entries.
-pub(crate) const TARGET_BYTES: usize = 256 * 1024;
+pub(crate) const TARGET_BYTES: usize = 16 * 1024;
 
 /// A relay can end a batch only where it has a signature, so it may pass the target, but never by this much.
 pub(crate) const MAX_ENTRIES: u64 = 4 * TARGET_ENTRIES;
+
+/// The most batches that one command takes in.
+pub const MAX_BATCHES: usize = 64;
 
 /// What a peer lacked, in an order in which each entry follows all that its author had seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +63,7 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BatchError {
     /// See the message.
-    #[error("the batch has an empty run, or more than {MAX_ENTRIES} entries")]
+    #[error("the batch has an empty run or more than {MAX_ENTRIES} entries, or is one of too many")]
     Size,
     /// See [`EntryError`].
     #[error("entry {0} is malformed: {1}")]
@@ -103,7 +106,31 @@ pub enum BatchError {
     Forked,
 }
 
+/// How full a batch, or a segment of the log, is.
+#[derive(Default)]
+pub(crate) struct Load {
+    pub entries: u64,
+    bytes: usize,
+}
+
+impl Load {
+    pub fn add(&mut self, encoded: &[u8]) {
+        self.entries += 1;
+        self.bytes += encoded.len();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.entries >= TARGET_ENTRIES || self.bytes >= TARGET_BYTES
+    }
+}
+
 impl Batch {
+    /// The entries that it carries, as opposed to notices.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        let committed = self.commits.iter().flat_map(|commits| &commits.runs).flat_map(|run| &run.entries);
+        committed.chain(self.tentative.iter().flat_map(|run| &run.entries))
+    }
+
     /// How many entries and notices it has.
     pub(crate) fn weight(&self) -> u64 {
         let commits = self.commits.iter().flat_map(|commits| &commits.runs).map(CommitRun::count);

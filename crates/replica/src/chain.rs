@@ -4,7 +4,7 @@
 //! all before it, so a relay can neither alter, drop nor reorder what it passes on.
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use hawser_model::{Csn, Entry, EntryId, FleetId, SiteKey, codec};
+use hawser_model::{Csn, EntryId, FleetId, SiteKey, codec};
 use serde::{Deserialize, Serialize};
 
 /// The hash of a sequence. The empty one is all zeros.
@@ -13,8 +13,8 @@ pub struct Chain(pub [u8; 32]);
 
 impl Chain {
     /// An origin's chain after one more entry.
-    pub(crate) fn with_entry(self, entry: &Entry) -> Self {
-        self.with(&codec::encode(entry))
+    pub(crate) fn with_entry(self, encoded: &[u8]) -> Self {
+        self.with(encoded)
     }
 
     /// The commit chain after one more commit, given that entry's chain at its origin.

@@ -5,10 +5,13 @@ use hawser_tree::storage::{Changes, Remembered, Rows};
 use hawser_tree::{Call, CallError, Event, Item, Shipment, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::ingest::{ingest, may_admit};
+use crate::ingest::may_admit;
 use crate::log::OriginRow;
 use crate::writer::Writer;
-use crate::{Batch, BatchError};
+use crate::{Batch, BatchError, rehearsal};
+
+/// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
+pub const EFFORT: u64 = 4096;
 
 /// One step of a replica. The same commands in the same order give the same rows on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +34,10 @@ pub enum Command {
         cold: bool,
     },
     /// Has the primary resume committing. Repeat it until [`crate::Log::is_committing`].
-    OpenEpoch,
+    OpenEpoch {
+        /// See [`EFFORT`].
+        effort: u64,
+    },
     /// A program's call.
     Call {
         /// The user.
@@ -55,8 +61,13 @@ pub enum Command {
     Seal,
     /// A node has died or restarted, and has no files open any more.
     NodeGone(NodeId),
-    /// A peer sent this.
-    Ingest(Batch),
+    /// A peer sent these. Repeat it while the reply is [`Reply::Again`], or with no batches until it is not.
+    Ingest {
+        /// In the order sent, and at most [`crate::MAX_BATCHES`]. All are taken in, or none.
+        batches: Vec<Batch>,
+        /// See [`EFFORT`].
+        effort: u64,
+    },
     /// The bytes of these versions are durable at this site.
     Land(Vec<Seen>),
     /// This site gives up the bytes of these objects' deleted versions.
@@ -72,6 +83,8 @@ pub enum Command {
 pub enum Reply {
     /// Nothing.
     Done,
+    /// A long replay is under way, and has gone a step further. The command itself may not have been executed.
+    Again,
     /// What a call made, saved, moved or changed.
     Item(Item),
     /// How it went for each thing in an import.
@@ -122,6 +135,24 @@ pub struct Executed {
     pub log_grew: bool,
 }
 
+impl Command {
+    /// Takes in one batch, with the usual effort.
+    pub fn ingest(batch: Batch) -> Self {
+        Self::Ingest { batches: vec![batch], effort: EFFORT }
+    }
+}
+
+impl Executed {
+    pub(crate) fn new(tree: Tree, reply: Reply, log_grew: bool) -> Self {
+        let (changes, events) = tree.finish();
+        Self { reply: Ok(reply), changes, events, log_grew }
+    }
+
+    pub(crate) fn unchanged(reply: Result<Reply, Refusal>) -> Self {
+        Self { reply, changes: Changes::default(), events: Vec::new(), log_grew: false }
+    }
+}
+
 /// Whether `rows` have had a [`Command::Start`].
 pub fn is_started(rows: &dyn Rows) -> bool {
     Tree::exists(rows)
@@ -130,24 +161,24 @@ pub fn is_started(rows: &dyn Rows) -> bool {
 /// Works out what `command` does to `rows`. `now` is only ever shown to people.
 pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
     let rows = &Remembered::new(rows);
-    let unchanged =
-        |reply| Executed { reply, changes: Changes::default(), events: Vec::new(), log_grew: false };
     let mut tree = match (command, is_started(rows)) {
         (Command::Start { genesis, site, nonce }, false) => {
             Tree::create(rows, now, genesis, Origin { site: site.id, nonce: *nonce })
         }
-        (Command::Start { .. }, true) => return unchanged(Ok(Reply::Done)),
-        (_, false) => return unchanged(Err(Refusal::NotStarted)),
+        (Command::Start { .. }, true) => return Executed::unchanged(Ok(Reply::Done)),
+        (_, false) => return Executed::unchanged(Err(Refusal::NotStarted)),
+        (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
+            return rehearsal::execute(rows, now, command, (*effort).max(1));
+        }
         (_, true) => Tree::open(rows, now),
     };
     let mut writer = Writer::open(&tree);
     match run(&mut tree, &mut writer, command) {
         Ok(reply) => {
             let log_grew = writer.finish(&mut tree);
-            let (changes, events) = tree.finish();
-            Executed { reply: Ok(reply), changes, events, log_grew }
+            Executed::new(tree, reply, log_grew)
         }
-        Err(refusal) => unchanged(Err(refusal)),
+        Err(refusal) => Executed::unchanged(Err(refusal)),
     }
 }
 
@@ -166,10 +197,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
             tree.change_origin(origin);
             writer.head.committing &= !cold;
+            // What was right to do in its last life, such as opening an epoch, may not be in this.
+            rehearsal::abandon(tree.txn());
         }
-        Command::OpenEpoch if !writer.is_primary => return Err(FleetError::NotPrimary.into()),
-        Command::OpenEpoch if writer.head.committing => {}
-        Command::OpenEpoch => writer.open_epoch(tree)?,
+        Command::OpenEpoch { .. } | Command::Ingest { .. } => unreachable!("these may need a rehearsal"),
         Command::Call { uid, call } => {
             return Ok(tree.call(*uid, call, writer)?.map_or(Reply::Done, Reply::Item));
         }
@@ -181,7 +212,6 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
-        Command::Ingest(batch) => ingest(tree, writer, batch)?,
         Command::Land(versions) => writer.land(tree, versions),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();

@@ -2,53 +2,67 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen};
+use hawser_model::{
+    Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
+};
 use hawser_tree::rules::Inapplicable;
-use hawser_tree::storage::{Key, Table};
-use hawser_tree::{Need, Tree, View};
+use hawser_tree::{Need, Tree, Version, View};
 
-use crate::batch::{Batch, BatchError, Commits, MAX_ENTRIES, Run};
+use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
 use crate::chain::Statement;
-use crate::log::{CommitRow, EntryRow, OriginRow};
+use crate::log::segment::Reader;
+use crate::replay::Replay;
 use crate::writer::Writer;
 
-pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batch: &Batch) -> Result<(), BatchError> {
-    if batch.weight() > MAX_ENTRIES {
+/// Adds batches to the logs. The tree shows them once replay has folded what they disturb.
+pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) -> Result<Arrived, BatchError> {
+    if batches.len() > MAX_BATCHES || batches.iter().any(|batch| batch.weight() > MAX_ENTRIES) {
         return Err(BatchError::Size);
     }
+    tree.read_ahead(batches.iter().flat_map(Batch::entries).flat_map(|entry| &entry.ops));
     let genesis = tree.view().genesis().clone();
-    let mut intake = Intake { tree, writer, genesis, made: BTreeMap::new(), reused: BTreeSet::new() };
-    batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
-    batch.tentative.iter().try_for_each(|run| intake.run(run))?;
-
-    let Intake { tree, writer, made, reused, .. } = intake;
-    writer.replay.settle(tree);
-    // A rename over another file, or a backup, gives old bytes a new version. Waiting for those to be
-    // fetched would hide them for a while, though they may be this site's own save.
-    let mut here = HashSet::new();
-    if made.values().any(|made| made.body.bytes_apart().is_some()) {
-        let retained = reused.into_iter().flat_map(|object| tree.view().retained_of(object));
-        here.extend(
-            retained
-                .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable))
-                .map(|(content, _)| content),
-        );
+    let mut intake = Intake { tree, writer, genesis, members: BTreeSet::new(), arrived: Arrived::default() };
+    for batch in batches {
+        batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
+        batch.tentative.iter().try_for_each(|run| intake.run(run))?;
+        intake.writer.tail.flush(intake.tree.txn());
     }
-    let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
-    let landed: Vec<Seen> =
-        made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen).collect();
-    writer.land(tree, &landed);
-    Ok(())
+    Ok(intake.arrived)
+}
+
+/// The versions that a command's batches have brought.
+#[derive(Default)]
+pub(crate) struct Arrived {
+    made: BTreeMap<Seen, Made>,
+    /// Objects whose bytes an entry may have handed on to another.
+    reused: BTreeSet<ObjectId>,
+}
+
+impl Arrived {
+    /// Those that need no fetching. A rename over another file, or a backup, gives old bytes a new version.
+    /// Waiting for those to be fetched would hide them for a while, though they may be this site's own save.
+    pub fn already_here(self, view: &View) -> Vec<Seen> {
+        let mut here = HashSet::new();
+        if self.made.values().any(|made| made.body.bytes_apart().is_some()) {
+            let retained = self.reused.into_iter().flat_map(|object| view.retained_of(object));
+            here.extend(
+                retained
+                    .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable))
+                    .map(|(content, _)| content),
+            );
+        }
+        let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
+        self.made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen).collect()
+    }
 }
 
 struct Intake<'t, 'a> {
     tree: &'t mut Tree<'a>,
     writer: &'t mut Writer,
     genesis: Genesis,
-    /// The versions that this batch has made. The tree shows them only once replay has settled.
-    made: BTreeMap<Seen, Made>,
-    /// Objects whose bytes an entry may have handed on to another.
-    reused: BTreeSet<ObjectId>,
+    /// The sites that have been found to be members.
+    members: BTreeSet<SiteId>,
+    arrived: Arrived,
 }
 
 struct Made {
@@ -74,16 +88,21 @@ impl Intake<'_, '_> {
             sent.zip(0..)
                 .map(|(entry, n)| (EntryId { seq: run.first.seq.saturating_add(n), ..run.first }, entry))
         });
+        let mut reader = Reader::up_to(commits.runs.iter().map(CommitRun::last));
         // Another peer may have sent the start of it. If that differed, the signature will not match.
         for (id, sent) in all.skip((held.next().0 - commits.first.0) as usize) {
-            let is_held = id.seq <= OriginRow::load(self.tree.rows(), id.origin).held;
-            match (is_held.then(|| EntryRow::load(self.tree.rows(), id)).flatten(), sent) {
-                (Some(row), _) => self.writer.commit(self.tree, &row)?,
-                (None, Some(entry)) if entry.id == id => {
-                    self.admit(entry)?;
-                    self.writer.add_committed(self.tree, entry.clone())?;
+            let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
+            match sent {
+                _ if id.seq != origin.committed + 1 => return Err(BatchError::OutOfOrder(id)),
+                _ if id.seq <= origin.held => {
+                    let held = reader.read(self.tree.rows(), id);
+                    self.writer.commit(self.tree, &held.entry(), &held)?;
                 }
-                (None, _) => return Err(BatchError::OutOfOrder(id)),
+                Some(entry) if entry.id == id => {
+                    self.admit(entry)?;
+                    self.writer.add_committed(self.tree, entry)?;
+                }
+                _ => return Err(BatchError::OutOfOrder(id)),
             }
         }
         let (head, signature) = (self.writer.head, commits.signature);
@@ -94,9 +113,7 @@ impl Intake<'_, '_> {
         ) {
             return Err(BatchError::ForgedCommits);
         }
-        let last = CommitRow::load(self.tree.rows(), head.csn).expect("just committed");
-        let signed = CommitRow { signature: Some(signature), ..last };
-        self.tree.txn().put(Table::Commits, Key::new().number(head.csn.0), &signed);
+        self.writer.tail.sign(signature);
         Ok(())
     }
 
@@ -105,7 +122,7 @@ impl Intake<'_, '_> {
         if let Some(stray) = run.entries.iter().find(|entry| entry.id.origin != last.origin) {
             return Err(BatchError::OutOfOrder(stray.id));
         }
-        let origin = OriginRow::load(self.tree.rows(), last.origin);
+        let origin = self.writer.tail.origin(self.tree.rows(), last.origin);
         if last.seq <= origin.held && last.seq > 0 {
             return Ok(());
         }
@@ -114,13 +131,14 @@ impl Intake<'_, '_> {
         for entry in new() {
             self.admit(entry)?;
             if self.writer.head.committing {
-                self.writer.add_committed(self.tree, entry.clone())?;
+                self.writer.add_committed(self.tree, entry)?;
             } else {
-                self.writer.add_tentative(self.tree, entry.clone(), number);
+                self.writer.add_tentative(self.tree, entry, number);
             }
         }
         let author = self.tree.view().member(last.origin.site).ok_or(BatchError::Stranger(last))?;
-        let statement = Statement::Entries(last, OriginRow::load(self.tree.rows(), last.origin).chain);
+        let statement =
+            Statement::Entries(last, self.writer.tail.origin(self.tree.rows(), last.origin).chain);
         if !statement.is_signed(self.genesis.fleet, &author.key, run.signature) {
             return Err(BatchError::ForgedEntries(author.id));
         }
@@ -134,8 +152,10 @@ impl Intake<'_, '_> {
     fn admit(&mut self, entry: &Entry) -> Result<(), BatchError> {
         let (id, view) = (entry.id, self.tree.view());
         entry.check().map_err(|error| BatchError::Malformed(id, error))?;
-        view.member(id.origin.site).ok_or(BatchError::Stranger(id))?;
-        let origin = OriginRow::load(self.tree.rows(), id.origin);
+        if self.members.insert(id.origin.site) {
+            view.member(id.origin.site).ok_or(BatchError::Stranger(id))?;
+        }
+        let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
         // Its author had nothing that is not here too, so its timestamp is at most one ahead.
         let timely = origin.lamport < entry.lamport && entry.lamport.0 <= self.writer.head.lamport.0 + 1;
         if id.seq != origin.held + 1 || !timely {
@@ -151,15 +171,21 @@ impl Intake<'_, '_> {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
-            let made =
-                follows(&view, &self.made, entry, op).map_err(|error| BatchError::Inapplicable(id, error))?;
-            self.made.extend(
+            self.writer.replay.open(self.tree, op.seen.object);
+            let known = Known {
+                tree: self.tree,
+                replay: &self.writer.replay,
+                made: &self.arrived.made,
+                serial: origin.serial,
+            };
+            let made = follows(&known, entry, op).map_err(|error| BatchError::Inapplicable(id, error))?;
+            self.arrived.made.extend(
                 made.map(|(seen, body)| {
                     (seen, Made { entry: id, lamport: entry.lamport, body: body.clone() })
                 }),
             );
             let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
-            self.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
+            self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
         }
         Ok(())
     }
@@ -174,23 +200,35 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
     new.id == new.key.site_id() && view.members().iter().all(compatible)
 }
 
+/// Where to look for a version.
+struct Known<'k> {
+    tree: &'k Tree<'k>,
+    replay: &'k Replay,
+    made: &'k BTreeMap<Seen, Made>,
+    /// No earlier entry of this origin has made a version with a greater one.
+    serial: u64,
+}
+
 /// Checks that all that `op` names exists and sorts before `entry`, and returns the version that it
 /// makes. Neither depends on the order in which entries arrive, so every site decides this alike.
-fn follows<'o>(
-    view: &View,
-    made: &BTreeMap<Seen, Made>,
-    entry: &Entry,
-    op: &'o Op,
-) -> Result<Option<(Seen, &'o Body)>, Inapplicable> {
+fn follows<'o>(known: &Known, entry: &Entry, op: &'o Op) -> Result<Option<(Seen, &'o Body)>, Inapplicable> {
     let find = |seen: Seen| {
-        if let Some(made) = made.get(&seen) {
+        if let Some(made) = known.made.get(&seen) {
             return Some((made.body.is_directory(), made.entry == entry.id || made.lamport < entry.lamport));
+        } else if seen.version.origin == entry.id.origin && seen.version.serial > known.serial {
+            return None;
         }
+        let describe = |version: &Version| (version.body.is_directory(), version.lamport < entry.lamport);
         // Replay may be half-way through moving a version to another branch, so its place says nothing.
-        let head =
-            view.object(seen.object)?.branches.into_iter().find(|branch| branch.head.id == seen.version);
-        let version = head.map(|branch| branch.head).or_else(|| Some(view.old_version(seen)?.version))?;
-        Some((version.body.is_directory(), version.lamport < entry.lamport))
+        let head = known.replay.inspect_shown(known.tree, seen.object, |object| {
+            object
+                .branches
+                .iter()
+                .map(|branch| &branch.head)
+                .find(|head| head.id == seen.version)
+                .map(describe)
+        })?;
+        head.or_else(|| Some(describe(&known.tree.view().old_version(seen)?.version)))
     };
     let is_directory = |seen: Seen| match find(seen) {
         Some((is_directory, true)) => Ok(is_directory),

@@ -11,15 +11,16 @@ mod command;
 mod exchange;
 mod ingest;
 mod log;
+mod rehearsal;
 mod replay;
 pub mod seed;
 mod status;
 mod vector;
 mod writer;
 
-pub use batch::{Batch, BatchError, CommitRun, Commits, Run};
+pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run};
 pub use chain::{Chain, Signature};
-pub use command::{Command, Executed, FleetError, Refusal, Reply, execute, is_started};
+pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, is_started};
 pub use exchange::{Exchange, ExchangeError, MAX_MESSAGE_BYTES, Message, Status};
 pub use log::Log;
 pub use vector::Vector;

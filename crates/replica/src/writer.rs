@@ -8,7 +8,9 @@ use hawser_tree::{Journal, Tree};
 
 use crate::Signature;
 use crate::batch::{BatchError, TARGET_ENTRIES};
-use crate::log::{CommitRow, EntryRow, HEAD_KEY, Head, OriginRow, RunRow};
+use crate::log::segment::{Held, Reader};
+use crate::log::tail::Tail;
+use crate::log::{HEAD_KEY, Head, RunRow};
 use crate::replay::{Replay, committed_state};
 
 /// An entry ends with the operation that takes it past this.
@@ -17,9 +19,12 @@ const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The logs while one command adds to them.
 pub(crate) struct Writer {
     pub head: Head,
+    pub tail: Tail,
     pub replay: Replay,
     pub is_primary: bool,
     loaded: Head,
+    /// The primary has committed all that it had held back.
+    opens_epoch: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     perhaps_lost: BTreeSet<ObjectId>,
 }
@@ -30,7 +35,9 @@ impl Writer {
         Self {
             head,
             loaded: head,
+            opens_epoch: false,
             perhaps_lost: BTreeSet::new(),
+            tail: Tail::default(),
             replay: Replay::default(),
             is_primary: view.site() == view.genesis().primary.id,
         }
@@ -38,13 +45,17 @@ impl Writer {
 
     /// Returns whether there is anything new to tell peers.
     pub fn finish(mut self, tree: &mut Tree) -> bool {
-        self.replay.settle(tree);
+        if self.opens_epoch {
+            self.head.committing = true;
+            self.write(tree, 0, Vec::new(), Some(FleetChange::OpenEpoch(self.head.epoch + 1)));
+        }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
         for id in std::mem::take(&mut self.perhaps_lost) {
             let committed = committed_state(&tree.view(), tree.rows(), id);
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
             self.write_from_here(tree, &ops);
         }
+        self.tail.flush(tree.txn());
         let changed = self.head != self.loaded;
         if changed {
             tree.txn().put(Table::Meta, HEAD_KEY, &self.head);
@@ -55,7 +66,7 @@ impl Writer {
     /// Logs this site's next entry.
     pub fn write(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) {
         let origin = tree.view().origin();
-        let id = EntryId { origin, seq: OriginRow::load(tree.rows(), origin).held + 1 };
+        let id = EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 };
         let lamport = Lamport(self.head.lamport.0 + 1);
         let entry = Entry {
             id,
@@ -69,17 +80,18 @@ impl Writer {
         debug_assert_eq!(entry.check(), Ok(()), "{entry:?}");
 
         if self.head.committing {
-            self.add_committed(tree, entry).expect("an entry made from what is shown applies to it");
+            self.add_committed(tree, &entry).expect("an entry made from what is shown applies to it");
         } else {
             // Entries made here with nothing arriving between them are one run.
             let newest = self.head.next_run.checked_sub(1);
             let own =
                 |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
             let run = newest.filter(own).unwrap_or(self.head.next_run);
-            self.add_tentative(tree, entry, run);
+            self.add_tentative(tree, &entry, run);
             self.end_run(tree, run, id, None);
         }
-        self.replay.settle(tree);
+        // It sorts after all that is held, so there is nothing to redo.
+        self.replay.show(tree);
     }
 
     /// Logs operations that no user asked for, and that do not depend on each other.
@@ -104,8 +116,8 @@ impl Writer {
     }
 
     /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.
-    pub fn add_tentative(&mut self, tree: &mut Tree, entry: Entry, run: u64) {
-        self.replay.add_tentative(tree, &entry);
+    pub fn add_tentative(&mut self, tree: &mut Tree, entry: &Entry, run: u64) {
+        self.replay.add_tentative(tree, entry);
         self.head.tentative_entries += 1;
         self.hold(tree, entry, Some(run));
     }
@@ -116,25 +128,20 @@ impl Writer {
     }
 
     /// Adds the next entry of its origin at the next CSN.
-    pub fn add_committed(&mut self, tree: &mut Tree, entry: Entry) -> Result<(), BatchError> {
-        let row = self.hold(tree, entry, None);
-        self.commit(tree, &row)
+    pub fn add_committed(&mut self, tree: &mut Tree, entry: &Entry) -> Result<(), BatchError> {
+        let held = self.hold(tree, entry, None);
+        self.commit(tree, entry, &held)
     }
 
     /// Gives the next CSN to an entry that is held.
-    pub fn commit(&mut self, tree: &mut Tree, row: &EntryRow) -> Result<(), BatchError> {
-        let id = row.entry.id;
-        let mut origin = OriginRow::load(tree.rows(), id.origin);
-        if id.seq != origin.committed + 1 {
+    pub fn commit(&mut self, tree: &mut Tree, entry: &Entry, held: &Held) -> Result<(), BatchError> {
+        let id = entry.id;
+        if id.seq != self.tail.origin(tree.rows(), id.origin).committed + 1 {
             return Err(BatchError::OutOfOrder(id));
         }
-        origin.committed = id.seq;
-        tree.txn().put(Table::Origins, Key::new().origin(id.origin), &origin);
-
-        (self.head.csn, self.head.chain) = (self.head.csn.next(), self.head.chain.with_commit(row.chain));
-        let commit = CommitRow { entry: id, chain: self.head.chain, signature: None };
-        tree.txn().put(Table::Commits, Key::new().number(self.head.csn.0), &commit);
-        if let Some(FleetChange::OpenEpoch(epoch)) = row.entry.fleet {
+        (self.head.csn, self.head.chain) = (self.head.csn.next(), self.head.chain.with_commit(held.chain));
+        self.tail.commit(tree.txn(), held, self.head.csn, self.head.chain);
+        if let Some(FleetChange::OpenEpoch(epoch)) = entry.fleet {
             self.head.epoch = epoch;
         }
         let site = tree.view().site();
@@ -143,41 +150,32 @@ impl Writer {
             Action::Dropped => true,
             _ => false,
         };
-        self.perhaps_lost.extend(row.entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
-        if let Some(run) = row.run {
+        self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
+        if let Some(run) = held.run {
             self.leave_run(tree, run, id);
         }
-        let applied = self.replay.commit(tree, &row.entry, self.head.csn, row.run.is_some());
+        let applied = self.replay.commit(tree, entry, self.head.csn, held.run.is_some());
         applied.map_err(|error| BatchError::Inapplicable(id, error))
     }
 
     /// Commits one slice of what gathered while the primary was not committing, and once that is
     /// all done, opens the next epoch.
-    pub fn open_epoch(&mut self, tree: &mut Tree) -> Result<(), BatchError> {
-        for _ in 0..TARGET_ENTRIES {
+    pub fn open_epoch(&mut self, tree: &mut Tree, entries: u64) -> Result<(), BatchError> {
+        let mut reader = Reader::default();
+        for _ in 0..entries.clamp(1, TARGET_ENTRIES) {
             let Some((_, run)) = RunRow::scan(tree.rows(), self.head.first_run).next() else {
-                self.replay.settle(tree);
-                self.head.committing = true;
-                self.write(tree, 0, Vec::new(), Some(FleetChange::OpenEpoch(self.head.epoch + 1)));
+                self.opens_epoch = !self.head.committing;
                 break;
             };
-            let next =
-                EntryId { seq: OriginRow::load(tree.rows(), run.last.origin).committed + 1, ..run.last };
-            let row = EntryRow::held(tree.rows(), next);
-            self.commit(tree, &row)?;
+            let seq = self.tail.origin(tree.rows(), run.last.origin).committed + 1;
+            let held = reader.read(tree.rows(), EntryId { seq, ..run.last });
+            self.commit(tree, &held.entry(), &held)?;
         }
         Ok(())
     }
 
-    fn hold(&mut self, tree: &mut Tree, entry: Entry, run: Option<u64>) -> EntryRow {
+    fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
         let (id, lamport) = (entry.id, entry.lamport);
-        let origin = OriginRow::load(tree.rows(), id.origin);
-        let chain = origin.chain.with_entry(&entry);
-        tree.txn().put(
-            Table::Origins,
-            Key::new().origin(id.origin),
-            &OriginRow { held: id.seq, lamport, chain, ..origin },
-        );
         self.head.lamport = self.head.lamport.max(lamport);
         // Each of these has one possible author, so it need not wait for its place in the order.
         match &entry.fleet {
@@ -190,9 +188,7 @@ impl Writer {
             }
             _ => {}
         }
-        let row = EntryRow { entry, chain, run };
-        tree.txn().put(Table::Log, EntryRow::key(id), &row);
-        row
+        self.tail.hold(tree.txn(), entry, run)
     }
 
     fn leave_run(&mut self, tree: &mut Tree, run: u64, id: EntryId) {

@@ -94,6 +94,8 @@ pub struct Generator {
     twins: f64,
     /// The primary hears from nobody until the end.
     primary_away: bool,
+    /// Sites that will have next to no effort for replay, so that its slices are many.
+    throttled: Vec<SiteIndex>,
     /// Only this site works, until the fleet next settles. Such a history has no concurrency.
     writer: Option<SiteIndex>,
     /// Programs that are part-way through.
@@ -129,6 +131,7 @@ impl Generator {
             twins: *[0.0, 0.1, 0.5].choose(&mut rng).expect("not empty"),
             primary_away: sites > 2 && rng.random_ratio(1, 3),
             writer: rng.random_ratio(1, 10).then_some(1),
+            throttled: if rng.random() { (0..sites.min(5)).collect() } else { Vec::new() },
             running: Vec::new(),
             exchange: Vec::new(),
             prologue: rng.random_range(1..12),
@@ -145,6 +148,9 @@ impl Generator {
 
     /// What happens next in `world`.
     pub fn next(&mut self, world: &World) -> Option<Step> {
+        if let Some(site) = self.throttled.pop() {
+            return Some(Step::Throttle(site, self.rng.random_range(1..4)));
+        }
         self.left = self.left.checked_sub(1)?;
         if let Some(left) = self.prologue.checked_sub(1) {
             self.prologue = left;
@@ -155,7 +161,12 @@ impl Generator {
         }
         loop {
             let site = self.site();
-            if !self.exchange.is_empty() && self.rng.random_bool(0.8) {
+            // A replay that is under way goes on slowly, while people at its site work on.
+            let replaying = world.replaying().filter(|_| self.rng.random_bool(0.7));
+            let site = replaying.map_or(site, |(_, to)| to);
+            if let Some((from, to)) = replaying.filter(|_| self.rng.random_bool(0.4)) {
+                return Some(Step::Deliver(from, to, 1));
+            } else if !self.exchange.is_empty() && self.rng.random_bool(0.8) {
                 return self.exchange.pop();
             } else if !self.running.is_empty() && self.rng.random_bool(self.hurried) {
                 let index = self.rng.random_range(0..self.running.len());

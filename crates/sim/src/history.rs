@@ -45,6 +45,8 @@ pub enum Step {
     Seal(SiteIndex),
     /// A site's wall clock is set so many seconds wrong.
     Skew(SiteIndex, i64),
+    /// From now on a site redoes at most so many operations in one command, so its replays are rehearsed.
+    Throttle(SiteIndex, u64),
 
     /// A link comes up, or starts to carry both ways again.
     Connect(SiteIndex, SiteIndex),

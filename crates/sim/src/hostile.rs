@@ -102,7 +102,7 @@ impl Replica {
                     let (exchange, end) = &mut ends[to];
                     let batch = exchange.handle_message(&Log::new(&end.rows), ids[from], message);
                     if let Some(batch) = batch.expect("honest peers keep to the protocol") {
-                        end.execute(&Command::Ingest(batch)).expect("what one site accepts, all do");
+                        end.execute(&Command::ingest(batch)).expect("what one site accepts, all do");
                     }
                 }
             }
@@ -188,7 +188,7 @@ pub fn fuzz_entries(bytes: &[u8]) -> bool {
 /// Hands a batch to the victim. If that takes it, the fleet must still come to one valid tree.
 fn survive(batch: &Batch) -> bool {
     let (mut victim, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
-    let ingest = Command::Ingest(batch.clone());
+    let ingest = Command::ingest(batch.clone());
     if execute(&primary.rows, Time(0), &ingest).reply.is_err() & victim.execute(&ingest).is_err() {
         return false;
     }

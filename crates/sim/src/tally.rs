@@ -34,6 +34,8 @@ impl Tally {
         "names: directory shown as a copy",
         "names: equal files merged",
         "names: file shown as a copy",
+        "replay: a local entry between two slices",
+        "replay: switched after a rehearsal",
         "shown: a name as it was, until its fork lands",
         "shown: an older version, until bytes land",
         "seeds without concurrency",

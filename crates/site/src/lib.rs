@@ -26,7 +26,7 @@ use std::time::{Duration, Instant, SystemTime};
 use ::bytes::Bytes;
 use hawser_model::{NodeId, codec};
 use hawser_net::{Net, NodeAddr, Service};
-use hawser_replica::{Command, Refusal, Reply};
+use hawser_replica::{Batch, Command, EFFORT, Refusal, Reply};
 use hawser_sitelog::{SiteLog, SubmitError};
 use hawser_tree::{Call, CallError, Item};
 use parking_lot::Mutex;
@@ -42,6 +42,9 @@ use order::{Answer, Order, Stamped};
 pub use seed::{disown, found_on_seed};
 pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
 pub use view::View;
+
+/// How many batches go in one slice.
+const BATCHES_AT_ONCE: usize = 64;
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
@@ -90,11 +93,26 @@ impl Site {
     /// majority, and this node shows it.
     pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
-        if let Command::Ingest(_) = command {
-            self.wait_for_room_for(&command).await;
-        }
         let _turn = self.0.remote_turn.acquire().await;
         self.submit(Order::Replica(command)).await.into_reply()
+    }
+
+    /// Takes in batches from one peer, in slices. Together they must fit in one command.
+    /// After a refusal, only those before some point are in.
+    pub async fn ingest(&self, batches: &[Batch]) -> Result<(), Refusal> {
+        self.ready().await;
+        for batches in batches.chunks(BATCHES_AT_ONCE) {
+            let command = Command::Ingest { batches: batches.to_vec(), effort: EFFORT };
+            self.wait_for_room_for(&command).await;
+            let mut reply = self.execute_remote(command).await?;
+            while reply == Reply::Again {
+                let ingest =
+                    |batches: &[Batch]| Command::Ingest { batches: batches.to_vec(), effort: EFFORT };
+                while self.execute_remote(ingest(&[])).await? == Reply::Again {}
+                reply = self.execute_remote(ingest(batches)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether this is the first time that any node of the site has claimed `key`.

@@ -5,6 +5,7 @@ use std::fmt;
 use hawser_model::{NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::versions::Overlay;
 use crate::{DraftId, Ino};
 
 pub(crate) const HEADER_KEY: &[u8] = b"tree";
@@ -22,6 +23,7 @@ pub(crate) struct Header {
     /// Places that several directories want. While there are none, no directory is merged.
     pub shared_places: u64,
     pub totals: Totals,
+    pub overlay: Overlay,
 }
 
 /// Figures for the whole tree, kept up to date with each change.

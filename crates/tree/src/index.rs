@@ -25,19 +25,24 @@ pub(crate) struct Tenant {
 impl Tree<'_> {
     /// Writes a record, and all that follows from it.
     pub(crate) fn store(&mut self, id: ObjectId, record: Record) {
+        self.exchange(id, self.view().record(id), record);
+    }
+
+    /// Like [`Self::store`], for a caller that has just read the `old` record.
+    pub(crate) fn exchange(&mut self, id: ObjectId, old: Record, new: Record) {
         // Showing or hiding something can show or hide a whole chain of removed directories above it.
-        let mut parents = self.store_one(id, record);
+        let mut parents = self.store_one(id, old, new);
         while let Some(parent) = parents.pop() {
             let record = self.view().record(parent);
             if record.is_removed_directory() && record.occupied != self.view().holds_anything(parent) {
-                parents.extend(self.store_one(parent, Record { occupied: !record.occupied, ..record }));
+                let flipped = Record { occupied: !record.occupied, ..record.clone() };
+                parents.extend(self.store_one(parent, record, flipped));
             }
         }
     }
 
     /// Returns the directories whose listing changed.
-    fn store_one(&mut self, id: ObjectId, mut new: Record) -> Vec<ObjectId> {
-        let old = self.view().record(id);
+    fn store_one(&mut self, id: ObjectId, old: Record, mut new: Record) -> Vec<ObjectId> {
         if old == new {
             return Vec::new();
         }
@@ -60,7 +65,9 @@ impl Tree<'_> {
         let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
         self.index_vacancies(id, &old, &new);
 
-        let (old_share, new_share) = (share(id, &old, &was), share(id, &new, &is));
+        // Most entries change nothing that is shown until their bytes land, and hashing a face takes time.
+        let (gone, come) = if was == is { (&[][..], &[][..]) } else { (&was[..], &is[..]) };
+        let (old_share, new_share) = (share(id, &old, gone), share(id, &new, come));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
@@ -178,7 +185,7 @@ pub(crate) fn name_key(parent: ObjectId, name: &[u8]) -> Key {
     Key::of(parent).bytes(name)
 }
 
-/// One object's part of the totals.
+/// One object's part of the totals, with only `faces` shown.
 fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
     let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
     let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));

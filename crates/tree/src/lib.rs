@@ -23,6 +23,7 @@ pub mod rules;
 mod sketch;
 pub mod storage;
 mod tree;
+mod versions;
 mod view;
 
 pub use call::{At, Call, CallError, Event, Ino, LastShown, RenameMode, Save};

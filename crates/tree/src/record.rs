@@ -16,6 +16,8 @@ use crate::{DraftId, Ino};
 pub(crate) struct Record {
     /// The result of all entries held. `None` for an object that is still only a draft.
     pub object: Option<Object>,
+    /// Some of those entries are tentative.
+    pub tentative: bool,
     /// The versions whose bytes are here, less those with a descendant that is here too.
     pub landed: Vec<Landed>,
     /// This is a removed directory, and something in it is shown.

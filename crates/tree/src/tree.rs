@@ -1,13 +1,14 @@
 //! The tree while one command changes it.
 
-use hawser_model::{Genesis, Member, ObjectId, Origin, Seen, SiteId, Time};
+use hawser_model::{Action, Genesis, Member, ObjectId, Op, Origin, Place, Seen, SiteId, Time};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
-use crate::index::Touched;
+use crate::index::{Touched, name_key};
 use crate::object::{Object, OldVersion};
 use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Changes, Key, Rows, Table, Txn};
+use crate::versions::Overlay;
 use crate::{Event, Ino, Totals, View};
 
 /// The tree while one command changes it. Dropping it instead of [`Self::finish`] changes nothing.
@@ -27,8 +28,9 @@ impl<'a> Tree<'a> {
     /// Makes a tree with only a root.
     pub fn create(rows: &'a dyn Rows, now: Time, genesis: &Genesis, origin: Origin) -> Self {
         let (names, totals) = (genesis.names, Totals::default());
+        let (last_ino, overlay) = (Ino::ROOT, Overlay::Off);
         let header =
-            Header { origin, names, serial: 0, last_ino: Ino::ROOT, clock_ms: 0, shared_places: 0, totals };
+            Header { origin, names, serial: 0, last_ino, clock_ms: 0, shared_places: 0, totals, overlay };
         let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default() };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
@@ -53,6 +55,11 @@ impl<'a> Tree<'a> {
         let events = std::mem::take(&mut self.touched).into_events(&self.view());
         self.txn.put(Table::Meta, HEADER_KEY, &self.header);
         (self.txn.into_changes(), events)
+    }
+
+    /// Ends the command half-way. Its changes are no tree, and only some rows of them may be made.
+    pub fn give_up(self) -> Changes {
+        self.txn.into_changes()
     }
 
     /// The tree with the changes so far.
@@ -80,26 +87,47 @@ impl<'a> Tree<'a> {
         self.txn.put(Table::Members, member_key(member.id), member);
     }
 
-    /// See [`crate::rules::Surroundings::keep_old_version`].
-    pub fn keep_old_version(&mut self, object: ObjectId, old: &OldVersion) {
-        self.txn.put(Table::Versions, Key::of(object).version(old.version.id), old);
+    /// Reads at once most of the rows that showing `ops` will need, which is faster than one by one.
+    pub fn read_ahead<'o>(&self, ops: impl Iterator<Item = &'o Op>) {
+        let mut keys = Vec::new();
+        for Op { seen, action } in ops {
+            keys.push((Table::Objects, Key::of(seen.object)));
+            let places = match action {
+                Action::Create { place, .. } | Action::Delete { from: place } => [Some(place), None],
+                Action::Move { from, to, .. } => [Some(from), Some(to)],
+                _ => continue,
+            };
+            for Place { parent, name } in places.into_iter().flatten() {
+                keys.push((Table::Objects, Key::of(*parent)));
+                // A new file takes its name only when its bytes land.
+                if !matches!(action, Action::Create { body, .. } if body.bytes_apart().is_some()) {
+                    keys.push((Table::Names, name_key(*parent, &self.header.names.key(name.as_bytes()))));
+                }
+            }
+        }
+        self.txn.get_all(&keys.iter().map(|(table, key)| (*table, key.as_ref())).collect::<Vec<_>>());
     }
 
-    /// Shows `object` as the result of all entries held.
-    pub fn replace(&mut self, id: ObjectId, object: Object) {
+    /// Shows `object` as the result of all entries held, of which some may be `tentative`.
+    pub fn replace(&mut self, id: ObjectId, object: Object, tentative: bool) {
         let view = self.view();
-        let mut record = view.record(id);
-        let shown = if object.has_forked() { record.faces(id) } else { Vec::new() };
-        for landed in &mut record.landed {
-            let is_head = object.branches.iter().any(|branch| branch.head.id == landed.version);
+        let old = view.record(id);
+        let shown = if object.has_forked() { old.faces(id) } else { Vec::new() };
+        let mut landed = old.landed.clone();
+        for landed in &mut landed {
             let seen = Seen { object: id, version: landed.version };
-            landed.superseded = if is_head { None } else { view.old_version(seen) };
+            if object.branches.iter().any(|branch| branch.head.id == landed.version) {
+                landed.superseded = None;
+            } else if landed.superseded.is_none() || !self.has_kept_row(seen) {
+                landed.superseded = view.old_version(seen);
+            }
         }
-        record.object = Some(object);
+        let mut record =
+            Record { object: Some(object), tentative, landed, sketch: old.sketch.clone(), ..old };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         refresh_arrivals(id, &mut record);
-        self.store(id, record);
+        self.exchange(id, old, record);
     }
 
     /// Notes that the bytes of a version are here. Returns the version, unless it is unknown.

@@ -1,12 +1,14 @@
 //! Drives anti-entropy over links. Every decision is [`Exchange`]'s; this supplies the clock, the
 //! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
-use hawser_model::SiteId;
+use hawser_model::{SiteId, codec};
 use hawser_net::{Lane, LaneReceiver, LaneSender};
-use hawser_replica::{Command, Exchange, Log};
+use hawser_replica::{Command, EFFORT, Exchange, Log, Message};
 use hawser_site::Site;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -16,6 +18,9 @@ use crate::wire::{Decoder, Encoder};
 
 /// How often the exchange is told the time.
 const TICK: Duration = Duration::from_millis(100);
+
+/// While some batches are ingested, more are decoded until they pass this. They then go in together.
+const AHEAD_BYTES: usize = 512 << 10;
 
 pub(crate) struct Trader {
     site: Site,
@@ -52,7 +57,9 @@ impl Trader {
             loop {
                 if !self.with(|exchange, now, log| exchange.epoch_is_due(now, log)) {
                     tokio::time::sleep(TICK).await;
-                } else if let Err(refusal) = self.site.execute_remote(Command::OpenEpoch).await {
+                } else if let Err(refusal) =
+                    self.site.execute_remote(Command::OpenEpoch { effort: EFFORT }).await
+                {
                     tracing::error!(%refusal, "the primary cannot resume committing");
                     tokio::time::sleep(Duration::from_secs(10)).await;
                 }
@@ -91,11 +98,34 @@ impl Trader {
     }
 
     async fn receive(&self, peer: SiteId, mut lane: LaneReceiver) -> Result<(), LinkError> {
-        let mut decoder = Decoder::new()?;
+        let (mut decoder, mut ahead) = (Decoder::new()?, VecDeque::new());
+        let mut decode = |bytes: &[u8]| {
+            let message = decoder.decode(bytes)?;
+            Ok::<_, LinkError>((codec::encode(&message).len(), message))
+        };
         loop {
-            let message = decoder.decode(&lane.recv().await?)?;
-            if let Some(batch) = self.with(|exchange, _, log| exchange.handle_message(log, peer, message))? {
-                self.site.execute_remote(Command::Ingest(batch)).await.map_err(LinkError::Refused)?;
+            if ahead.is_empty() {
+                ahead.push_back(decode(&lane.recv().await?)?);
+            }
+            let together =
+                ahead.iter().take_while(|(_, message)| matches!(message, Message::Batch(_))).count();
+            let batches: Vec<_> = self.with(|exchange, _, log| {
+                let messages = ahead.drain(..together.max(1));
+                let handled = messages.map(|(_, message)| exchange.handle_message(log, peer, message));
+                handled.filter_map(Result::transpose).collect::<Result<_, _>>()
+            })?;
+            let (mut ingest, mut bytes) =
+                (pin!(self.site.ingest(&batches)), ahead.iter().map(|(length, _)| length).sum::<usize>());
+            loop {
+                tokio::select! {
+                    biased;
+                    outcome = &mut ingest => break outcome.map_err(LinkError::Refused)?,
+                    next = lane.recv(), if bytes < AHEAD_BYTES => {
+                        let (length, message) = decode(&next?)?;
+                        bytes += length;
+                        ahead.push_back((length, message));
+                    }
+                }
             }
             self.stirred.send_replace(());
         }

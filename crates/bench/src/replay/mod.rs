@@ -135,7 +135,7 @@ fn converse(
         intake.wire_bytes += bytes.len();
         if let Some(batch) = exchange.handle_message(&replica.log(), peer, decoder.decode(&bytes)?)? {
             intake.hashes += hashes(&batch);
-            intake.slices.time(|| replica.run(&Command::Ingest(batch)).and_then(|_| replica.commit()))?;
+            intake.slices.time(|| replica.run(&Command::ingest(batch)).and_then(|_| replica.commit()))?;
         }
     }
     Ok(intake)

@@ -35,7 +35,7 @@ async fn trade(groups: [&Group; 2]) {
             busy = true;
             let batch = exchanges[to].handle_message(&sites[to].view().log(), ids[from], message).unwrap();
             if let Some(batch) = batch {
-                sites[to].execute(Command::Ingest(batch)).await.unwrap();
+                sites[to].execute(Command::ingest(batch)).await.unwrap();
             }
         }
     }

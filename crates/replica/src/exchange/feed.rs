@@ -4,11 +4,12 @@
 //! each entry after all that its author had seen, so a peer that stops anywhere has a sound log.
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Csn, Entry, EntryId, codec};
+use hawser_model::{Csn, EntryId};
 
-use crate::batch::{Batch, CommitRun, Commits, Run, TARGET_BYTES, TARGET_ENTRIES};
+use crate::batch::{Batch, CommitRun, Commits, Load, Run, TARGET_ENTRIES};
 use crate::chain::Statement;
-use crate::log::{CommitRow, EntryRow, OriginRow, RunRow};
+use crate::log::segment::{self, Entries, Held, Reader};
+use crate::log::{OriginRow, RunRow};
 use crate::{Log, Vector};
 
 /// What a peer has, or has been sent.
@@ -18,13 +19,6 @@ pub(super) struct Feed {
     pub held: Vector,
     /// It has all runs before this one.
     next_run: u64,
-}
-
-/// How full the batch is.
-#[derive(Default)]
-struct Load {
-    entries: u64,
-    bytes: usize,
 }
 
 impl Feed {
@@ -54,8 +48,8 @@ impl Feed {
         let (entries, last) = next_commits(log, first, load)?;
         self.csn = Csn(self.csn.0 + entries.len() as u64);
         let mut runs = Vec::<CommitRun>::new();
-        for entry in entries {
-            let id = entry.id;
+        for held in entries {
+            let id = held.id;
             if runs.last().is_none_or(|run| run.first.origin != id.origin) {
                 runs.push(CommitRun { first: id, held: 0, entries: Vec::new() });
             }
@@ -63,7 +57,7 @@ impl Feed {
             if id.seq <= self.held.get(id.origin) {
                 run.held += 1;
             } else {
-                run.entries.push(entry);
+                run.entries.push(held.entry());
                 self.held.insert(id);
             }
         }
@@ -83,12 +77,16 @@ impl Feed {
             self.next_run = number;
             let origin = last.origin;
             let has = self.held.get(origin).max(OriginRow::load(log.rows, origin).committed);
+            if has >= last.seq {
+                continue;
+            }
             let mut entries = Vec::new();
-            for seq in has.saturating_add(1)..=last.seq {
-                let (id, row) = (EntryId { origin, seq }, EntryRow::held(log.rows, EntryId { origin, seq }));
-                entries.push(load.add(row.entry));
+            for held in Entries::scan(log.rows, EntryId { origin, seq: has + 1 }).flatten() {
+                let id = held.id;
+                load.add(&held.encoded);
+                entries.push(held.entry());
                 if id == last || load.is_full() && signature.is_none() {
-                    let own = || Statement::Entries(id, row.chain).sign(log.view.genesis().fleet, key);
+                    let own = || Statement::Entries(id, held.chain).sign(log.view.genesis().fleet, key);
                     runs.push(Run { entries, signature: signature.unwrap_or_else(own) });
                     self.held.insert(id);
                     break;
@@ -99,35 +97,38 @@ impl Feed {
     }
 }
 
-/// The entries for one batch of commits, and the last one's row, where this site has a signature or can sign.
+/// The entries for one batch of commits, and the segment that ends it, where this site has a signature or can sign.
 ///
 /// The receiver keeps only that signature, so it can pass all of this on only in one piece. Hence
 /// entries count even if it holds them already, and a relay stops short of the target if it can:
 /// by going past it, each relay in a chain could leave a longer piece than the one before.
-fn next_commits(log: &Log, first: Csn, load: &mut Load) -> Option<(Vec<Entry>, CommitRow)> {
-    let (mut entries, mut end, can_sign) = (Vec::new(), None, log.is_primary());
-    for row in (first.0..=log.csn().0).map_while(|csn| CommitRow::load(log.rows, Csn(csn))) {
-        entries.push(load.add(EntryRow::held(log.rows, row.entry).entry));
-        if can_sign || row.signature.is_some() {
-            end = Some((entries.len(), row));
-        }
-        if load.is_full() && end.is_some() {
+fn next_commits(log: &Log, first: Csn, load: &mut Load) -> Option<(Vec<Held>, segment::Commits)> {
+    if first > log.csn() {
+        return None;
+    }
+    // Each possible end, with how many commits lead up to it.
+    let (mut ids, mut ends, can_sign) = (Vec::new(), Vec::new(), log.is_primary());
+    for (before, segment) in segment::Commits::scan(log.rows, first) {
+        ids.extend(segment.entries().skip(first.0.saturating_sub(before.0 + 1) as usize));
+        ends.extend((can_sign || segment.signature.is_some()).then_some((ids.len(), segment)));
+        if ids.len() as u64 >= TARGET_ENTRIES && !ends.is_empty() {
             break;
         }
     }
-    let (count, last) = end?;
+    let least = ends.first()?.0;
+    ends.retain(|(count, _)| *count <= least.max(TARGET_ENTRIES as usize));
+    ids.truncate(ends.last()?.0);
+
+    let (mut entries, mut reader) = (Vec::new(), Reader::up_to(ids.iter().copied()));
+    for id in ids {
+        if load.is_full() && entries.len() >= least {
+            break;
+        }
+        let held = reader.read(log.rows, id);
+        load.add(&held.encoded);
+        entries.push(held);
+    }
+    let (count, last) = ends.into_iter().rfind(|(count, _)| *count <= entries.len())?;
     entries.truncate(count);
     Some((entries, last))
-}
-
-impl Load {
-    fn add(&mut self, entry: Entry) -> Entry {
-        self.entries += 1;
-        self.bytes += codec::encode(&entry).len();
-        entry
-    }
-
-    fn is_full(&self) -> bool {
-        self.entries >= TARGET_ENTRIES || self.bytes >= TARGET_BYTES
-    }
 }

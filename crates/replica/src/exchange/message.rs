@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Chain, Vector};
 
-/// No honest message is longer, encoded. Most are under 256 KiB, but one entry can pass 1 MiB.
+/// No honest message is longer, encoded. Most are under 16 KiB, but one entry can pass 1 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// One message. They must arrive in order, or else the link must be reported as lost; repeats do no harm.

@@ -39,7 +39,7 @@ const MAX_ORIGINS: usize = 1 << 20;
 ///
 /// Report links and messages with `handle_*`, and take what is to be sent from [`Self::poll_message`].
 /// A batch that [`Self::handle_message`] returns must have been ingested before the same peer's next
-/// message is handled. If it is refused, the link must be dropped.
+/// message is handled, unless that is a batch too. If it is refused, the link must be dropped.
 pub struct Exchange {
     key: SigningKey,
     started: Duration,

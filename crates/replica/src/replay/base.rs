@@ -17,27 +17,39 @@ pub(super) struct Base {
     pub queue: Queue,
     /// How many operations in the queue are moves of this directory.
     pub moves: u64,
-    /// The branches that operations in the queue have named, other than to fork from them. Like the
-    /// next field, it also counts those that have been retired since the last fold.
+    /// For a directory whose creation is tentative, the one that it was made in.
+    pub made_in: Option<ObjectId>,
+    pub marks: Marks,
+}
+
+/// What the operations in a queue have done, including those that have been retired since the last fold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Marks {
+    /// The branches that they have named, other than to fork from them.
     edited: Vec<usize>,
     dropped: bool,
 }
 
 impl Base {
-    pub fn new(object: Option<Object>) -> Self {
-        Self { object, ..Self::default() }
+    pub fn new(object: Option<Object>, first: &Op) -> Self {
+        let made_in = match &first.action {
+            Action::Create { place, body, .. } if body.is_directory() => Some(place.parent),
+            _ => None,
+        };
+        Self { object, made_in, ..Self::default() }
     }
 
     pub fn load(rows: &dyn Rows, id: ObjectId) -> Option<Self> {
         load(rows, Table::Bases, Key::of(id))
     }
 
-    /// Begins a fold.
-    pub fn roll_back(&mut self) -> Option<Object> {
-        (self.edited, self.dropped) = (Vec::new(), false);
-        self.object.clone()
+    /// A directory's parent before any tentative move.
+    pub fn parent(&self) -> Option<ObjectId> {
+        self.object.as_ref().map(|object| object.trunk().place.parent).or(self.made_in)
     }
+}
 
+impl Marks {
     /// Notes what an operation in the queue did.
     pub fn note(&mut self, op: &Op, step: &Step) {
         self.dropped |= op.action == Action::Dropped;

@@ -10,9 +10,11 @@
 //!
 //! Only the [`moves`] of directories depend on other objects, and may have to be folded together.
 //!
-//! Readers see only the result, since it is stored in the command's one transaction.
+//! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
+//! for one command is rehearsed beside what they see.
 
 mod base;
+mod fold;
 mod moves;
 mod queue;
 
@@ -24,10 +26,12 @@ use hawser_tree::storage::{Key, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
 
 use base::Base;
+use fold::Fold;
+pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
 use queue::{Line, Rank};
 
-/// The objects that a command has touched, until they are settled.
+/// The objects that a command has touched, until they are shown.
 #[derive(Default)]
 pub(crate) struct Replay {
     work: BTreeMap<ObjectId, Work>,
@@ -41,16 +45,19 @@ struct Work {
     base: Option<Base>,
     had_base: bool,
     stale: bool,
+    fold: Option<Box<Fold>>,
 }
 
-/// Which of an object's two states an operation goes to.
+/// Which of an object's states an operation goes to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Layer {
     Committed,
     Shown,
-    /// The shown state, in a fold of one directory. Another that has tentative moves cannot be read:
+    /// Its fold, by itself. A directory that has tentative moves cannot be read:
     /// its place at that point is not known, and its present one may even be part of a cycle.
     Alone,
+    /// Its fold, in step with those of all directories that have tentative moves.
+    Joint,
 }
 
 /// What applying an operation came to.
@@ -70,7 +77,7 @@ impl Replay {
             let rank = Rank::of(&context);
             let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
             let is_move = work.is_moved_by(op);
-            let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone()));
+            let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone(), op));
             work.stale |= !base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
             if is_move {
                 base.moves += 1;
@@ -79,7 +86,7 @@ impl Replay {
             if work.stale {
                 self.note_stale(id);
             } else {
-                self.redo(tree, Layer::Shown, op, &context);
+                self.apply_on_top(tree, op, &context);
             }
         }
     }
@@ -94,13 +101,13 @@ impl Replay {
     ) -> Result<(), Inapplicable> {
         for (index, op) in entry.ops.iter().enumerate() {
             let (id, context) = (op.seen.object, Context::new(entry, index, Some(csn)));
-            self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            self.open(tree, id);
             let step = self.apply(tree, Layer::Committed, op, &context)?;
             let work = self.work.get_mut(&id).expect("just read");
             let is_move = work.is_moved_by(op);
             match &mut work.base {
                 Some(_) if was_tentative => self.retire(tree, id, &context, is_move),
-                Some(base) if !work.stale && base.commutes_with(op, &step) => {
+                Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
                     self.apply(tree, Layer::Shown, op, &context)?;
                 }
                 Some(_) => self.note_stale(id),
@@ -140,57 +147,38 @@ impl Replay {
         }
     }
 
-    /// Folds the stale objects again, and has the tree show the result.
-    pub fn settle(&mut self, tree: &mut Tree) {
-        let stale = self.work.iter().filter(|(_, work)| work.stale);
-        let (moved, unmoved): (Vec<_>, Vec<_>) =
-            stale.map(|(id, _)| *id).partition(|id| self.work[id].has_moves());
-        for id in unmoved {
-            self.fold(tree, &[id], Layer::Shown);
-        }
-        // Most moved directories have nothing to do with each other, which shows as they are folded.
-        let apart =
-            !self.moves.disturbs_others(tree) && moved.iter().all(|id| self.fold(tree, &[*id], Layer::Alone));
-        if !apart {
-            let all = self.moves.directories(tree);
-            self.fold(tree, &all, Layer::Shown);
-        }
-
+    /// Has the tree show the result. Stale objects must have been folded.
+    pub fn show(&mut self, tree: &mut Tree) {
         let Self { work, moves } = std::mem::take(self);
         moves.finish(tree);
         for (id, work) in work {
+            assert!(!work.stale, "{id} has not been folded");
             match &work.base {
                 Some(base) => tree.txn().put(Table::Bases, Key::of(id), base),
                 None if work.had_base => tree.txn().delete(Table::Bases, Key::of(id)),
                 None => {}
             }
             if let Some(object) = work.shown {
-                tree.replace(id, object);
+                tree.replace(id, object, work.base.is_some());
             }
         }
     }
 
-    /// Rolls `objects` back to their bases, and redoes their tentative operations in one order.
-    /// Returns whether all could be redone.
-    fn fold(&mut self, tree: &mut Tree, objects: &[ObjectId], layer: Layer) -> bool {
-        let mut pending: Vec<(Op, Context)> = Vec::new();
-        for &id in objects {
-            let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
-            let base = work.base.as_mut().expect("only an object with tentative operations is folded");
-            (work.shown, work.stale) = (base.roll_back(), false);
-            pending.extend(base.queue.read::<(Op, Context)>(tree.rows(), Line::Object(id)));
-        }
-        pending.sort_by_key(|(_, context)| Rank::of(context));
-        pending.iter().all(|(op, context)| self.redo(tree, layer, op, context))
+    /// Reads an object that is about to be changed.
+    pub fn open(&mut self, tree: &Tree, id: ObjectId) {
+        self.work.entry(id).or_insert_with(|| Work::load(tree, id));
     }
 
-    /// Applies a tentative operation on top. All that it names sorts before it, so only [`Layer::Alone`] can fail.
-    fn redo(&mut self, tree: &mut Tree, layer: Layer, op: &Op, context: &Context) -> bool {
-        let Ok(step) = self.apply(tree, layer, op, context) else { return false };
+    /// Looks at what would be shown of an object, were it not stale.
+    pub fn inspect_shown<T>(&self, tree: &Tree, id: ObjectId, look: impl FnOnce(&Object) -> T) -> Option<T> {
+        self.inspect(tree, id, |work| work.shown.as_ref().map(look))
+    }
+
+    fn apply_on_top(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
+        let step = self.apply(tree, Layer::Shown, op, context).expect("all that it names sorts before it");
         let base = self.work.get_mut(&op.seen.object).and_then(|work| work.base.as_mut());
-        base.expect("it has a tentative operation").note(op, &step);
+        base.expect("it has a tentative operation").marks.note(op, &step);
         self.moves.cross(tree, &step.walked);
-        true
     }
 
     fn apply(
@@ -200,16 +188,24 @@ impl Replay {
         op: &Op,
         context: &Context,
     ) -> Result<Step, Inapplicable> {
-        let mut work = self.work.remove(&op.seen.object).expect("an object is read before it is changed");
-        let state = work.state(layer);
+        let mut state = self.state(op.seen.object, layer).take();
         let forked = state.as_ref().filter(|object| object.branches.len() > 1);
         let branch =
             forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
         let mut around = Around { tree, replay: self, layer, walked: Vec::new() };
-        let outcome = rules::apply(state, op, context, &mut around);
+        let outcome = rules::apply(&mut state, op, context, &mut around);
         let walked = around.walked;
-        self.work.insert(op.seen.object, work);
+        *self.state(op.seen.object, layer) = state;
         Ok(Step { outcome: outcome?, branch, walked })
+    }
+
+    fn state(&mut self, id: ObjectId, layer: Layer) -> &mut Option<Object> {
+        let work = self.work.get_mut(&id).expect("an object is read before it is changed");
+        match (layer, &mut work.base, &mut work.fold) {
+            (Layer::Committed, Some(base), _) => &mut base.object,
+            (Layer::Alone | Layer::Joint, _, Some(fold)) => fold.object(),
+            _ => &mut work.shown,
+        }
     }
 
     /// Looks at an object without taking it into the work.
@@ -228,23 +224,9 @@ pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Opt
 
 impl Work {
     fn load(tree: &Tree, id: ObjectId) -> Self {
-        let base = Base::load(tree.rows(), id);
-        Self { shown: tree.view().object(id), had_base: base.is_some(), base, stale: false }
-    }
-
-    fn state(&mut self, layer: Layer) -> &mut Option<Object> {
-        match &mut self.base {
-            Some(base) if layer == Layer::Committed => &mut base.object,
-            _ => &mut self.shown,
-        }
-    }
-
-    fn parent(&self, layer: Layer) -> Option<ObjectId> {
-        if layer == Layer::Alone && self.has_moves() {
-            return None;
-        }
-        let base = self.base.as_ref().filter(|_| layer == Layer::Committed);
-        base.map_or(&self.shown, |base| &base.object).as_ref().map(|object| object.trunk().place.parent)
+        let (shown, tentative) = tree.view().object_and_status(id);
+        let base = tentative.then(|| Base::load(tree.rows(), id).expect("what is tentative has a base"));
+        Self { shown, had_base: tentative, base, stale: false, fold: None }
     }
 
     /// Whether `op` moves this, and so could close a cycle.
@@ -278,6 +260,14 @@ impl Surroundings for Around<'_, '_> {
         // A walk round a cycle comes, sooner or later, to where it was half-way.
         assert_ne!(self.walked.get(self.walked.len() / 2), Some(&directory), "directories form a cycle");
         self.walked.push(directory);
-        self.replay.inspect(self.tree, directory, |work| work.parent(self.layer))
+        self.replay.inspect(self.tree, directory, |work| match (self.layer, &work.base) {
+            (Layer::Shown, _) | (_, None) => work.shown.as_ref().map(|object| object.trunk().place.parent),
+            (Layer::Alone, _) if work.has_moves() => None,
+            (Layer::Joint, Some(base)) if work.has_moves() => {
+                work.folded_parent(self.tree, directory).or(base.parent())
+            }
+            (Layer::Committed, Some(base)) if base.object.is_none() => None,
+            (_, Some(base)) => base.parent(),
+        })
     }
 }

@@ -24,14 +24,16 @@ pub(super) struct Moves {
 #[derive(Default, Serialize, Deserialize)]
 struct Row {
     queue: Queue,
-    /// Counts the times that the queue has emptied. Marks from earlier rounds are void.
+    /// Counts the times that the queue has emptied. Marks from earlier rounds are void. A rehearsal may
+    /// leave some of the next.
     round: u64,
 }
 
 impl Moves {
     /// Adds a tentative move. Returns whether it can simply be applied on top.
     pub fn insert(&mut self, tree: &mut Tree, rank: Rank, directory: ObjectId) -> bool {
-        self.row(tree).queue.insert(tree.txn(), Line::Moves, rank, &directory) && self.disturbed.is_empty()
+        self.row(tree).queue.insert(tree.txn(), Line::Moves, rank, &(rank, directory))
+            && self.disturbed.is_empty()
     }
 
     /// Removes a move that has committed. Returns whether it is sure to have had the same effect before.
@@ -60,12 +62,9 @@ impl Moves {
         self.disturbed.clone().into_iter().any(|directory| self.is_crossed(tree, directory))
     }
 
-    /// The directories that have tentative moves, sorted.
-    pub fn directories(&mut self, tree: &Tree) -> Vec<ObjectId> {
-        let mut directories: Vec<ObjectId> = self.row(tree).queue.read(tree.rows(), Line::Moves).collect();
-        directories.sort();
-        directories.dedup();
-        directories
+    /// Up to `limit` moves, after `last` or else from the first.
+    pub fn after(&mut self, tree: &Tree, last: Option<Rank>, limit: usize) -> Vec<(Rank, ObjectId)> {
+        self.row(tree).queue.after(tree.rows(), Line::Moves, last).take(limit).collect()
     }
 
     pub fn finish(self, tree: &mut Tree) {
@@ -73,7 +72,7 @@ impl Moves {
     }
 
     fn is_crossed(&mut self, tree: &Tree, directory: ObjectId) -> bool {
-        load(tree.rows(), Table::Crossed, Key::of(directory)) == Some(self.row(tree).round)
+        load(tree.rows(), Table::Crossed, Key::of(directory)) >= Some(self.row(tree).round)
     }
 
     fn row(&mut self, tree: &Tree) -> &mut Row {

@@ -25,11 +25,21 @@ pub(super) struct Queue {
     length: u64,
     /// Nothing in it lies outside these. Reads start at the first, and so pass no deleted rows.
     bounds: Option<(Rank, Rank)>,
+    /// It has had operations of several origins. Those of one commit in the order of their timestamps.
+    mixed: bool,
 }
 
 impl Rank {
     pub fn of(context: &Context) -> Self {
         Self(context.arrival.lamport, context.arrival.origin, context.arrival.index)
+    }
+
+    pub fn lamport(self) -> Lamport {
+        self.0
+    }
+
+    fn successor(self) -> Self {
+        Self(self.0, self.1, self.2 + 1)
     }
 }
 
@@ -58,11 +68,17 @@ impl Queue {
         self.length == 0
     }
 
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
     /// Returns whether it went at the back.
     pub fn insert<T: Serialize>(&mut self, txn: &mut Txn, line: Line, rank: Rank, value: &T) -> bool {
         txn.put(line.table(), line.key(rank), value);
         let (low, high) = self.bounds.unwrap_or((rank, rank));
-        *self = Self { length: self.length + 1, bounds: Some((low.min(rank), high.max(rank))) };
+        let (bounds, mixed) =
+            (Some((low.min(rank), high.max(rank))), self.length > 0 && self.mixed || rank.1 != low.1);
+        *self = Self { length: self.length + 1, bounds, mixed };
         rank >= high
     }
 
@@ -71,25 +87,25 @@ impl Queue {
         let (low, high) = self.bounds.expect("a tentative operation is in its queue");
         let key = line.key(rank);
         let first = || txn.scan(line.table(), line.prefix().as_ref(), line.key(low).as_ref()).next();
-        let at_front =
-            self.length == 1 || rank == low || first().is_some_and(|(first, _)| first == key.as_ref());
+        let at_front = !self.mixed
+            || self.length == 1
+            || rank == low
+            || first().is_some_and(|(first, _)| first == key.as_ref());
         txn.delete(line.table(), key);
         self.length -= 1;
         self.bounds = (self.length > 0).then_some((if at_front { rank } else { low }, high));
         at_front
     }
 
-    pub fn read<'r, T: DeserializeOwned>(
+    /// What comes after `last`, or else all of it. Taking more than there is passes deleted rows.
+    pub fn after<'r, T: DeserializeOwned>(
         &self,
         rows: &'r dyn Rows,
         line: Line,
+        last: Option<Rank>,
     ) -> impl Iterator<Item = T> + use<'r, T> {
-        let rows = self
-            .bounds
-            .map(|(low, _)| rows.scan(line.table(), line.prefix().as_ref(), line.key(low).as_ref()));
-        rows.into_iter()
-            .flatten()
-            .take(self.length as usize)
-            .map(move |(_, value)| decode_row(line.table(), &value))
+        let from = self.bounds.map(|(low, _)| last.map_or(low, Rank::successor));
+        let rows = from.map(|from| rows.scan(line.table(), line.prefix().as_ref(), line.key(from).as_ref()));
+        rows.into_iter().flatten().map(move |(_, value)| decode_row(line.table(), &value))
     }
 }

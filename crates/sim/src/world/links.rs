@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::codec;
-use hawser_replica::{Command, Log, MAX_MESSAGE_BYTES, Message};
+use hawser_replica::{Batch, Command, EFFORT, Log, MAX_MESSAGE_BYTES, Message, Reply};
 
 use super::World;
 use crate::check::{Checked, Promise::Protocol, ensure};
@@ -14,7 +14,7 @@ use crate::history::{PRIMARY, SiteIndex};
 const LANE_MESSAGES: usize = 4;
 
 /// No exchange needs nearly so many rounds. One that does is going round in circles.
-const MAX_ROUNDS: usize = 500;
+const MAX_ROUNDS: usize = 2_000;
 
 /// Longer than anti-entropy waits for anything.
 const PATIENCE: Duration = Duration::from_secs(7);
@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(7);
 pub struct Lane {
     queue: VecDeque<Vec<u8>>,
     last: Option<Vec<u8>>,
+    /// What has been received, and must be ingested before the next message.
+    received: Vec<Batch>,
     pub muted: bool,
 }
 
@@ -31,6 +33,11 @@ impl World {
     /// The sites that `site` has a link to.
     pub fn peers(&self, site: SiteIndex) -> impl Iterator<Item = SiteIndex> {
         self.lanes.range((site, 0)..(site + 1, 0)).map(|((_, peer), _)| *peer)
+    }
+
+    /// A lane whose receiver is in the middle of a long replay, if there is one.
+    pub fn replaying(&self) -> Option<(SiteIndex, SiteIndex)> {
+        self.lanes.iter().find(|(_, lane)| !lane.received.is_empty() && !lane.muted).map(|(ends, _)| *ends)
     }
 
     pub(super) fn connect(&mut self, a: SiteIndex, b: SiteIndex) {
@@ -57,17 +64,23 @@ impl World {
         (0..self.sites.len()).for_each(|peer| self.cut(site, peer));
     }
 
-    /// Delivers at most `limit` messages, and says whether there were any.
+    /// Delivers at most `limit` messages, and says whether there were any. Batches that have queued up
+    /// go as one, and each step of a long replay counts as one more.
     pub(super) fn deliver(&mut self, from: SiteIndex, to: SiteIndex, limit: usize) -> Checked<bool> {
         for count in 0..limit {
             self.fill(from, to)?;
-            let lane = self.lanes.get_mut(&(from, to)).filter(|lane| !lane.muted);
-            let Some(bytes) =
-                lane.and_then(|lane| lane.queue.pop_front().inspect(|bytes| lane.last = Some(bytes.clone())))
-            else {
+            let Some(lane) = self.lanes.get_mut(&(from, to)).filter(|lane| !lane.muted) else {
                 return Ok(count > 0);
             };
-            let refusal = self.receive(from, to, &bytes)?;
+            let is_batch = |bytes: &mut Vec<u8>| matches!(codec::decode(bytes), Ok(Message::Batch(_)));
+            let mut messages = Vec::new();
+            if lane.received.is_empty() {
+                let Some(mut first) = lane.queue.pop_front() else { return Ok(count > 0) };
+                let more = is_batch(&mut first).then(|| lane.queue.pop_front_if(is_batch)).flatten();
+                messages.extend([first].into_iter().chain(more));
+                lane.last = messages.last().cloned();
+            }
+            let refusal = self.receive(from, to, &messages)?;
             ensure!(
                 refusal.is_none(),
                 Protocol,
@@ -82,7 +95,7 @@ impl World {
     pub(super) fn repeat(&mut self, from: SiteIndex, to: SiteIndex) -> Checked {
         if let Some(bytes) = self.lanes.get(&(from, to)).and_then(|lane| lane.last.clone()) {
             self.tally.count("fault: duplicated message");
-            if self.receive(from, to, &bytes)?.is_some() {
+            if self.receive(from, to, &[bytes])?.is_some() {
                 self.cut(from, to);
             }
         }
@@ -109,17 +122,17 @@ impl World {
 
     pub(super) fn pass(&mut self, span: Duration) -> Checked {
         self.elapsed += span;
-        self.open_epoch()
-    }
-
-    fn open_epoch(&mut self) -> Checked {
         let due = |world: &Self| {
             let primary = &world.sites[PRIMARY];
             primary.exchange.epoch_is_due(world.elapsed, &Log::new(&primary.disk.rows))
         };
         while due(self) {
             self.tally.count("log: epoch opened");
-            self.order(PRIMARY, Command::OpenEpoch)?;
+            self.order(PRIMARY, Command::OpenEpoch { effort: self.sites[PRIMARY].effort })?;
+            // Other things may happen between its steps.
+            if self.sites[PRIMARY].effort < EFFORT && span < PATIENCE {
+                break;
+            }
         }
         Ok(())
     }
@@ -138,24 +151,30 @@ impl World {
         Ok(())
     }
 
-    /// Hands a message to its receiver, and returns the reason if it is refused.
-    fn receive(&mut self, from: SiteIndex, to: SiteIndex, bytes: &[u8]) -> Checked<Option<String>> {
-        let message: Message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
+    /// Hands messages to their receiver, has it ingest what it has, and returns the reason if it refuses.
+    fn receive(&mut self, from: SiteIndex, to: SiteIndex, messages: &[Vec<u8>]) -> Checked<Option<String>> {
         let (peer, site) = (self.sites[from].id, &mut self.sites[to]);
-        let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
-        ensure!(
-            site.exchange.forks().next().is_none(),
-            Protocol,
-            "site {to} sees a fork where there is none"
-        );
-        let refusal = match handled {
-            Ok(Some(batch)) => {
-                site.batches.push(batch.clone());
-                self.execute(to, Command::Ingest(batch))?.err().map(|refusal| refusal.to_string())
+        let lane = self.lanes.get_mut(&(from, to)).expect("it has carried them");
+        let mut batches = std::mem::take(&mut lane.received);
+        for bytes in messages {
+            let message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
+            let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
+            let sound = site.exchange.forks().next().is_none();
+            ensure!(sound, Protocol, "site {to} sees a fork where there is none");
+            match handled {
+                Ok(batch) => batches.extend(batch),
+                Err(error) => return Ok(Some(error.to_string())),
             }
-            Ok(None) => None,
-            Err(error) => Some(error.to_string()),
-        };
-        Ok(refusal)
+        }
+        if batches.is_empty() {
+            return Ok(None);
+        }
+        let command = Command::Ingest { batches: batches.clone(), effort: site.effort };
+        match self.execute(to, command)? {
+            Ok(Reply::Again) => self.lanes.get_mut(&(from, to)).expect("it is still up").received = batches,
+            Ok(_) => self.sites[to].batches.push(batches),
+            Err(refusal) => return Ok(Some(refusal.to_string())),
+        }
+        Ok(None)
     }
 }

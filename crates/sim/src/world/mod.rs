@@ -121,6 +121,7 @@ impl World {
                 self.tally.count("fault: wrong clock");
                 self.sites[site].skew_seconds = seconds;
             }
+            Step::Throttle(site, effort) => self.sites[site].effort = effort,
 
             Step::Connect(a, b) => self.connect(a, b),
             Step::Cut(a, b) => self.cut(a, b),
@@ -131,9 +132,10 @@ impl World {
             Step::Deliver(from, to, limit) => drop(self.deliver(from, to, limit)?),
             Step::Repeat(from, to) => self.repeat(from, to)?,
             Step::Reingest(site, age) => {
-                if let Some(batch) = self.sites[site].batches.iter().rev().nth(age) {
+                if let Some(batches) = self.sites[site].batches.iter().rev().nth(age) {
                     self.tally.count("fault: batch ingested twice");
-                    self.order(site, Command::Ingest(batch.clone()))?;
+                    let effort = self.sites[site].effort;
+                    self.order(site, Command::Ingest { batches: batches.clone(), effort })?;
                 }
             }
             Step::Talk(a, b) => {

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{Content, Member, Seen, SiteId, SiteKey};
-use hawser_replica::{Batch, Exchange};
-
+use hawser_replica::{Batch, EFFORT, Exchange};
 use hawser_tree::storage::MemoryRows;
 
 use super::users::Process;
@@ -55,7 +54,9 @@ pub struct Site {
     pub shown: Tree,
     pub exchange: Exchange,
     /// What it has been given to ingest in this life.
-    pub batches: Vec<Batch>,
+    pub batches: Vec<Vec<Batch>>,
+    /// See [`EFFORT`].
+    pub effort: u64,
     pub processes: BTreeMap<User, Process>,
 
     pub skew_seconds: i64,
@@ -75,6 +76,7 @@ impl Site {
             restored: false,
             shown: Tree::default(),
             batches: Vec::new(),
+            effort: EFFORT,
             processes: BTreeMap::new(),
 
             skew_seconds: 0,

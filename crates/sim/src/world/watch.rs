@@ -2,6 +2,7 @@
 
 use hawser_model::{Body, Seen, Time};
 use hawser_replica::{Command, Executed, Log, Refusal, Reply, execute};
+use hawser_tree::storage::{Rows, Table};
 use hawser_tree::{Call, DraftInfo, Event, View};
 
 use super::World;
@@ -29,6 +30,16 @@ impl World {
             Promise::Protocol,
             "{command:?} failed, and changed rows"
         );
+        if reply == Ok(Reply::Again) {
+            self.tally.count(if log_grew {
+                "replay: switched after a rehearsal"
+            } else {
+                "replay: one slice"
+            });
+        }
+        let is_folding = || self.rows(index).scan(Table::Folds, &[], &[]).count() > 1;
+        let meanwhile = log_grew && matches!(command, Command::Call { .. }) && is_folding();
+        self.tally.count_if(meanwhile, "replay: a local entry between two slices");
         let idle = matches!(command, Command::Tick { .. } | Command::Seal) && drafts.is_empty() && !log_grew;
         self.sites[index].disk.rows.apply(changes);
         if idle && events.is_empty() {

@@ -48,7 +48,7 @@ fn second() -> Entry {
 #[track_caller]
 fn refusal(site: SiteIndex, batch: Batch) -> BatchError {
     let mut replica = Replica::new(site);
-    let reply = replica.execute(&Command::Ingest(batch));
+    let reply = replica.execute(&Command::ingest(batch));
     assert!(replica == Replica::new(site), "the rows changed");
     let Err(Refusal::Batch(error)) = reply else { panic!("the batch was not refused: {reply:?}") };
     error
@@ -74,7 +74,7 @@ fn genuine(from: SiteIndex) -> Batch {
 #[test]
 fn the_batches_that_these_tests_spoil_are_accepted_unspoilt_and_twice() {
     for batch in [signed(LIAR, vec![first(), second()]), genuine(PRIMARY), genuine(BYSTANDER)] {
-        let (mut victim, ingest) = (Replica::new(VICTIM), Command::Ingest(batch));
+        let (mut victim, ingest) = (Replica::new(VICTIM), Command::ingest(batch));
         victim.execute(&ingest).unwrap();
         assert!(victim != Replica::new(VICTIM));
         let once = victim.clone();

@@ -37,7 +37,7 @@ fn reads(files: usize) -> Vec<u64> {
     for peer in [BYSTANDER, PRIMARY] {
         let mut said = Replica::new(VICTIM).trade(&mut Replica::new(peer)).into_iter();
         commands.extend(said.find_map(|said| {
-            if let Message::Batch(batch) = said { Some(Command::Ingest(batch)) } else { None }
+            if let Message::Batch(batch) = said { Some(Command::ingest(batch)) } else { None }
         }));
     }
     let measure = |command: &Command| {

@@ -74,16 +74,20 @@ pub enum Table {
     Hiding = 25,
     /// Objects with bytes on their way here that their author has lost.
     Doubted = 26,
+    /// Object → how far a long replay has come with it.
+    Folds = 27,
+    /// Like `Versions`, as a long replay will leave them.
+    Rehearsed = 28,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 27] = {
+    pub const ALL: [Self; 29] = {
         use Table::*;
         [
             Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
             Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
-            Crossed, Reissued, Hiding, Doubted,
+            Crossed, Reissued, Hiding, Doubted, Folds, Rehearsed,
         ]
     };
 }
@@ -95,6 +99,11 @@ pub type Scan<'a> = Box<dyn Iterator<Item = (Vec<u8>, Vec<u8>)> + 'a>;
 pub trait Rows {
     /// The value of one row.
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// The values of many rows, which a store may read side by side.
+    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
+        keys.iter().map(|(table, key)| self.get(*table, key)).collect()
+    }
 
     /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
     /// `from` itself starts with `prefix`.

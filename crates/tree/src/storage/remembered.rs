@@ -31,6 +31,17 @@ impl Rows for Remembered<'_> {
         })
     }
 
+    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
+        let mut unread = keys.to_vec();
+        unread.retain(|(table, key)| !self.read.borrow()[*table as usize].contains_key(*key));
+        unread.sort_unstable();
+        unread.dedup();
+        for (value, (table, key)) in self.rows.get_all(&unread).into_iter().zip(unread) {
+            self.read.borrow_mut()[table as usize].insert(key.to_vec(), value);
+        }
+        keys.iter().map(|(table, key)| self.get(*table, key)).collect()
+    }
+
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         self.rows.scan(table, prefix, from)
     }

@@ -18,6 +18,13 @@ impl Changes {
         self.0.iter().all(BTreeMap::is_empty)
     }
 
+    /// Drops the changes to all other tables.
+    pub fn only(mut self, tables: &[Table]) -> Self {
+        let others = Table::ALL.into_iter().filter(|table| !tables.contains(table));
+        others.for_each(|table| self.0[table as usize].clear());
+        self
+    }
+
     /// Each row, with its new value or `None` if it goes.
     pub fn into_rows(self) -> impl Iterator<Item = (Table, Vec<u8>, Option<Vec<u8>>)> {
         let tables = Table::ALL.into_iter().zip(self.0);
@@ -52,10 +59,15 @@ impl<'a> Txn<'a> {
         self.changes.0[table as usize].insert(key.as_ref().to_vec(), None);
     }
 
+    /// Whether a row has been put or deleted.
+    pub fn changes(&self, table: Table, key: &[u8]) -> bool {
+        self.changes.0[table as usize].contains_key(key)
+    }
+
     /// Adds changes that were made on top of this transaction.
     pub fn absorb(&mut self, later: Changes) {
         for (rows, later) in self.changes.0.iter_mut().zip(later.0) {
-            rows.extend(later);
+            if rows.is_empty() { *rows = later } else { rows.extend(later) }
         }
     }
 
@@ -68,6 +80,14 @@ impl<'a> Txn<'a> {
 impl Rows for Txn<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         self.changes.0[table as usize].get(key).cloned().unwrap_or_else(|| self.below.get(table, key))
+    }
+
+    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
+        let unchanged: Vec<_> =
+            keys.iter().copied().filter(|(table, key)| !self.changes(*table, key)).collect();
+        let mut below = self.below.get_all(&unchanged).into_iter();
+        let changed = keys.iter().map(|(table, key)| self.changes.0[*table as usize].get(*key).cloned());
+        changed.map(|value| value.or_else(|| below.next()).expect("each key has an answer")).collect()
     }
 
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {

@@ -167,14 +167,15 @@ impl<'a> View<'a> {
         self.record(id).object
     }
 
+    /// Like [`Self::object`], and whether any of those entries that name it is tentative.
+    pub fn object_and_status(&self, id: ObjectId) -> (Option<Object>, bool) {
+        let Record { object, tentative, .. } = self.record(id);
+        (object, tentative)
+    }
+
     /// Finds a version in the given state of its object.
     pub fn find(&self, object: &Object, seen: Seen) -> Option<OldVersion> {
         object.find(seen.version, || self.old_version(seen))
-    }
-
-    /// See [`crate::rules::Surroundings::old_version`].
-    pub fn old_version(&self, seen: Seen) -> Option<OldVersion> {
-        load(self.rows, Table::Versions, Key::of(seen.object).version(seen.version))
     }
 
     /// What was fixed when the fleet was made.

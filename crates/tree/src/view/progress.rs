@@ -5,7 +5,7 @@ use hawser_model::{Content, NodeId, ObjectId, Place, Seen, SiteId};
 use super::View;
 use crate::face::Face;
 use crate::local::Draft;
-use crate::object::{OldVersion, Position};
+use crate::object::Position;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row};
 use crate::{DraftId, Ino};
@@ -98,16 +98,6 @@ impl View<'_> {
         self.scan_after(Table::Unstored, None).flat_map(|(object, _)| {
             let record = self.record(object);
             record.unstored().map(|branch| Seen { object, version: branch.head.id }).collect::<Vec<_>>()
-        })
-    }
-
-    /// The versions of an object that have a successor.
-    pub fn superseded(&self, id: ObjectId) -> impl Iterator<Item = Seen> {
-        let (object, prefix) = (self.object(id), Key::of(id));
-        self.rows.scan(Table::Versions, prefix.as_ref(), prefix.as_ref()).filter_map(move |(_, value)| {
-            let old: OldVersion = decode_row(Table::Versions, &value);
-            let found = object.as_ref()?.find(old.version.id, || Some(old))?;
-            Some(Seen { object: id, version: found.version.id })
         })
     }
 

@@ -1,7 +1,10 @@
 //! The logs as they are stored, and reading them.
 //!
-//! An entry is stored once, under its name. Committing it adds a row that points to it. Tentative
-//! entries are also listed in the order in which they arrived, which is the order to pass them on in.
+//! An entry is stored once, in its origin's log. The commit log only names it. Tentative entries are
+//! also listed in the order in which they arrived, which is the order to pass them on in.
+
+pub(crate) mod segment;
+pub(crate) mod tail;
 
 use hawser_model::{Csn, Entry, EntryId, Lamport, Origin};
 use hawser_tree::View;
@@ -9,6 +12,7 @@ use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::{Chain, Signature, Vector};
+use segment::{Commits, Entries, Reader};
 
 pub(crate) const HEAD_KEY: &[u8] = b"log";
 
@@ -37,24 +41,8 @@ pub(crate) struct OriginRow {
     pub lamport: Lamport,
     /// After the last entry held.
     pub chain: Chain,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EntryRow {
-    pub entry: Entry,
-    /// Its origin's chain after it.
-    pub chain: Chain,
-    /// The run that it arrived in, if it arrived tentative.
-    pub run: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CommitRow {
-    pub entry: EntryId,
-    /// The commit chain after it.
-    pub chain: Chain,
-    /// Where a batch ended. The primary stores none, since it can sign anywhere.
-    pub signature: Option<Signature>,
+    /// No version that it has made has a greater serial.
+    pub serial: u64,
 }
 
 /// Tentative entries of one origin that arrived together.
@@ -123,21 +111,30 @@ impl<'a> Log<'a> {
 
     /// One entry.
     pub fn entry(&self, id: EntryId) -> Option<Entry> {
-        EntryRow::load(self.rows, id).map(|row| row.entry)
+        Entries::scan(self.rows, id).flatten().next().filter(|held| held.id == id).map(|held| held.entry())
     }
 
     /// The entry committed at `csn`.
     pub fn commit_at(&self, csn: Csn) -> Option<EntryId> {
-        CommitRow::load(self.rows, csn).map(|row| row.entry)
+        let (before, segment) = Commits::scan(self.rows, csn).next()?;
+        segment.entries().nth(csn.0.checked_sub(before.0 + 1)? as usize)
     }
 
     /// The commit chain after `csn`, if the log is that long.
     pub(crate) fn chain_at(&self, csn: Csn) -> Option<Chain> {
-        if csn == Csn(0) {
-            Some(Chain::default())
-        } else {
-            CommitRow::load(self.rows, csn).map(|row| row.chain)
-        }
+        let at_end = |csn| match csn {
+            Csn(0) => Some(Chain::default()),
+            _ => Commits::ending_at(self.rows, csn).map(|segment| segment.chain),
+        };
+        at_end(csn).or_else(|| {
+            let (before, segment) = Commits::scan(self.rows, csn).next()?;
+            let entries = || segment.entries().take((csn.0 - before.0) as usize);
+            let mut reader = Reader::up_to(entries());
+            Some(
+                entries()
+                    .fold(at_end(before)?, |chain, id| chain.with_commit(reader.read(self.rows, id).chain)),
+            )
+        })
     }
 
     fn origins(&self) -> impl Iterator<Item = (Origin, OriginRow)> {
@@ -155,27 +152,6 @@ impl Head {
 impl OriginRow {
     pub fn load(rows: &dyn Rows, origin: Origin) -> Self {
         load(rows, Table::Origins, Key::new().origin(origin)).unwrap_or_default()
-    }
-}
-
-impl EntryRow {
-    pub fn key(id: EntryId) -> Key {
-        Key::new().origin(id.origin).number(id.seq)
-    }
-
-    pub fn load(rows: &dyn Rows, id: EntryId) -> Option<Self> {
-        load(rows, Table::Log, Self::key(id))
-    }
-
-    /// For an entry that another row says is held.
-    pub fn held(rows: &dyn Rows, id: EntryId) -> Self {
-        Self::load(rows, id).unwrap_or_else(|| panic!("entry {id} is missing from the log"))
-    }
-}
-
-impl CommitRow {
-    pub fn load(rows: &dyn Rows, csn: Csn) -> Option<Self> {
-        load(rows, Table::Commits, Key::new().number(csn.0))
     }
 }
 

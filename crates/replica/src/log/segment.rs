@@ -1,0 +1,145 @@
+//! The rows that hold the logs. Each is a *segment*: what one step added, up to a bound.
+//!
+//! A row for each entry and each commit would be most of what catching up writes and reads. A segment
+//! is stored under its last position, so the first row at or after a position is the one that has it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use hawser_model::{Csn, Entry, EntryId, Origin};
+use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Load;
+use crate::{Chain, Signature};
+
+/// Consecutive entries of one origin.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entries {
+    /// The origin's chain before the first.
+    pub chain: Chain,
+    /// The run that they arrived in, if they arrived tentative.
+    pub run: Option<u64>,
+    /// As they are hashed.
+    pub encoded: Vec<Bytes>,
+}
+
+/// One entry of a segment.
+pub(crate) struct Held {
+    pub id: EntryId,
+    pub encoded: Bytes,
+    /// Its origin's chain after it.
+    pub chain: Chain,
+    /// See [`Entries::run`].
+    pub run: Option<u64>,
+}
+
+/// Consecutive commits.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Commits {
+    /// The first entry of each stretch of one origin, and how long that is.
+    stretches: Vec<(EntryId, u64)>,
+    /// The commit chain after the last.
+    pub chain: Chain,
+    /// If a batch ended here. The primary stores none of its own, since it can sign again.
+    pub signature: Option<Signature>,
+}
+
+/// Reads given entries, whose origins may alternate, and no segment more than once.
+#[derive(Default)]
+pub(crate) struct Reader(BTreeMap<Origin, Wanted>);
+
+#[derive(Default)]
+struct Wanted {
+    last: u64,
+    ahead: VecDeque<Held>,
+}
+
+impl Entries {
+    pub fn store(&self, txn: &mut Txn, last: EntryId) {
+        txn.put(Table::Log, Self::key(last), self);
+    }
+
+    /// The segments of an origin, from the one that has `from`, without the entries before it.
+    pub fn scan(rows: &dyn Rows, from: EntryId) -> impl Iterator<Item = impl Iterator<Item = Held>> {
+        let origin = from.origin;
+        let rows = rows.scan(Table::Log, Key::new().origin(origin).as_ref(), Self::key(from).as_ref());
+        rows.map(move |(key, value)| {
+            let Self { mut chain, run, encoded } = decode_row(Table::Log, &value);
+            let first = Key::split_number(Key::split_origin(&key).1).0 + 1 - encoded.len() as u64;
+            let entries = encoded.into_iter().zip(first..).map(move |(encoded, seq)| {
+                chain = chain.with_entry(&encoded);
+                Held { id: EntryId { origin, seq }, encoded, chain, run }
+            });
+            entries.filter(move |held| held.id.seq >= from.seq)
+        })
+    }
+
+    fn key(id: EntryId) -> Key {
+        Key::new().origin(id.origin).number(id.seq)
+    }
+}
+
+impl Held {
+    pub fn entry(&self) -> Entry {
+        decode_row(Table::Log, &self.encoded)
+    }
+}
+
+impl Commits {
+    pub fn push(&mut self, id: EntryId, chain: Chain) {
+        self.chain = chain;
+        match self.stretches.last_mut() {
+            Some((first, count)) if first.origin == id.origin => *count += 1,
+            _ => self.stretches.push((id, 1)),
+        }
+    }
+
+    pub fn store(&self, txn: &mut Txn, last: Csn) {
+        txn.put(Table::Commits, Key::new().number(last.0), self);
+    }
+
+    pub fn ending_at(rows: &dyn Rows, last: Csn) -> Option<Self> {
+        load(rows, Table::Commits, Key::new().number(last.0))
+    }
+
+    /// The segments from the one that has `from`, each with the CSN before its first.
+    pub fn scan(rows: &dyn Rows, from: Csn) -> impl Iterator<Item = (Csn, Self)> {
+        rows.scan(Table::Commits, &[], Key::new().number(from.0).as_ref()).map(|(key, value)| {
+            let segment: Self = decode_row(Table::Commits, &value);
+            let count: u64 = segment.stretches.iter().map(|(_, count)| count).sum();
+            (Csn(Key::split_number(&key).0 - count), segment)
+        })
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = EntryId> {
+        let stretches = self.stretches.iter();
+        stretches.flat_map(|&(first, count)| (0..count).map(move |n| EntryId { seq: first.seq + n, ..first }))
+    }
+}
+
+impl Reader {
+    /// For reading no further than the entries in `last`.
+    pub fn up_to(last: impl IntoIterator<Item = EntryId>) -> Self {
+        let mut reader = Self::default();
+        last.into_iter().for_each(|id| reader.0.entry(id.origin).or_default().last = id.seq);
+        reader
+    }
+
+    /// For an entry that another row says is held.
+    pub fn read(&mut self, rows: &dyn Rows, id: EntryId) -> Held {
+        let Wanted { last, ahead } = self.0.entry(id.origin).or_default();
+        if ahead.front().is_none_or(|held| held.id != id) {
+            let mut load = Load::default();
+            ahead.clear();
+            for segment in Entries::scan(rows, id) {
+                ahead.extend(segment.inspect(|held| load.add(&held.encoded)));
+                if load.is_full() || ahead.back().is_some_and(|held| held.id.seq >= *last) {
+                    break;
+                }
+            }
+        }
+        let held = ahead.pop_front().filter(|held| held.id == id);
+        held.unwrap_or_else(|| panic!("entry {id} is missing from the log"))
+    }
+}
