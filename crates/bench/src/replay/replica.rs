@@ -4,8 +4,8 @@ use anyhow::{Result, bail};
 use ed25519_dalek::SigningKey;
 use hawser_model::{FleetChange, FleetId, Genesis, Member, NameRules, SiteKey};
 use hawser_replica::{Command, Log, Reply, execute};
-use hawser_store::Store;
-use hawser_tree::storage::{Changes, Rows, Txn};
+use hawser_store::{Snapshot, Store};
+use hawser_tree::storage::{Changes, Txn};
 use hawser_tree::{Call, Item};
 
 /// Commands are committed in groups, as a busy site's log does.
@@ -21,16 +21,17 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// The primary, and a vessel that it has admitted.
-    pub fn pair() -> Result<(Self, Self)> {
-        let (mut shore, mut vessel) = (Self::new("shore", 1)?, Self::new("vessel", 2)?);
+    /// The primary, and an office and a vessel that it has admitted.
+    pub fn fleet() -> Result<[Self; 3]> {
+        let [mut shore, mut office, mut vessel] =
+            [Self::new("shore", 1)?, Self::new("office", 3)?, Self::new("vessel", 2)?];
         let genesis = Genesis {
             fleet: FleetId([0; 16]),
             names: NameRules::Exact,
             primary: shore.member.clone(),
             root_owner: (0, 0),
         };
-        for replica in [&mut shore, &mut vessel] {
+        for replica in [&mut shore, &mut office, &mut vessel] {
             replica.run(&Command::Start {
                 genesis: genesis.clone(),
                 site: replica.member.clone(),
@@ -38,8 +39,10 @@ impl Replica {
             })?;
             replica.commit()?;
         }
-        shore.run(&Command::Fleet(FleetChange::Admit(vessel.member.clone())))?;
-        Ok((shore, vessel))
+        for site in [&office, &vessel] {
+            shore.run(&Command::Fleet(FleetChange::Admit(site.member.clone())))?;
+        }
+        Ok([shore, office, vessel])
     }
 
     fn new(name: &str, secret: u8) -> Result<Self> {
@@ -88,7 +91,7 @@ impl Replica {
     }
 
     /// As of the last commit.
-    pub fn rows(&self) -> &dyn Rows {
+    pub fn rows(&self) -> &Snapshot {
         self.store.snapshot()
     }
 
