@@ -5,30 +5,30 @@
 use ed25519_dalek::SigningKey;
 use hawser_model::{Csn, Member, Origin, Time};
 use hawser_tree::Tree;
-use hawser_tree::storage::{Changes, Key, Rows, Table, Txn, decode_row};
+use hawser_tree::storage::{Changes, Rows, Table, Txn};
 
 use crate::Log;
-use crate::batch::{TARGET_BYTES, TARGET_ENTRIES};
+use crate::batch::Load;
 use crate::chain::Statement;
-use crate::log::{CommitRow, EntryRow, HEAD_KEY, Head};
+use crate::log::segment::{Commits, Reader};
+use crate::log::{HEAD_KEY, Head};
 
 /// Signs the primary's commits wherever a batch would have ended, one at a time. The primary keeps no
 /// signatures, and another site can pass on only what it has one for.
 pub fn sign_commits<'a>(rows: &'a dyn Rows, key: &'a SigningKey) -> impl Iterator<Item = Changes> + 'a {
     let log = Log::new(rows);
     let (fleet, last) = (log.view.genesis().fleet, log.csn());
-    let (mut entries, mut bytes) = (0, 0);
-    rows.scan(Table::Commits, &[], &[]).filter_map(move |(row_key, value)| {
-        let (csn, row): (_, CommitRow) =
-            (Csn(Key::split_number(&row_key).0), decode_row(Table::Commits, &value));
-        entries += 1;
-        bytes += rows.get(Table::Log, EntryRow::key(row.entry).as_ref()).map_or(0, |entry| entry.len());
-        if entries < TARGET_ENTRIES && bytes < TARGET_BYTES && csn < last {
+    let (mut load, mut reader) = (Load::default(), Reader::up_to(log.committed().heads()));
+    Commits::scan(rows, Csn(0)).filter_map(move |(before, mut segment)| {
+        let csn = Csn(before.0 + segment.entries().count() as u64);
+        segment.entries().for_each(|id| load.add(&reader.read(rows, id).encoded));
+        if !load.is_full() && csn < last {
             return None;
         }
-        (entries, bytes) = (0, 0);
-        let (mut txn, signature) = (Txn::new(rows), Statement::Commits(csn, row.chain).sign(fleet, key));
-        txn.put(Table::Commits, row_key, &CommitRow { signature: Some(signature), ..row });
+        load = Load::default();
+        segment.signature = Some(Statement::Commits(csn, segment.chain).sign(fleet, key));
+        let mut txn = Txn::new(rows);
+        segment.store(&mut txn, csn);
         Some(txn.into_changes())
     })
 }

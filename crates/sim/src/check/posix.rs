@@ -57,10 +57,9 @@ impl Called<'_> {
                 inodes.insert(self.result.ok().flatten().unwrap_or(Ino(0)), made);
             }
             Call::Save(save) => {
-                if !inodes.contains_key(&save.ino) {
-                    self.revive(inodes, save.ino)?;
-                }
-                let file = inodes.get_mut(&save.ino).ok_or(CallError::NotFound)?;
+                let ino =
+                    if inodes.contains_key(&save.ino) { save.ino } else { self.revive(inodes, save.ino)? };
+                let file = inodes.get_mut(&ino).ok_or(CallError::NotFound)?;
                 (file.body, file.mtime) = (Body::File(save.content), Some(save.mtime));
             }
             Call::Release { .. } => {}

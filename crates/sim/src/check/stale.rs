@@ -22,11 +22,12 @@ impl Called<'_> {
 
     /// A save through the handle of a file that another site has replaced or deleted brings it back,
     /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
-    pub(super) fn revive(&self, inodes: &mut Inodes, ino: Ino) -> Result<(), CallError> {
+    pub(super) fn revive(&self, inodes: &mut Inodes, mut ino: Ino) -> Result<Ino, CallError> {
         if self.past.unlinked.contains(&ino) {
             return Err(CallError::Unlinked);
-        } else if self.past.abandoned.contains(&ino) && self.result == Err(CallError::Forgotten) {
-            return Err(CallError::Forgotten);
+        } else if self.past.abandoned.contains(&ino) {
+            // It never reached the log, so it comes back as a new file.
+            ino = self.result.ok().flatten().unwrap_or(ino);
         }
         let line = std::iter::successors(self.after.node(ino), |node| self.after.node(node.at.as_ref()?.dir));
         for node in line.filter(|node| self.before.node(node.item.ino).is_none()) {
@@ -44,7 +45,7 @@ impl Called<'_> {
         }
         // What other sites did behind the draft may have removed it again.
         inodes.entry(ino).or_insert_with(|| Inode::of(self.before.node(Ino::ROOT).expect("there is a root")));
-        Ok(())
+        Ok(ino)
     }
 
     /// A stale editor's save takes the name, and takes the place of its own last save if that has

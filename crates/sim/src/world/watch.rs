@@ -52,7 +52,9 @@ impl World {
         // A call that ends a draft also lets through whatever other sites did behind it.
         let left = self.view(index).drafts();
         let goes_on = |draft: &DraftInfo| {
-            left.iter().any(|now| now.id == draft.id && now.masking && now.timed == draft.timed)
+            let whole =
+                |now: &DraftInfo| now.timed == draft.timed && now.objects.len() >= draft.objects.len();
+            left.iter().any(|now| now.id == draft.id && now.masking && whole(now))
         };
         let unmasked = (log_grew || left.len() < drafts.len())
             && (drafts.iter().any(|draft| draft.masking && !goes_on(draft))
