@@ -43,13 +43,11 @@ impl Caller {
         Ok(item.ino)
     }
 
-    /// Whether this caller could come upon `path` by listing directories from the root down.
-    pub(crate) fn may_list(&self, view: &View, path: &[Name]) -> bool {
-        let listable = |item: &hawser_tree::Item| self.may_browse(&item.attrs);
-        let descend = |dir: hawser_tree::Item, name| view.lookup(dir.ino, name).ok().filter(listable);
-        let parents = path.split_last().map_or(path, |(_, parents)| parents);
-        let root = || view.stat(Ino::ROOT).ok().filter(listable);
-        self.is_administrator() || root().and_then(|root| parents.iter().try_fold(root, descend)).is_some()
+    /// Whether this caller could come upon what is in `dir` by listing directories from the root down.
+    pub(crate) fn may_list(&self, view: &View, dir: Ino) -> bool {
+        let mut above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));
+        self.is_administrator()
+            || above.all(|dir| view.stat(dir).is_ok_and(|dir| self.may_browse(&dir.attrs)))
     }
 
     /// Whether this caller could list and enter a directory.

@@ -5,6 +5,7 @@
 
 mod access;
 mod admission;
+mod conflict_count;
 mod control;
 mod error;
 mod home;

@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::conflict_count::ConflictCount;
 use crate::home::{Home, Identity};
 use crate::{Error, control, http, neighbours};
 
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub(crate) site: Site,
     pub(crate) wan: Wan,
     pub(crate) data: PathBuf,
+    pub(crate) conflicts: ConflictCount,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -116,6 +118,7 @@ impl Node {
             wan: Wan::new(site.clone(), net.clone(), config),
             site,
             data: home.dir().into(),
+            conflicts: ConflictCount::default(),
             serving: false.into(),
         })
     }

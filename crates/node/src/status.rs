@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::{Name, Seen, SiteId};
 use hawser_site::Role;
-use hawser_tree::{Conflict, Ino, View};
+use hawser_tree::{Conflict, Ino};
 use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
@@ -40,7 +40,7 @@ impl Node {
             incoming_bytes: totals.incoming_bytes,
             incoming_files: totals.incoming_files,
             outgoing_bytes: totals.outgoing_bytes,
-            open_conflicts: block_in_place(|| visible_conflicts(&view, caller).count()) as u64,
+            open_conflicts: block_in_place(|| self.conflicts.seen_by(caller, &view)),
             tree_digest: totals.digest.to_string(),
             nodes: self.node_reports(),
             peers,
@@ -109,18 +109,22 @@ impl Node {
         let rows = self.fresh().await?;
         let view = rows.tree();
         let name = |site: SiteId| view.member(site).map_or_else(|| site.to_string(), |m| m.name.to_string());
+        let may_see = |path: &Vec<Name>| {
+            caller.resolve(&view, &path[..path.len() - 1]).is_ok_and(|dir| caller.may_list(&view, dir))
+        };
         let report = |conflict: Conflict| ConflictReport {
             kind: conflict.kind.as_str().to_owned(),
             path: spell(&conflict.path),
             copy_path: conflict.copy_path.as_deref().map(spell),
-            wanted_path: conflict.wanted.filter(|path| caller.may_list(&view, path)).as_deref().map(spell),
+            wanted_path: conflict.wanted.filter(may_see).as_deref().map(spell),
             site: name(conflict.site),
             uid: conflict.uid,
             time: conflict.time.to_string(),
         };
         let mut reports: Vec<_> = block_in_place(|| {
-            visible_conflicts(&view, caller)
-                .filter(|conflict| conflict.path.starts_with(under))
+            view.conflicts()
+                .into_iter()
+                .filter(|conflict| conflict.path.starts_with(under) && caller.may_list(&view, conflict.dir))
                 .map(report)
                 .collect()
         });
@@ -144,13 +148,6 @@ impl Node {
              good, see `hawser recover --help`"
         )
     }
-}
-
-fn visible_conflicts(view: &View, caller: &Caller) -> impl Iterator<Item = Conflict> {
-    let visible = move |conflict: &Conflict| {
-        std::iter::once(&conflict.path).chain(&conflict.copy_path).all(|path| caller.may_list(view, path))
-    };
-    view.conflicts().into_iter().filter(visible)
 }
 
 fn spell(path: &[Name]) -> String {

@@ -45,6 +45,8 @@ pub struct Totals {
     pub timed_drafts: u64,
     /// Objects whose draft hides bytes that another site has given them.
     pub hiding: u64,
+    /// Grows with each command that may have opened, closed or moved a conflict.
+    pub conflict_changes: u64,
 }
 
 /// The sum of a hash of each thing shown, so a change costs one term however large the tree is.

@@ -73,6 +73,7 @@ impl Tree<'_> {
         self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
+        self.touched.conflicts |= noted(&was) || noted(&is);
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let doubted = |record: &Record| record.doubted(self.header.origin.site).next().is_some();
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
@@ -197,6 +198,7 @@ fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
         unstored_files: record.unstored().count() as u64,
         outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
         timed_drafts: 0,
+        conflict_changes: 0,
         hiding: u64::from(!record.hidden_bodies(id).is_empty()),
     }
 }
@@ -209,6 +211,8 @@ pub(crate) struct Touched {
     places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
     /// Directories that have left a name which they may have shared, by the key of that name.
     departed: BTreeMap<Vec<u8>, ObjectId>,
+    /// It may have changed the open conflicts.
+    conflicts: bool,
     /// Files that the log has changed, with the faces that they had.
     pub files: BTreeMap<ObjectId, Vec<Face>>,
 }
@@ -239,13 +243,16 @@ impl Touched {
         let change = self.places.entry(parent).or_default().entry(name).or_default();
         change.tenants_changed |= tenants_changed;
         change.contested |= contested;
+        self.conflicts |= contested;
         change.directories.extend(face.is_directory().then_some(face.seen.object));
     }
 
-    pub fn into_events(self, view: &View) -> Vec<Event> {
-        let mut events = self.events;
+    /// Also says whether the open conflicts may have changed.
+    pub fn into_events(self, view: &View) -> (Vec<Event>, bool) {
+        let (mut events, mut conflicts) = (self.events, self.conflicts);
         for (parent, names) in self.places {
             let Some(dir) = view.directory_of(parent) else { continue };
+            conflicts |= dir.is_merged();
             for (name, change) in names {
                 let key = view.key(&name);
                 let tenants = if change.contested || dir.is_merged() {
@@ -272,6 +279,6 @@ impl Touched {
         }
         let mut seen = HashSet::new();
         events.retain(|event| seen.insert(event.clone()));
-        events
+        (events, conflicts)
     }
 }

@@ -22,6 +22,8 @@ impl World {
         let drafts = if started { self.view(index).drafts() } else { Vec::new() };
         let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
         let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
+        let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
+        let conflicts = started.then(|| counted(self.view(index)));
 
         let Executed { reply, changes, events, log_grew } =
             execute(&Metered::new(self.rows(index)), now, &command);
@@ -44,6 +46,14 @@ impl World {
         self.sites[index].disk.rows.apply(changes);
         if idle && events.is_empty() {
             return Ok(reply);
+        }
+        if let Some((changes, counts)) = conflicts {
+            let now = counted(self.view(index));
+            ensure!(
+                now.0 > changes || now.1 == counts,
+                Promise::Records,
+                "the conflicts changed unannounced"
+            );
         }
         let after = Tree::read(&self.view(index))?;
         self.sites[index].disk.past.show(&after);

@@ -158,7 +158,7 @@ impl View<'_> {
         Ok(self.thing_in(&dir, face))
     }
 
-    fn thing_in(&self, dir: &Directory, face: Face) -> Thing {
+    pub(super) fn thing_in(&self, dir: &Directory, face: Face) -> Thing {
         let key = self.key(&face.place.name);
         if self.tenants(&dir.members, &key).len() == 1 {
             return Thing::alone(face);

@@ -1,0 +1,113 @@
+//! The search for open conflicts: clashes of names, which are derived, and the notes on objects.
+
+use std::collections::{HashMap, HashSet};
+
+use hawser_model::{Name, ObjectId, Place};
+
+use super::{ConflictKind, Directory, Thing, View};
+use crate::face::Face;
+use crate::object::{NoteKind, Stamp};
+use crate::storage::{Key, Table};
+use crate::{At, Ino};
+
+/// A conflict, without the paths that would take most of the time to find.
+pub(super) struct Finding {
+    /// Where the thing concerned is shown.
+    pub at: At,
+    pub ino: Ino,
+    /// The name that it is a copy of, if that is the conflict.
+    pub original: Option<Name>,
+    pub kind: ConflictKind,
+    /// Where a skipped move wanted to put it.
+    pub wanted: Option<Place>,
+    pub by: Stamp,
+}
+
+struct Search<'v> {
+    view: &'v View<'v>,
+    /// Conflicts come in crowds, and finding a directory can take a walk from the root.
+    directories: HashMap<ObjectId, Directory>,
+    found: Vec<Finding>,
+}
+
+impl View<'_> {
+    pub(super) fn findings(&self) -> Vec<Finding> {
+        let mut search = Search { view: self, directories: HashMap::new(), found: Vec::new() };
+        search.clashes();
+        for (id, _) in self.scan_after(Table::Noted, None) {
+            self.record(id).faces(id).into_iter().filter(Face::is_noted).for_each(|face| search.notes(face));
+        }
+        // Merged members have the same history, and are one conflict.
+        let identity =
+            |finding: &Finding| (finding.ino, finding.original.clone(), finding.kind, finding.by.site);
+        search.found.sort_by_cached_key(|finding| (identity(finding), finding.by.seconds, finding.by.uid));
+        search.found.dedup_by_key(|finding| identity(finding));
+        search.found
+    }
+}
+
+impl Search<'_> {
+    fn directory(&mut self, id: ObjectId) -> Directory {
+        let find = || self.view.directory_of(id).expect("a directory with names in it is shown");
+        self.directories.entry(id).or_insert_with(find).clone()
+    }
+
+    fn clashes(&mut self) {
+        let view = self.view;
+        let split = |(key, _): (Vec<u8>, Vec<u8>)| {
+            let (parent, name) = Key::split_object(&key);
+            (parent, name.to_vec())
+        };
+        let mut places: Vec<_> = view.rows.scan(Table::Contested, &[], &[]).map(split).collect();
+        let mut visited = HashSet::new();
+        while let Some((parent, key)) = places.pop() {
+            let dir = self.directory(parent);
+            if !visited.insert((dir.ino, key.clone())) {
+                continue;
+            }
+            let things = view.things(&dir, &key);
+            things[1..].iter().for_each(|copy| self.copy(&dir, copy, &things[0].name, copy.leader().label()));
+            // Names from different members of a merged directory are in different rows, so no index has them.
+            for merged in things.iter().filter(|thing| thing.is_directory()).map(Thing::as_directory) {
+                for member in &merged.members[1..] {
+                    let prefix = Key::of(*member);
+                    let names = view.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).map(split);
+                    places.extend(names.filter(|(_, name)| view.tenants(&merged.members, name).len() > 1));
+                    self.directories.insert(*member, merged.clone());
+                }
+            }
+        }
+    }
+
+    fn notes(&mut self, face: Face) {
+        let dir = self.directory(face.place.parent);
+        let thing = self.view.thing_in(&dir, face.clone());
+        if let Some(original) = &face.pinned_from {
+            self.copy(&dir, &thing, original, face.author);
+        }
+        let kept = face.removed_by.map(|by| finding(&dir, &thing, ConflictKind::DirectoryKept, by));
+        self.found.extend(kept);
+        for note in face.notes {
+            let (kind, wanted) = match note.kind {
+                NoteKind::DeleteMetEdit => (ConflictKind::EditDelete, None),
+                NoteKind::DeleteMetMove => (ConflictKind::MoveDelete, None),
+                NoteKind::DeleteMetContents => (ConflictKind::DirectoryKept, None),
+                NoteKind::Lost => (ConflictKind::LostSave, None),
+                NoteKind::MoveMetMove(place) => (ConflictKind::MoveMove, Some(place)),
+                NoteKind::MoveMetCycle(place) => (ConflictKind::MoveCycle, Some(place)),
+            };
+            self.found.push(Finding { wanted, ..finding(&dir, &thing, kind, note.by) });
+        }
+    }
+
+    fn copy(&mut self, dir: &Directory, copy: &Thing, original: &Name, by: Stamp) {
+        let forked = self.view.object(copy.leader().seen.object).is_some_and(|object| object.has_forked());
+        let kind = if forked { ConflictKind::EditEdit } else { ConflictKind::SameName };
+        self.found.push(Finding { original: Some(original.clone()), ..finding(dir, copy, kind, by) });
+    }
+}
+
+fn finding(dir: &Directory, thing: &Thing, kind: ConflictKind, by: Stamp) -> Finding {
+    let at = At { dir: dir.ino, name: thing.name.clone() };
+    Finding { at, ino: thing.ino(), original: None, kind, wanted: None, by }
+}
