@@ -1,6 +1,7 @@
 //! Hawser's benchmarks. Each starts a real fleet in the lab, drives it only through its mounts and
 //! its command line, counts bytes outside it, and checks every answer.
 
+mod blobs;
 mod catch_up;
 mod failover;
 mod files;
@@ -10,6 +11,7 @@ mod link;
 mod local;
 mod measure;
 mod replay;
+mod sequential;
 mod testbed;
 mod workload;
 
@@ -47,6 +49,10 @@ enum Benchmark {
     Failover(failover::Arguments),
     /// The log alone: two replicas on real stores trade a long separation's entries, with no link or content.
     Replay(replay::Arguments),
+    /// A large file written and read through a mount, against the bare disk, and the memory that takes.
+    Sequential(sequential::Arguments),
+    /// The content store alone, with millions of blobs: opening after a kill, lookups and reclaiming.
+    Blobs(blobs::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -74,6 +80,8 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Local(arguments) => local::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
+        Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
+        Benchmark::Blobs(arguments) => blobs::run(&arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

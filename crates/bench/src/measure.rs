@@ -55,13 +55,16 @@ pub fn stage<T>(name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
 
 /// The most memory that any of a site's nodes has had resident, in MB.
 pub fn peak_memory_mb(lab: &Lab, site: &str) -> Result<u64> {
-    let peak = |node: &String| -> Result<u64> {
-        let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?;
-        Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
-    };
+    let peak =
+        |node: &String| peak_memory_of(lab.pid(node).with_context(|| format!("{node} is not running"))?);
     lab.nodes(site).iter().map(peak).try_fold(0, |most, peak| Ok(peak?.max(most)))
+}
+
+/// The most memory that a process has had resident, in MB.
+pub fn peak_memory_of(pid: u32) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?;
+    Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
 }
 
 /// Runs `task` for all of `items` at the same time.
