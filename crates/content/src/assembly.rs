@@ -147,8 +147,10 @@ impl Assembly {
 
     /// Takes blobs that were sent unasked, children first, and keeps those that are of use.
     pub fn offer(&mut self, blobs: &[Blob]) -> Result<()> {
-        // From the top down, since only a parent shows that a blob is needed.
-        blobs.iter().rev().try_for_each(|blob| self.accept(blob))
+        // From the top down, since only a parent shows that a blob is needed. But chunks are stored in
+        // the order in which they will be read.
+        let lists = blobs.iter().rev().filter(|blob| blob.level > 0);
+        lists.chain(blobs.iter().filter(|blob| blob.level == 0)).try_for_each(|blob| self.accept(blob))
     }
 
     /// What to fetch next: at most `max_blobs`, stopping once they may come to `max_bytes`.
@@ -201,6 +203,7 @@ impl Assembly {
         if let State::Waiting { .. } = need.state {
             return Ok(());
         }
+        self.store.keep_pace()?;
         let node = blob.open()?;
         if need.size.is_some_and(|size| size != node.size())
             || need.level.is_some_and(|at| at != node.level())

@@ -119,11 +119,27 @@ thread_local! {
 impl Blob {
     /// Compresses `plain`, if that makes it smaller.
     pub(crate) fn seal(id: BlobId, level: u8, plain: &[u8]) -> Self {
-        let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)).ok();
-        match packed.filter(|packed| packed.len() < plain.len()) {
-            Some(packed) => Self { id, level, compressed: true, data: packed.into() },
-            None => Self { id, level, compressed: false, data: Bytes::copy_from_slice(plain) },
-        }
+        Self::compress(id, level, plain).unwrap_or_else(|| Self {
+            id,
+            level,
+            compressed: false,
+            data: Bytes::copy_from_slice(plain),
+        })
+    }
+
+    /// Like [`Self::seal`], without copying what does not compress.
+    pub(crate) fn seal_shared(id: BlobId, level: u8, plain: &Bytes) -> Self {
+        Self::compress(id, level, plain).unwrap_or_else(|| Self {
+            id,
+            level,
+            compressed: false,
+            data: plain.clone(),
+        })
+    }
+
+    fn compress(id: BlobId, level: u8, plain: &[u8]) -> Option<Self> {
+        let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)).ok()?;
+        (packed.len() < plain.len()).then(|| Self { id, level, compressed: true, data: packed.into() })
     }
 
     /// The bytes that it takes on a disk or a wire, headers aside.

@@ -36,6 +36,11 @@ impl Index {
         self.blobs.get(id.0)?.map(|value| decode(&value)).transpose()
     }
 
+    /// At least the number of entries.
+    pub fn rough_len(&self) -> usize {
+        self.blobs.approximate_len()
+    }
+
     pub fn checkpoint(&self) -> fjall::Result<Position> {
         self.blobs.get(CHECKPOINT_KEY)?.map_or(Ok(Position::default()), |value| decode(&value))
     }

@@ -17,13 +17,16 @@
 mod assembly;
 mod ballast;
 mod blob;
+mod bulk;
 mod cut;
 mod delta;
 mod edit;
 mod error;
+mod flush;
 mod hint;
 mod index;
 mod list;
+mod marks;
 mod packs;
 mod pin;
 mod read;
@@ -37,6 +40,7 @@ mod writer;
 
 pub use assembly::Assembly;
 pub use blob::{Blob, BlobId, MAX_BLOB_BYTES, Nameless};
+pub use bulk::{Chunks, Cutter};
 pub use delta::Delta;
 pub use edit::Patch;
 pub use error::{Error, Result};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,15 +30,33 @@ struct Tail {
     /// Made at the first append. A restart begins a new pack, so nothing follows a torn record.
     file: Option<Arc<File>>,
     end: Position,
-    unflushed_bytes: u64,
+    /// Packs that have been closed since the last flush.
+    unflushed: Vec<Arc<File>>,
+    /// A pack has been made since the last flush, so the directory needs one too.
+    has_new_pack: bool,
+    unindexed_bytes: u64,
     /// After a failed flush the kernel may have dropped pages and will not say so twice.
     failed: bool,
 }
 
-/// What a flush made durable.
-pub struct Flushed {
+/// How much has been appended and is not yet in the index.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    pub bytes: u64,
+    pub blobs: usize,
+}
+
+impl Backlog {
+    pub fn reaches(self, limit: Self) -> bool {
+        self.bytes >= limit.bytes || self.blobs >= limit.blobs
+    }
+}
+
+/// All that the index lacks of what lies before a position.
+pub struct Unindexed {
     pub through: Position,
-    pub unindexed: Vec<(BlobId, Location)>,
+    pub entries: Vec<(BlobId, Location)>,
+    bytes: u64,
 }
 
 impl Packs {
@@ -57,7 +75,14 @@ impl Packs {
             pack_bytes,
             existing: RwLock::new(existing),
             open: Cache::new(MAX_OPEN_FILES),
-            tail: Mutex::new(Tail { file: None, end, unflushed_bytes: 0, failed: false }),
+            tail: Mutex::new(Tail {
+                file: None,
+                end,
+                unflushed: Vec::new(),
+                has_new_pack: false,
+                unindexed_bytes: 0,
+                failed: false,
+            }),
             recent: RwLock::default(),
         })
     }
@@ -66,47 +91,71 @@ impl Packs {
         self.dir.join(format!("{:010}.pack", pack.0))
     }
 
-    /// Appends `blob`, and returns how many bytes now await a flush.
-    pub fn append(&self, blob: &Blob) -> io::Result<u64> {
+    /// Appends a few blobs, side by side. It never waits for a flush.
+    pub fn append(&self, blobs: &[Blob]) -> io::Result<Backlog> {
         let mut tail = self.tail.lock();
         tail.check()?;
-        if tail.end.offset + record::length(blob) > self.pack_bytes {
-            tail.close()?;
+        if tail.end.offset + blobs.iter().map(record::length).sum::<u32>() > self.pack_bytes {
+            tail.close();
         }
         let file = match &tail.file {
             Some(file) => Arc::clone(file),
             None => {
                 let file = File::create(self.path(tail.end.pack))?;
-                File::open(&self.dir)?.sync_all()?;
+                tail.has_new_pack = true;
                 self.existing.write().insert(tail.end.pack);
                 Arc::clone(tail.file.insert(Arc::new(file)))
             }
         };
+        let mut end = tail.end;
+        let place = |blob| {
+            let location = Location::of(blob, end);
+            end.offset += location.bytes;
+            (location, record::header(blob, location.at))
+        };
+        let records: Vec<_> = blobs.iter().map(place).collect();
+        let parts = records.iter().zip(blobs).flat_map(|((_, header), blob)| [&header[..], &blob.data]);
         // If this fails half-way, the next record overwrites what it left.
-        file.write_all_at(&record::encode(blob, tail.end), tail.end.offset.into())?;
-        let location = Location::of(blob, tail.end);
-        self.recent.write().insert(blob.id, location);
-        tail.end.offset += location.bytes;
-        tail.unflushed_bytes += u64::from(location.bytes);
-        Ok(tail.unflushed_bytes)
+        write_all_at(&file, &mut Vec::from_iter(parts.map(IoSlice::new)), tail.end.offset.into())?;
+        let mut recent = self.recent.write();
+        recent.extend(blobs.iter().zip(&records).map(|(blob, (location, _))| (blob.id, *location)));
+        tail.unindexed_bytes += u64::from(end.offset - tail.end.offset);
+        tail.end = end;
+        Ok(Backlog { bytes: tail.unindexed_bytes, blobs: recent.len() })
     }
 
     pub fn end(&self) -> Position {
         self.tail.lock().end
     }
 
-    /// Makes all that has been appended durable, without holding up further appends.
-    pub fn flush(&self) -> io::Result<Flushed> {
+    pub fn backlog(&self) -> Backlog {
+        let bytes = self.tail.lock().unindexed_bytes;
+        Backlog { bytes, blobs: self.recent.read().len() }
+    }
+
+    /// Makes all that has been appended durable, without holding up further appends, and returns how
+    /// far that is. One thread at a time may call it.
+    pub fn flush(&self) -> io::Result<Position> {
+        // Opened first: running out of descriptors is no failed flush.
+        let mut dir = None;
         let mut tail = self.tail.lock();
         tail.check()?;
-        tail.unflushed_bytes = 0;
-        let unindexed = self.recent.read().iter().map(|(&id, &location)| (id, location)).collect();
-        let (file, through) = (tail.file.clone(), tail.end);
+        if tail.has_new_pack {
+            (dir, tail.has_new_pack) = (Some(File::open(&self.dir)?), false);
+        }
+        let files: Vec<_> =
+            std::mem::take(&mut tail.unflushed).into_iter().chain(tail.file.clone()).collect();
+        let through = tail.end;
         drop(tail);
-        let result = file.map_or(Ok(()), |file| file.sync_data());
-        let mut tail = self.tail.lock();
-        tail.failed |= result.is_err();
-        result.and(tail.check()).map(|()| Flushed { through, unindexed })
+        let result = files.iter().try_for_each(|file| file.sync_data());
+        let result = result.and_then(|()| dir.map_or(Ok(()), |dir| dir.sync_all()));
+        result.inspect_err(|_| self.tail.lock().failed = true).map(|()| through)
+    }
+
+    pub fn unindexed(&self) -> Unindexed {
+        let tail = self.tail.lock();
+        let entries = self.recent.read().iter().map(|(&id, &location)| (id, location)).collect();
+        Unindexed { through: tail.end, entries, bytes: tail.unindexed_bytes }
     }
 
     /// Where `id` is, if it was appended too lately to be in the index.
@@ -114,8 +163,9 @@ impl Packs {
         self.recent.read().get(&id).copied()
     }
 
-    /// Notes that the index now has `entries`.
-    pub fn indexed(&self, entries: &[(BlobId, Location)]) {
+    /// Notes that the index now has them.
+    pub fn indexed(&self, Unindexed { entries, bytes, .. }: &Unindexed) {
+        self.tail.lock().unindexed_bytes -= bytes;
         let mut recent = self.recent.write();
         for (id, location) in entries {
             if recent.get(id) == Some(location) {
@@ -162,9 +212,11 @@ impl Packs {
     }
 
     /// Makes sure that nothing more is appended to `pack`.
-    pub fn close(&self, pack: PackId) -> io::Result<()> {
+    pub fn close(&self, pack: PackId) {
         let mut tail = self.tail.lock();
-        if tail.end.pack == pack { tail.close() } else { Ok(()) }
+        if tail.end.pack == pack {
+            tail.close();
+        }
     }
 
     /// Deletes a closed pack.
@@ -185,13 +237,21 @@ impl Tail {
         Ok(())
     }
 
-    fn close(&mut self) -> io::Result<()> {
+    fn close(&mut self) {
         if let Some(file) = self.file.take() {
-            file.sync_data().inspect_err(|_| self.failed = true)?;
+            self.unflushed.push(file);
             self.end = Position { pack: PackId(self.end.pack.0 + 1), offset: 0 };
         }
-        Ok(())
     }
+}
+
+fn write_all_at(file: &File, mut parts: &mut [IoSlice], mut offset: u64) -> io::Result<()> {
+    while !parts.is_empty() {
+        let count = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, parts, offset))?;
+        IoSlice::advance_slices(&mut parts, count);
+        offset += count as u64;
+    }
+    Ok(())
 }
 
 /// A missing or short file, or a bad sector: another copy of the blob is the cure for each.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::BlobId;
+use crate::marks::Marks;
 
 /// Keeps a blob, and all that is under it, from being reclaimed until dropped. Lives in memory only.
 #[must_use = "what is not pinned may be reclaimed"]
@@ -19,26 +20,23 @@ pub struct Pin {
 #[derive(Default)]
 pub(crate) struct Pins {
     counts: HashMap<BlobId, usize>,
-    /// While reclaiming: what has been pinned, however briefly, and is not yet marked. It may have
-    /// entered the tree after the tree was read.
-    unmarked: Option<Vec<BlobId>>,
+    /// During a sweep, whatever is pinned is marked, however briefly: it may enter the tree after the
+    /// tree was read.
+    marks: Option<Arc<Marks>>,
 }
 
 impl Pins {
-    pub fn start_recording(&mut self) {
-        self.unmarked = Some(self.counts.keys().copied().collect());
-    }
-
-    pub fn take_recorded(&mut self) -> Vec<BlobId> {
-        self.unmarked.as_mut().map(std::mem::take).unwrap_or_default()
+    pub fn start_marking(&mut self, marks: &Arc<Marks>) {
+        self.counts.keys().for_each(|&id| marks.mark(id));
+        self.marks = Some(marks.clone());
     }
 
     pub fn contains(&self, id: BlobId) -> bool {
         self.counts.contains_key(&id)
     }
 
-    pub fn stop_recording(&mut self) {
-        self.unmarked = None;
+    pub fn stop_marking(&mut self) {
+        self.marks = None;
     }
 }
 
@@ -46,8 +44,8 @@ impl Pin {
     pub(crate) fn new(pins: &Arc<Mutex<Pins>>, id: BlobId) -> Self {
         let mut table = pins.lock();
         *table.counts.entry(id).or_default() += 1;
-        if let Some(unmarked) = &mut table.unmarked {
-            unmarked.push(id);
+        if let Some(marks) = &table.marks {
+            marks.mark(id);
         }
         Self { id, pins: Arc::clone(pins) }
     }

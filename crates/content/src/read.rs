@@ -43,8 +43,12 @@ impl Store {
 
     /// Up to `length` bytes from `offset`.
     pub fn read(&self, content: Content, offset: u64, length: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; content.size.saturating_sub(offset).min(length as u64) as usize];
-        self.read_at(content, offset, &mut bytes)?;
+        let length = content.size.saturating_sub(offset).min(length as u64) as usize;
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let more = self.bytes_from(content, offset + bytes.len() as u64)?;
+            bytes.extend_from_slice(&more[..more.len().min(length - bytes.len())]);
+        }
         Ok(bytes)
     }
 

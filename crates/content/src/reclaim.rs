@@ -1,18 +1,25 @@
 //! Giving back the space of what no file needs any more, while the store is in use.
 //!
-//! *Mark* all that is under the caller's roots or under a pin. *Sweep* the rest out of the index,
-//! parents before children, so that a list never outlives a child. *Compact* the packs with the
-//! most waste by copying what is left of them. Reference counts would avoid the marking, but would
-//! have to be right across two databases and every crash; this starts afresh each time.
+//! *Mark* the caller's roots and all that is pinned. Then *sweep* the index one level at a time, from
+//! the highest lists down to the chunks: a list that is marked marks its children, and whatever is not
+//! marked goes. So a list never outlives a child, and a pin that comes in the middle needs only its own
+//! mark: if its level has been swept and it is still there, its children are marked already.
+//! Last, *compact* the packs with the most waste by copying what is left of them.
+//!
+//! Reference counts would avoid the marking, but would have to be right across two databases and
+//! every crash; this starts afresh each time.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 
 use hawser_model::Content;
 
 use crate::blob::Node;
+use crate::marks::Marks;
 use crate::record::{self, Location, PackId, Position};
-use crate::{BlobId, Error, Result, Store, list};
+use crate::store::Shared;
+use crate::{BlobId, Error, Result, Store};
 
 /// How much of the index is handled at a time, and so how long a pin can be kept waiting.
 const PAGE_ENTRIES: usize = 1024;
@@ -49,49 +56,70 @@ impl Waste {
     }
 }
 
-/// What must stay.
-struct Marks<'a> {
+/// A sweep under way.
+struct Sweep<'a> {
     store: &'a Store,
-    /// By a prefix of the name, to save memory. Confusing two chunks only keeps one for longer.
-    chunks: HashSet<u64>,
-    lists: HashSet<BlobId>,
+    marks: &'a Marks,
+    /// Of the index. One that is made again has the blobs that were removed, so the sweep then fails.
+    generation: u64,
+    /// What was written after this is pinned, or is left to the next sweep.
+    end: Position,
+    removed: u64,
+    live_bytes: HashMap<PackId, u64>,
 }
 
-impl Marks<'_> {
-    fn mark(&mut self, root: BlobId) -> Result<()> {
-        match self.store.locate(root)? {
-            Some(Location { level: 1.., .. }) => self.mark_list(root),
-            // If it is absent, it may be about to be put. Its children will then be pinned too.
-            _ => {
-                self.chunks.insert(root.prefix());
-                Ok(())
+impl Sweep<'_> {
+    /// Sweeps the blobs of one level, and returns the next lower level that has any.
+    fn level(&mut self, level: u8) -> Result<Option<u8>> {
+        let (store, mut after, mut below) = (self.store, None, None);
+        loop {
+            let mut page = store.0.index.read(&store.0.packs, |index| index.page(after, PAGE_ENTRIES))?;
+            let Some(&(last, _)) = page.last() else { return Ok(below) };
+            after = Some(last);
+            below = page.iter().map(|(_, at)| at.level).filter(|&other| other < level).max().max(below);
+            page.retain(|(_, at)| at.level == level);
+            for (id, location) in self.remove_unmarked(page, level)? {
+                if location.at < self.end {
+                    *self.live_bytes.entry(location.at.pack).or_default() += u64::from(location.bytes);
+                }
+                if level > 0 {
+                    self.mark_children(id)?;
+                }
             }
         }
     }
 
-    fn mark_list(&mut self, id: BlobId) -> Result<()> {
-        if list::zeros(id).is_some() || !self.lists.insert(id) {
-            return Ok(());
+    /// Returns the rest. Whoever pins one of them finds it either gone or safe.
+    fn remove_unmarked(
+        &mut self,
+        page: Vec<(BlobId, Location)>,
+        level: u8,
+    ) -> Result<Vec<(BlobId, Location)>> {
+        let is_marked = |&(id, _): &(BlobId, Location)| self.marks.keeps(id, level);
+        let (mut kept, mut dead): (Vec<_>, Vec<_>) = page.into_iter().partition(is_marked);
+        if !dead.is_empty() {
+            let shared = &self.store.0;
+            let _no_new_pins = shared.pins.lock();
+            kept.extend(dead.extract_if(.., |entry| is_marked(entry)));
+            shared.index.as_of(self.generation, |index| index.remove(dead.iter().map(|&(id, _)| id)))?;
+            let mut damaged = shared.damaged.lock();
+            dead.iter().for_each(|(id, _)| _ = damaged.remove(id));
+            self.removed += dead.len() as u64;
         }
-        let list = match self.store.load(id) {
-            Ok(Node::List(list)) => list,
+        Ok(kept)
+    }
+
+    fn mark_children(&self, id: BlobId) -> Result<()> {
+        match self.store.load(id) {
+            Ok(Node::List(list)) if list.level() == 1 => {
+                list.children().iter().for_each(|child| self.marks.mark_chunk(child.id));
+            }
+            Ok(Node::List(list)) => list.children().iter().for_each(|child| self.marks.mark(child.id)),
             // What was under it cannot be read through it any more. A repair brings both back.
-            Ok(Node::Chunk(_)) | Err(Error::Missing(_) | Error::Damaged(_)) => return Ok(()),
+            Ok(Node::Chunk(_)) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
             Err(error) => return Err(error),
-        };
-        if list.level() == 1 {
-            self.chunks.extend(list.children().iter().map(|child| child.id.prefix()));
-            return Ok(());
         }
-        list.children().iter().try_for_each(|child| self.mark_list(child.id))
-    }
-
-    fn mark_all(&mut self, ids: Vec<BlobId>) -> Result<()> {
-        ids.into_iter().try_for_each(|id| self.mark(id))
-    }
-
-    fn keeps(&self, id: BlobId) -> bool {
-        self.chunks.contains(&id.prefix()) || self.lists.contains(&id)
+        Ok(())
     }
 }
 
@@ -100,7 +128,7 @@ impl Store {
     ///
     /// Their space comes back only through [`Self::compact`].
     ///
-    /// `roots` must look at the tree only once it is called: from then on, pins are being recorded,
+    /// `roots` must look at the tree only once it is called: from then on, pins are being marked,
     /// so whatever enters the tree later is safe too.
     pub fn sweep(
         &self,
@@ -108,92 +136,48 @@ impl Store {
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
     ) -> Result<Waste> {
         let _alone = self.0.reclaiming.lock();
-        self.0.pins.lock().start_recording();
-        let swept = self.mark_and_sweep(roots);
-        self.0.pins.lock().stop_recording();
-        let (blobs, live_bytes) = swept?;
+        let Shared { index, packs, pins, .. } = &*self.0;
+        let marks = Arc::new(Marks::new(index.read(packs, |index| Ok(index.rough_len()))?));
+        pins.lock().start_marking(&marks);
+        let swept = self.mark_and_sweep(&marks, roots);
+        pins.lock().stop_marking();
+        let Sweep { removed, live_bytes, end, .. } = swept?;
+
         let least_waste_percent = if effort == Effort::Routine { 50 } else { 1 };
-        let mut packs = Vec::new();
-        for pack in self.0.packs.list() {
-            let (length, live_bytes) =
-                (self.0.packs.length(pack)?, live_bytes.get(&pack).copied().unwrap_or(0));
-            let dead_bytes = length.saturating_sub(live_bytes);
-            if length > 0 && dead_bytes * 100 >= length * least_waste_percent {
-                packs.push(Wasteful { pack, live_bytes, dead_bytes });
+        let mut waste = Waste { blobs: removed, packs: Vec::new() };
+        for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack) {
+            let length = packs.length(pack)?;
+            let swept_bytes = if pack == end.pack { end.offset.into() } else { length };
+            let dead_bytes = swept_bytes.saturating_sub(live_bytes.get(&pack).copied().unwrap_or(0));
+            if dead_bytes > 0 && dead_bytes * 100 >= length * least_waste_percent {
+                waste.packs.push(Wasteful {
+                    pack,
+                    live_bytes: length.saturating_sub(dead_bytes),
+                    dead_bytes,
+                });
             }
         }
         // The emptiest give the most for the least copying, and make the room that the others need.
-        packs.sort_by_key(|pack| std::cmp::Reverse(pack.live_bytes));
-        Ok(Waste { blobs, packs })
+        waste.packs.sort_by_key(|pack| std::cmp::Reverse(pack.live_bytes));
+        Ok(waste)
     }
 
-    /// Returns how many blobs went, and the bytes that each pack still holds.
-    fn mark_and_sweep(
-        &self,
+    fn mark_and_sweep<'a>(
+        &'a self,
+        marks: &'a Marks,
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
-    ) -> Result<(u64, HashMap<PackId, u64>)> {
+    ) -> Result<Sweep<'a>> {
+        let end = self.0.packs.end();
         self.sync_index()?;
         let generation = self.0.index.generation();
-        let mut marks = Marks { store: self, chunks: HashSet::new(), lists: HashSet::new() };
-        let mut marked = Ok(());
-        roots(&mut |content| {
-            if marked.is_ok() {
-                marked = marks.mark(content.into());
-            }
-        })?;
-        marked?;
-
-        let mut lists = Vec::new();
-        self.for_each_page(|page| {
-            lists.extend(page.iter().filter(|(id, at)| at.level > 0 && !marks.keeps(*id)));
-            Ok(())
-        })?;
-        lists.sort_by_key(|(_, at): &(BlobId, Location)| std::cmp::Reverse(at.level));
-        let mut removed = 0;
-        for page in lists.chunks(PAGE_ENTRIES) {
-            removed += self.remove_unmarked(page, &mut marks, generation)?;
+        roots(&mut |content| marks.mark(content.into()))?;
+        let mut sweep = Sweep { store: self, marks, generation, end, removed: 0, live_bytes: HashMap::new() };
+        // No list is that high, so the first pass only finds the highest.
+        let mut next = Some(u8::MAX);
+        while let Some(level) = next {
+            next = sweep.level(level)?;
         }
-        let mut live_bytes = HashMap::new();
-        self.for_each_page(|page| {
-            let chunks: Vec<_> = page.iter().filter(|(_, at)| at.level == 0).copied().collect();
-            removed += self.remove_unmarked(&chunks, &mut marks, generation)?;
-            for (_, location) in page.iter().filter(|(id, _)| marks.keeps(*id)) {
-                *live_bytes.entry(location.at.pack).or_default() += u64::from(location.bytes);
-            }
-            Ok(())
-        })?;
-        Ok((removed, live_bytes))
-    }
-
-    fn for_each_page(&self, mut visit: impl FnMut(&[(BlobId, Location)]) -> Result<()>) -> Result<()> {
-        let mut after = None;
-        loop {
-            let page = self.0.index.read(&self.0.packs, |index| index.page(after, PAGE_ENTRIES))?;
-            let Some(&(last, _)) = page.last() else { return Ok(()) };
-            visit(&page)?;
-            after = Some(last);
-        }
-    }
-
-    /// Removes the unmarked among `entries`. Whoever pins one finds it either gone or safe.
-    fn remove_unmarked(
-        &self,
-        entries: &[(BlobId, Location)],
-        marks: &mut Marks,
-        generation: u64,
-    ) -> Result<u64> {
-        // Most of the marking is done before the lock is taken for good.
-        let pinned = self.0.pins.lock().take_recorded();
-        marks.mark_all(pinned)?;
-        let mut pins = self.0.pins.lock();
-        marks.mark_all(pins.take_recorded())?;
-        let dead: Vec<BlobId> = entries.iter().map(|&(id, _)| id).filter(|&id| !marks.keeps(id)).collect();
-        self.0.index.as_of(generation, |index| index.remove(dead.iter().copied()))?;
-        let mut damaged = self.0.damaged.lock();
-        for id in &dead {
-            damaged.remove(id);
-        }
-        Ok(dead.len() as u64)
+        Ok(sweep)
     }
 
     /// Rewrites the emptiest pack of `waste`, and returns the bytes that this freed. `None` once there is
@@ -207,12 +191,14 @@ impl Store {
             waste.packs.clear();
             return Ok(None);
         };
-        packs.close(pack)?;
+        packs.close(pack);
+        // Before the scan flushes it through another descriptor, which might not hear of a failure.
+        self.sync()?;
         let (length, mut copied) = (packs.length(pack)?, 0);
         for (location, blob) in packs.scan(Position { pack, offset: 0 })? {
             if self.locate(blob.id)? == Some(location) {
-                packs.append(&blob)?;
                 copied += u64::from(record::length(&blob));
+                packs.append(&[blob])?;
             }
         }
         self.sync_index()?;

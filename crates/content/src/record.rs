@@ -47,15 +47,16 @@ pub fn length(blob: &Blob) -> u32 {
     (HEADER_BYTES + blob.len()) as u32
 }
 
-pub fn encode(blob: &Blob, at: Position) -> Vec<u8> {
-    let mut record = Vec::with_capacity(length(blob) as usize);
-    record.extend(START);
-    record.extend([blob.level, blob.compressed.into()]);
-    record.extend((blob.len() as u32).to_le_bytes());
-    record.extend(blob.id.0);
-    record.extend(checksum(at, &record, &blob.data));
-    record.extend_from_slice(&blob.data);
-    record
+/// What comes before the blob's data, in a record written at `at`.
+pub fn header(blob: &Blob, at: Position) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..4].copy_from_slice(&START);
+    (header[4], header[5]) = (blob.level, blob.compressed.into());
+    header[6..10].copy_from_slice(&(blob.len() as u32).to_le_bytes());
+    header[10..CHECKED_BYTES].copy_from_slice(&blob.id.0);
+    let sum = checksum(at, &header[..CHECKED_BYTES], &blob.data);
+    header[CHECKED_BYTES..].copy_from_slice(&sum);
+    header
 }
 
 /// The blob at the start of `bytes`, if a sound record written at `at` is there.

@@ -21,6 +21,8 @@ impl Scrub {
     pub fn step(&mut self, store: &Store, bytes: u64) -> Result<bool> {
         /// What a seek is worth, so that many small blobs do not take all of the disk's time.
         const LEAST_BYTES: u64 = 16 << 10;
+        // On a full disk the newest blobs stay out of the index, and are left for another time.
+        drop(store.sync_index());
         let mut checked = 0;
         while checked < bytes {
             let page = store.0.index.read(&store.0.packs, |index| index.page(self.after, PAGE_ENTRIES))?;

@@ -14,18 +14,13 @@ use quick_cache::sync::Cache;
 
 use crate::ballast::Ballast;
 use crate::blob::Node;
+use crate::flush::Flusher;
 use crate::list::{self, Child};
 use crate::packs::Packs;
 use crate::pin::Pins;
 use crate::record::{self, Location, Position};
 use crate::recover::Mended;
 use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Space};
-
-/// A small save shares its flush with whatever else was written, so bulk writers flush this often.
-const MAX_UNFLUSHED_BYTES: u64 = 8 << 20;
-
-/// The index takes a failed write badly, so none is tried with less room than this.
-const MIN_BYTES_FOR_INDEX: u64 = 1 << 20;
 
 /// The most damaged blobs that are remembered for repair. The rest are found again when read.
 const MAX_KNOWN_DAMAGED: usize = 1 << 16;
@@ -47,7 +42,7 @@ impl Default for Options {
 
 /// One node's file bytes. Clones share everything.
 #[derive(Clone)]
-pub struct Store(pub(crate) Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>, pub(crate) Option<Arc<Flusher>>);
 
 pub(crate) struct Shared {
     pub packs: Packs,
@@ -56,19 +51,16 @@ pub(crate) struct Shared {
     pub damaged: Mutex<HashSet<BlobId>>,
     /// Held by the one thread that reclaims.
     pub reclaiming: Mutex<()>,
-    /// Held by the one thread that flushes.
-    progress: Mutex<Progress>,
+    /// How far the packs are durable. Held by the one thread that flushes.
+    pub durable: Mutex<Position>,
+    /// How far they are indexed. Held by the one thread that indexes, and taken before `durable`.
+    pub indexed: Mutex<Position>,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
     ballast: Ballast,
     written_bytes: AtomicU64,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
-}
-
-struct Progress {
-    durable: Position,
-    indexed: Position,
 }
 
 #[derive(Clone)]
@@ -100,8 +92,9 @@ impl Store {
         ballast.give_way(space.available_bytes)?;
         let (index, packs) = Mended::open(dir, space.pack_bytes())?;
         let expected_items = (options.cache_bytes >> 15) as usize;
-        Ok(Self(Arc::new(Shared {
-            progress: Mutex::new(Progress { durable: packs.end(), indexed: packs.end() }),
+        let shared = Arc::new(Shared {
+            durable: packs.end().into(),
+            indexed: packs.end().into(),
             packs,
             index,
             pins: Arc::default(),
@@ -112,7 +105,8 @@ impl Store {
             ballast,
             written_bytes: AtomicU64::new(0),
             dir: handle,
-        })))
+        });
+        Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into())))
     }
 
     /// Keeps `content` from being reclaimed. Pin first, then ask whether it is here.
@@ -202,8 +196,12 @@ impl Store {
 
     /// Checks and stores a blob from elsewhere, in place of any damaged copy.
     ///
-    /// A list is refused with [`Error::Missing`] until all its children are here.
+    /// A list is refused with [`Error::Missing`] until all its children are here. Only what is
+    /// [`Purpose::Incoming`] ever waits for a flush.
     pub fn put(&self, blob: &Blob, purpose: Purpose) -> Result<Pin> {
+        if purpose == Purpose::Incoming {
+            self.keep_pace()?;
+        }
         self.put_opened(blob, &blob.open()?, purpose)
     }
 
@@ -219,7 +217,7 @@ impl Store {
             }
         }
         if !self.has_sound_copy(blob.id)? {
-            self.append(blob, purpose)?;
+            self.append(std::slice::from_ref(blob), purpose)?;
         }
         Ok(pin)
     }
@@ -236,46 +234,18 @@ impl Store {
         }
     }
 
-    /// Stores a blob that the caller has checked and pinned.
-    pub(crate) fn append(&self, blob: &Blob, purpose: Purpose) -> Result<()> {
-        self.admit(record::length(blob).into(), purpose)?;
-        let unflushed_bytes = self.0.packs.append(blob)?;
-        self.0.written_bytes.fetch_add(blob.len() as u64, Ordering::Relaxed);
-        self.0.damaged.lock().remove(&blob.id);
-        if unflushed_bytes >= MAX_UNFLUSHED_BYTES { self.sync() } else { Ok(()) }
-    }
-
-    /// Makes everything that has been written durable. Callers that overlap share one flush.
-    pub fn sync(&self) -> Result<()> {
-        let wanted = self.0.packs.end();
-        let mut progress = self.0.progress.lock();
-        if progress.durable < wanted {
-            let result = self.flush(&mut progress);
-            // Failing to index is no reason to fail a save: the packs are the truth.
-            if progress.durable < wanted {
-                return result;
-            }
+    /// Stores a few blobs that the caller has checked and pinned.
+    pub(crate) fn append(&self, blobs: &[Blob], purpose: Purpose) -> Result<()> {
+        if blobs.is_empty() {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Like [`Self::sync`], but also fails unless everything has reached the index.
-    pub(crate) fn sync_index(&self) -> Result<()> {
-        let wanted = self.0.packs.end();
-        let mut progress = self.0.progress.lock();
-        if progress.indexed < wanted { self.flush(&mut progress) } else { Ok(()) }
-    }
-
-    fn flush(&self, progress: &mut Progress) -> Result<()> {
-        let Shared { packs, index, .. } = &*self.0;
-        let flushed = packs.flush()?;
-        progress.durable = flushed.through;
-        if self.space()?.available_bytes < MIN_BYTES_FOR_INDEX {
-            return Err(Error::Full);
-        }
-        index.write(packs, |index| index.insert(&flushed.unindexed, Some(flushed.through)))?;
-        packs.indexed(&flushed.unindexed);
-        progress.indexed = flushed.through;
+        let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
+        self.admit(bytes, purpose)?;
+        let backlog = self.0.packs.append(blobs)?;
+        self.1.iter().for_each(|flusher| flusher.notice(backlog));
+        self.0.written_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let mut damaged = self.0.damaged.lock();
+        blobs.iter().for_each(|blob| _ = damaged.remove(&blob.id));
         Ok(())
     }
 

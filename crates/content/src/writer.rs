@@ -66,6 +66,7 @@ impl Writer {
         for piece in bytes.chunks(MAX_CHUNK_BYTES) {
             self.buffer.extend_from_slice(piece);
             while self.buffer.len() >= MAX_CHUNK_BYTES {
+                self.store.keep_pace()?;
                 self.cut()?;
             }
         }
@@ -202,7 +203,7 @@ impl Writer {
         let id = BlobId::of(level, plain);
         let pin = self.store.pin_blob(id);
         if !self.store.has_sound_copy(id)? {
-            self.store.append(&Blob::seal(id, level, plain), self.purpose)?;
+            self.store.append(&[Blob::seal(id, level, plain)], self.purpose)?;
             if self.fresh.len() < MAX_FRESH {
                 self.fresh.push(id);
             }
@@ -210,7 +211,7 @@ impl Writer {
         self.push(level, Child { id, size }, pin)
     }
 
-    fn push(&mut self, level: u8, child: Child, pin: Pin) -> Result<()> {
+    pub(crate) fn push(&mut self, level: u8, child: Child, pin: Pin) -> Result<()> {
         if self.levels.len() <= level.into() {
             self.levels.resize_with(usize::from(level) + 1, Vec::new);
         }

@@ -66,7 +66,7 @@ impl FileSystem {
         let creating = Arc::new(RwLock::new(()));
         tasks.spawn(release_strays(site.clone(), files.clone(), creating.clone()));
         Self(Arc::new(Shared {
-            staging: StagingSpace::new(site.content().clone()),
+            staging: staging_space(&site),
             site,
             files,
             creating,
@@ -135,4 +135,17 @@ async fn follow_open_files(site: Site, files: OpenFiles) {
 
 pub(crate) fn now() -> Time {
     SystemTime::now().into()
+}
+
+fn staging_space(site: &Site) -> StagingSpace {
+    let (sender, runtime) = (site.clone(), tokio::runtime::Handle::current());
+    let send_ahead = move |piece: &_, fresh| {
+        let (sending, (done, wait)) = (sender.send_ahead(piece, fresh), tokio::sync::oneshot::channel());
+        runtime.spawn(async move {
+            sending.await;
+            done.send(())
+        });
+        let _ = wait.blocking_recv();
+    };
+    StagingSpace::new(site.content().clone(), Box::new(send_ahead))
 }

@@ -75,7 +75,7 @@ impl FileSystem {
             return Ok(Attempt::Done);
         }
         state.observe(site, &site.view());
-        let Some(unsaved) = &state.unsaved else {
+        let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
                 state.holders.clear();
                 let (uid, ino) = (state.item.attrs.uid, state.item.ino);
@@ -84,6 +84,7 @@ impl FileSystem {
             }
             return Ok(Attempt::Done);
         };
+        Arc::get_mut(&mut unsaved.stage).into_iter().for_each(Stage::settle);
         let stage = unsaved.stage.clone();
         let built_on = (!stage.replaces_all()).then(|| state.base());
         let _base_pin = built_on.map(|base| site.content().pin(base));

@@ -40,6 +40,8 @@ pub enum Service {
     Gateway,
     /// A writer's questions to the nodes that read under a lease.
     Lease,
+    /// Pieces of large files that are still being written.
+    Pieces,
 }
 
 /// A node, and where it listens.

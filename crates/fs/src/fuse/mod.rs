@@ -27,6 +27,8 @@ use crate::{Errno, FileSystem, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
 const MAX_THREADS: usize = 16;
+/// As much as the kernel reads ahead on a fast disk of its own.
+const READ_AHEAD_KIB: u32 = 8192;
 /// How long a node that is stopping waits for open files, whose releases may be on their way.
 const LAST_RELEASES: Duration = Duration::from_secs(1);
 
@@ -94,6 +96,9 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         cache.notifier.get_or_init(|| session.notifier());
         let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
+        if let Err(error) = read_far_ahead(&mountpoint) {
+            tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
+        }
         Ok(Mount { fs, mountpoint, session, unmounter, ended })
     });
     mounting.await.expect("mounting does not panic")
@@ -140,6 +145,14 @@ fn config(data_dir: &Path) -> Config {
         );
     }
     config
+}
+
+/// The kernel's 128 KiB keep one processor busy at most. Only root may ask for more.
+fn read_far_ahead(mountpoint: &Path) -> io::Result<()> {
+    // Asking the node could wait for a majority.
+    let root = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", root.stx_dev_major, root.stx_dev_minor);
+    fs::write(setting, READ_AHEAD_KIB.to_string())
 }
 
 fn may_allow_others() -> bool {

@@ -5,6 +5,7 @@
 
 mod extents;
 mod space;
+mod stream;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,12 +17,19 @@ use hawser_model::Content;
 use self::extents::{Extent, Extents};
 use self::space::Allowance;
 pub(crate) use self::space::StagingSpace;
+use self::stream::{Stored, Stream};
 
 /// A stage with more separate ranges than this must be saved before it takes another.
 const MAX_EXTENTS: usize = 1 << 18;
 
 /// Joining two stored pieces makes the chunks around the seam again, which takes at most about this.
 const SEAM_BYTES: u64 = 512 << 10;
+
+/// Where the seam is at a cut, only lists are made again.
+const SEQUEL_SEAM_BYTES: u64 = 16 << 10;
+
+/// What stays in memory of a long run: its bytes since the last cut, and the writes that they are in.
+const RUN_END_BYTES: usize = 2 << 20;
 
 /// One change to a file's bytes.
 #[derive(Clone, Debug)]
@@ -75,6 +83,7 @@ pub(crate) struct Stage {
     end: u64,
     /// The room that saving will need in order to join the pieces that are in the store.
     seam_bytes: u64,
+    stream: Stream,
     allowance: Allowance,
 }
 
@@ -83,7 +92,15 @@ impl Stage {
     pub fn new(space: &StagingSpace, first: &Edit) -> Self {
         let appending = matches!(first, Edit::Append(_));
         let extents = Extents::default();
-        Self { extents, appending, cut: None, end: 0, seam_bytes: 0, allowance: space.allowance() }
+        Self {
+            extents,
+            appending,
+            cut: None,
+            end: 0,
+            seam_bytes: 0,
+            stream: Stream::default(),
+            allowance: space.allowance(),
+        }
     }
 
     /// Whether `edit` can join this stage. If not, the stage must be saved first: an append has no
@@ -105,17 +122,19 @@ impl Stage {
             Edit::Write { offset, ref data } => self.write(offset, data)?,
             Edit::Append(ref data) => self.write(self.end, data)?,
             Edit::Zero(Range { start, end }) => {
+                self.settle();
                 self.extents.insert(start, Extent::Zeros(end - start));
                 self.end = self.end.max(end);
             }
             Edit::Grow(size) => self.end = self.end.max(size),
             Edit::Truncate(size) => {
+                self.settle();
                 self.extents.remove(size..u64::MAX);
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 (self.end, self.appending) = (size, false);
                 if size == 0 {
                     self.seam_bytes = 0;
-                    self.allowance.give_back();
+                    self.allowance.give_all_back();
                 }
             }
         }
@@ -131,9 +150,21 @@ impl Stage {
         let has_room = |stage: &Self| {
             stage.allowance.store().admit(stage.room_needed() + data.len() as u64, Purpose::Save)
         };
+        if !self.stream.continues_at(offset) {
+            self.settle();
+            self.stream.restart_at(offset);
+        }
+        while self.stream.has_finished_one() {
+            self.take_piece();
+        }
         let mut fits = has_room(self).is_ok() && self.allowance.take(data.len());
+        while !fits && self.stream.is_busy() {
+            self.take_piece();
+            fits = has_room(self).is_ok() && self.allowance.take(data.len());
+        }
         if !fits {
             // This frees memory, and once compressed it may all need less of the disk.
+            self.stream.restart_at(offset);
             tokio::task::block_in_place(|| self.move_to_store())?;
             has_room(self)?;
             fits = self.allowance.take(data.len());
@@ -141,7 +172,27 @@ impl Stage {
         let extent = if fits { Extent::Memory(data.clone()) } else { self.store([data])? };
         self.extents.insert(offset, extent);
         self.end = self.end.max(offset + data.len() as u64);
+        if fits {
+            self.stream.push(data.clone(), &self.allowance);
+        }
         Ok(())
+    }
+
+    /// Waits for the pieces that are being stored, and ends their run. A save that follows is spared
+    /// their work, and no piece can then cover up a later edit.
+    pub fn settle(&mut self) {
+        while self.stream.is_busy() {
+            self.take_piece();
+        }
+        self.stream.restart_at(self.end);
+    }
+
+    fn take_piece(&mut self) {
+        let Some(Stored { offset, saved, is_sequel, cost_bytes }) = self.stream.take() else { return };
+        let size = saved.content.size;
+        self.seam_bytes += size.min(if is_sequel { SEQUEL_SEAM_BYTES } else { SEAM_BYTES });
+        self.extents.insert(offset, Extent::Stored(Arc::new(saved), 0..size));
+        self.allowance.give_back(cost_bytes.saturating_sub(if is_sequel { 0 } else { RUN_END_BYTES }));
     }
 
     /// Stores each run of bytes that is in memory as if it were a file. Saving then copies from
@@ -155,7 +206,7 @@ impl Stage {
             let stored = self.store(run.iter().map(|(_, data)| data))?;
             self.extents.insert(run[0].0.start, stored);
         }
-        self.allowance.give_back();
+        self.allowance.give_all_back();
         Ok(())
     }
 

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use hawser_content::Store;
+use hawser_content::{Blob, Chunks, Result, Saved, Store};
 
 /// The most memory that all of a node's stages hold together.
 const NODE_BYTES: usize = 256 << 20;
 /// The most memory that one stage holds.
-const FILE_BYTES: usize = 16 << 20;
+const FILE_BYTES: usize = 48 << 20;
+/// How many pieces of a long run fit in that, and so can be stored at the same time.
+const PIECES_PER_FILE: usize = 12;
 /// Charged for each write beside its bytes, so that tiny writes cannot get round the limits.
 const WRITE_OVERHEAD_BYTES: usize = 128;
 
@@ -16,24 +18,45 @@ const WRITE_OVERHEAD_BYTES: usize = 128;
 #[derive(Clone)]
 pub(crate) struct StagingSpace(Arc<Shared>);
 
+/// Sends a piece and its new chunks to the other nodes, and returns when that is done or hopeless.
+type SendAhead = Box<dyn Fn(&Saved, Vec<Blob>) + Send + Sync>;
+
 struct Shared {
     store: Store,
+    send_ahead: SendAhead,
     file_bytes: usize,
     free_bytes: AtomicUsize,
 }
 
 impl StagingSpace {
-    pub fn new(store: Store) -> Self {
-        Self::with_limits(store, NODE_BYTES, FILE_BYTES)
+    pub fn new(store: Store, send_ahead: SendAhead) -> Self {
+        Self(Arc::new(Shared { store, send_ahead, file_bytes: FILE_BYTES, free_bytes: NODE_BYTES.into() }))
     }
 
+    #[cfg(test)]
     pub(super) fn with_limits(store: Store, node_bytes: usize, file_bytes: usize) -> Self {
-        Self(Arc::new(Shared { store, file_bytes, free_bytes: node_bytes.into() }))
+        Self(Arc::new(Shared {
+            store,
+            send_ahead: Box::new(|_, _| ()),
+            file_bytes,
+            free_bytes: node_bytes.into(),
+        }))
+    }
+
+    pub(super) fn store_piece(&self, chunks: &Chunks) -> Result<Saved> {
+        let (saved, fresh) = self.0.store.save_chunks(chunks)?;
+        (self.0.send_ahead)(&saved, fresh);
+        Ok(Saved { fresh: Vec::new(), ..saved })
     }
 
     pub(super) fn allowance(&self) -> Allowance {
         Allowance { space: self.0.clone(), taken_bytes: 0 }
     }
+}
+
+/// What a write of `len` bytes is charged.
+pub(super) fn cost_of(len: usize) -> usize {
+    len + WRITE_OVERHEAD_BYTES
 }
 
 /// One stage's share of the memory. Overwriting frees none, since a part of the old buffer may live on.
@@ -45,7 +68,7 @@ pub(super) struct Allowance {
 impl Allowance {
     /// Makes room for one write, if the limits allow it.
     pub fn take(&mut self, len: usize) -> bool {
-        let cost = len + WRITE_OVERHEAD_BYTES;
+        let cost = cost_of(len);
         let spend = |free: usize| free.checked_sub(cost);
         let granted = self.taken_bytes + cost <= self.space.file_bytes
             && self.space.free_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok();
@@ -59,8 +82,21 @@ impl Allowance {
         self.taken_bytes
     }
 
-    pub fn give_back(&mut self) {
-        self.space.free_bytes.fetch_add(std::mem::take(&mut self.taken_bytes), Ordering::Relaxed);
+    pub fn give_back(&mut self, bytes: usize) {
+        self.taken_bytes -= bytes;
+        self.space.free_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn give_all_back(&mut self) {
+        self.give_back(self.taken_bytes);
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        (self.space.file_bytes / PIECES_PER_FILE) as u64
+    }
+
+    pub fn space(&self) -> StagingSpace {
+        StagingSpace(self.space.clone())
     }
 
     pub fn store(&self) -> &Store {
@@ -70,6 +106,6 @@ impl Allowance {
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        self.give_back();
+        self.give_all_back();
     }
 }

@@ -4,6 +4,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
+const MIB: usize = 1 << 20;
+
 fn open(directory: &tempfile::TempDir, reserve_bytes: u64) -> Store {
     Store::open(directory.path(), Options { reserve_bytes: Some(reserve_bytes), ..Options::default() })
         .unwrap()
@@ -102,9 +104,64 @@ fn stages_share_the_memory_of_the_node_and_give_it_back() {
 fn a_write_that_the_disk_has_no_room_for_fails_and_spoils_nothing() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let first = Edit::Write { offset: 0, data: "kept".into() };
-    let mut stage = Stage::new(&StagingSpace::new(open(&directories[0], 0)), &first);
+    let mut stage = Stage::new(&StagingSpace::with_limits(open(&directories[0], 0), MIB, MIB), &first);
     stage.apply(&first).unwrap();
-    stage.allowance = StagingSpace::new(open(&directories[1], u64::MAX)).allowance();
+    stage.allowance = StagingSpace::with_limits(open(&directories[1], u64::MAX), MIB, MIB).allowance();
     assert!(matches!(stage.apply(&Edit::Write { offset: 2, data: vec![1; 600].into() }), Err(Error::Full)));
     assert_eq!(read(&stage, b"", 0..1000), b"kept");
+}
+
+#[test]
+fn long_runs_are_stored_as_they_come_and_make_the_same_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open(&directory, 0);
+    let space = StagingSpace::with_limits(store.clone(), 64 * MIB, 6 * MIB);
+    for seed in 0..12 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut stage, mut file, mut next) = (Stage::new(&space, &Edit::Grow(0)), Vec::new(), 0);
+        for _ in 0..150 {
+            let longest = [100, 5000, MIB / 8, MIB][rng.random_range(0..4)];
+            let mut data = vec![0; rng.random_range(1..longest)];
+            if rng.random_bool(0.8) {
+                rng.fill(&mut data[..]);
+            }
+            // Into what is being stored just now.
+            let near = next - rng.random_range(0..=next.min(MIB as u64));
+            let edit = match rng.random_range(0..60) {
+                0 => Edit::Truncate(near),
+                1 => Edit::Zero(near..near + 1000),
+                2 => Edit::Write { offset: near, data: data.into() },
+                _ => Edit::Write { offset: next, data: data.into() },
+            };
+            if let Edit::Write { .. } = edit {
+                next = edit.reach(0);
+            }
+            stage.apply(&edit).unwrap();
+            apply_plainly(&mut file, &edit);
+        }
+        assert!(stage.extents.within(0..u64::MAX).any(|(_, extent)| matches!(extent, Extent::Stored(..))));
+        assert!(read(&stage, b"", 0..u64::MAX) == file, "seed {seed}");
+        stage.settle();
+        assert_eq!(
+            stage.build(Content::EMPTY).unwrap().content,
+            store.save(&file).unwrap().content,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_file_that_is_written_from_start_to_end_is_stored_only_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open(&directory, 0);
+    let mut stage =
+        Stage::new(&StagingSpace::with_limits(store.clone(), 12 * MIB, 12 * MIB), &Edit::Truncate(0));
+    let mut bytes = vec![0; 40 * MIB];
+    ChaCha8Rng::seed_from_u64(1).fill(&mut bytes[..]);
+    stage.apply(&Edit::Truncate(0)).unwrap();
+    bytes.chunks(MIB / 8).for_each(|part| stage.apply(&Edit::Append(part.to_vec().into())).unwrap());
+    stage.settle();
+    let built = stage.build(Content::EMPTY).unwrap();
+    assert!(store.written_bytes() < 40 * MIB as u64 + 200_000, "{} bytes", store.written_bytes());
+    assert_eq!(built.content, store.save(&bytes).unwrap().content);
 }

@@ -4,6 +4,7 @@
 //! lacks from whichever neighbour has them. A save [asks](secure) its neighbours to do so, and a node
 //! that was not asked [finds out](fill) by itself.
 
+mod ahead;
 mod awaiting;
 mod fill;
 mod pull;
@@ -20,7 +21,7 @@ use hawser_content::{self as content, BlobId, Purpose, Store};
 use hawser_model::Content;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::broadcast;
+use tokio::sync::{Semaphore, broadcast};
 
 use crate::Site;
 use pull::{Goal, Trouble};
@@ -34,6 +35,11 @@ const MESSAGE_BYTES: usize = 4 << 20;
 
 /// Batches from [`Site::share`] that may wait. Older ones are dropped, and pulled when the file is whole.
 const QUEUED_SHARES: usize = 4096;
+
+/// A small file is read on the caller's thread, since going to another costs more than the read. But it
+/// may wait for the disk, so only this many threads do that at a time.
+const MAX_DIRECT_READS: usize = 2;
+const DIRECT_READ_BYTES: u64 = 256 << 10;
 
 /// Why bytes cannot be kept or read. An unreachable node is never the reason: then calls wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -63,6 +69,8 @@ pub(crate) struct Keeper {
     store: Store,
     awaiting_names: Mutex<awaiting::AwaitingNames>,
     room: room::Room,
+    windows: ahead::Windows,
+    direct_reads: Semaphore,
     /// How many pulls of each content are under way.
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
@@ -76,6 +84,8 @@ impl Keeper {
             store,
             awaiting_names: Mutex::default(),
             room: Default::default(),
+            windows: Default::default(),
+            direct_reads: Semaphore::new(MAX_DIRECT_READS),
             pulling: Mutex::default(),
             missed: Mutex::default(),
             shares: broadcast::Sender::new(QUEUED_SHARES),
@@ -91,6 +101,12 @@ impl Site {
 
     /// Reads up to `length` bytes, from a neighbour if this node lacks them or finds them damaged.
     pub async fn read(&self, content: Content, offset: u64, length: usize) -> Result<Bytes, BytesError> {
+        if content.size <= DIRECT_READ_BYTES
+            && let Ok(_direct) = self.0.keeper.direct_reads.try_acquire()
+            && let Ok(bytes) = self.content().read(content, offset, length)
+        {
+            return Ok(bytes.into());
+        }
         let mut mended = Vec::new();
         loop {
             let outcome = match self.with_store(move |store| store.read(content, offset, length)).await {

@@ -20,6 +20,8 @@ pub(super) enum Keep {
     Whole { contents: Vec<Content>, purpose: Purpose, offered: Vec<Blob> },
     /// Parts of files that are still coming from another site.
     Parts(Vec<Blob>),
+    /// A piece of a file that is still being written. It need not be durable yet.
+    Piece { content: Content, offered: Vec<Blob> },
 }
 
 /// Asks a node for what it has.
@@ -37,14 +39,18 @@ pub(super) enum Give {
 
 impl Site {
     pub(crate) fn serve_bytes(&self) {
-        let site = self.clone();
-        self.0.net.serve(Service::Site, move |from, request| site.clone().keep(from, request));
+        for service in [Service::Site, Service::Pieces] {
+            let site = self.clone();
+            self.0.net.serve(service, move |from, request| site.clone().keep(from, request));
+        }
         let site = self.clone();
         self.0.net.serve(Service::Content, move |_, request| site.clone().give(request));
     }
 
     async fn keep(self, from: NodeId, request: Bytes) -> Bytes {
-        let pins = match codec::decode(&request) {
+        let decoded = codec::decode(&request);
+        drop(request);
+        let pins = match decoded {
             Ok(Keep::Whole { contents, purpose, offered }) => {
                 let bytes = contents.iter().fold(0, |sum, content| content.size.saturating_add(sum));
                 let goals: Vec<_> =
@@ -63,6 +69,10 @@ impl Site {
                     blobs.iter().filter_map(|blob| store.put(blob, Purpose::Incoming).ok()).collect()
                 };
                 Ok(self.with_store(put).await)
+            }
+            // It may never be saved, so it leaves the last of the disk to what has been.
+            Ok(Keep::Piece { content, offered }) => {
+                self.pull(vec![Goal::Hold(content, Purpose::Incoming)], offered, Some(from)).await
             }
             Err(_) => return Bytes::new(),
         };

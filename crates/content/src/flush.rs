@@ -1,0 +1,97 @@
+//! Making what was appended durable, and then indexing it.
+//!
+//! A save waits only for the first. A thread does both whenever enough has gathered, so that no append
+//! waits for the disk, and a start after a crash has little to read again.
+
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::{self, JoinHandle};
+
+use crate::packs::Backlog;
+use crate::store::Shared;
+use crate::{Error, Result, Store};
+
+/// The thread sets to work at this. A small save shares its flush with whatever else was written.
+const DUE: Backlog = Backlog { bytes: 4 << 20, blobs: 4096 };
+
+/// Whoever writes in bulk waits at this.
+const MOST: Backlog = Backlog { bytes: 48 << 20, blobs: 1 << 16 };
+
+/// The index takes a failed write badly, so none is tried with less room than this.
+const MIN_BYTES_FOR_INDEX: u64 = 1 << 20;
+
+/// Dropping it waits for the thread, so that the store's files are closed with its last clone.
+pub struct Flusher {
+    wake: Option<SyncSender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Flusher {
+    pub fn start(shared: Arc<Shared>) -> Result<Self> {
+        let (store, (wake, woken)) = (Store(shared, None), sync_channel(1));
+        // A failure is no reason to stop: the next save meets it too, and the packs are the truth.
+        let work = move || {
+            for () in woken.iter().filter(|()| store.0.packs.backlog().reaches(DUE)) {
+                drop(store.sync_index());
+            }
+        };
+        let thread = thread::Builder::new().name("content-flush".into()).spawn(work)?;
+        Ok(Self { wake: Some(wake), thread: Some(thread) })
+    }
+
+    pub fn notice(&self, backlog: Backlog) {
+        if let Some(wake) = self.wake.as_ref().filter(|_| backlog.reaches(DUE)) {
+            let _ = wake.try_send(());
+        }
+    }
+}
+
+impl Drop for Flusher {
+    fn drop(&mut self) {
+        self.wake = None;
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Store {
+    /// Makes everything that has been written durable. Callers that overlap share one flush.
+    pub fn sync(&self) -> Result<()> {
+        let wanted = self.0.packs.end();
+        let mut durable = self.0.durable.lock();
+        if *durable < wanted {
+            *durable = self.0.packs.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::sync`], and puts it all in the index.
+    pub(crate) fn sync_index(&self) -> Result<()> {
+        let Shared { packs, index, indexed, .. } = &*self.0;
+        let wanted = packs.end();
+        let mut indexed = indexed.lock();
+        if *indexed >= wanted {
+            return Ok(());
+        }
+        let unindexed = packs.unindexed();
+        self.sync()?;
+        if self.space()?.available_bytes < MIN_BYTES_FOR_INDEX {
+            return Err(Error::Full);
+        }
+        index.write(packs, |index| index.insert(&unindexed.entries, Some(unindexed.through)))?;
+        packs.indexed(&unindexed);
+        *indexed = unindexed.through;
+        Ok(())
+    }
+
+    /// Holds back a writer that is faster than the disk.
+    pub(crate) fn keep_pace(&self) -> Result<()> {
+        if self.0.packs.backlog().reaches(MOST) {
+            // Most often the round that is under way is enough.
+            drop(self.0.indexed.lock());
+            if self.0.packs.backlog().reaches(MOST) && self.sync_index().is_err() {
+                return self.sync();
+            }
+        }
+        Ok(())
+    }
+}
