@@ -21,6 +21,10 @@ use clap::{Parser, Subcommand};
 
 use testbed::System;
 
+/// As in a node, since the replay benchmark runs the replica in this process.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Hawser's benchmarks. They need root, for network namespaces.")]
 struct Arguments {

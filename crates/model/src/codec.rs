@@ -24,7 +24,7 @@ pub enum DecodeError {
 
 /// Encodes `record`.
 pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(192);
+    let mut bytes = Vec::with_capacity(256);
     bytes.push(VERSION);
     put_field(&mut bytes, record);
     bytes
@@ -45,8 +45,34 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 
 /// Appends part of a record, for a format that lays its fields out by itself.
 pub fn put_field<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, field: &T) {
-    *bytes = postcard::to_extend(field, std::mem::take(bytes))
+    postcard::serialize_with_flavor(field, Append(bytes))
         .expect("lengths are known, and a Vec cannot fill up");
+}
+
+/// Postcard's own way onto the end of a `Vec` goes through an iterator for every byte.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Takes what [`put_field`] wrote off the front of `bytes`.

@@ -1,16 +1,19 @@
 //! Taking in a batch from a peer. Nothing in it is trusted, and an error undoes all of it.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 
+use foldhash::HashMap;
 use hawser_model::{
     Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
 };
 use hawser_tree::rules::Inapplicable;
 use hawser_tree::{Need, Tree, Version, View};
 
+use crate::MAX_MESSAGE_BYTES;
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
 use crate::chain::Statement;
-use crate::log::segment::Reader;
+use crate::log::OriginRow;
+use crate::log::segment::{Held, Reader};
 use crate::replay::Replay;
 use crate::writer::Writer;
 
@@ -19,9 +22,14 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     if batches.len() > MAX_BATCHES || batches.iter().any(|batch| batch.weight() > MAX_ENTRIES) {
         return Err(BatchError::Size);
     }
-    tree.read_ahead(batches.iter().flat_map(Batch::entries).flat_map(|entry| &entry.ops));
-    let genesis = tree.view().genesis().clone();
-    let mut intake = Intake { tree, writer, genesis, members: BTreeSet::new(), arrived: Arrived::default() };
+    let runs = || batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
+    let mut reader = Reader::up_to(runs().map(CommitRun::last));
+    let noticed = read_noticed(tree, &mut reader, runs());
+    let (sent, held) = (batches.iter().flat_map(Batch::entries), noticed.iter().map(|(_, entry)| entry));
+    writer.replay.read_ahead(tree, sent.flat_map(|entry| &entry.ops), held.flat_map(|entry| &entry.ops));
+
+    let (genesis, members, arrived) = (tree.view().genesis().clone(), BTreeSet::new(), Arrived::default());
+    let mut intake = Intake { tree, writer, genesis, members, reader, noticed, arrived };
     for batch in batches {
         batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
         batch.tentative.iter().try_for_each(|run| intake.run(run))?;
@@ -30,10 +38,32 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     Ok(intake.arrived)
 }
 
+/// The tentative entries that `runs` commit by name alone, or as many of them as a message could hold.
+fn read_noticed<'b>(
+    tree: &Tree,
+    reader: &mut Reader,
+    runs: impl Iterator<Item = &'b CommitRun>,
+) -> VecDeque<(Held, Entry)> {
+    let (mut noticed, mut bytes) = (VecDeque::new(), 0);
+    for CommitRun { first, held, .. } in runs.filter(|run| run.held > 0) {
+        let origin = OriginRow::load(tree.rows(), first.origin);
+        for seq in first.seq.max(origin.committed + 1)..first.seq.saturating_add(*held).min(origin.held + 1) {
+            if bytes > MAX_MESSAGE_BYTES {
+                return noticed;
+            }
+            let held = reader.read(tree.rows(), EntryId { seq, ..*first });
+            bytes += held.encoded.len();
+            let entry = held.entry();
+            noticed.push_back((held, entry));
+        }
+    }
+    noticed
+}
+
 /// The versions that a command's batches have brought.
 #[derive(Default)]
 pub(crate) struct Arrived {
-    made: BTreeMap<Seen, Made>,
+    made: HashMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
 }
@@ -52,7 +82,8 @@ impl Arrived {
             );
         }
         let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
-        self.made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen).collect()
+        let here = self.made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen);
+        here.collect::<BTreeSet<_>>().into_iter().collect()
     }
 }
 
@@ -62,6 +93,9 @@ struct Intake<'t, 'a> {
     genesis: Genesis,
     /// The sites that have been found to be members.
     members: BTreeSet<SiteId>,
+    reader: Reader,
+    /// Entries that have been read ahead, in the order of their notices.
+    noticed: VecDeque<(Held, Entry)>,
     arrived: Arrived,
 }
 
@@ -88,15 +122,19 @@ impl Intake<'_, '_> {
             sent.zip(0..)
                 .map(|(entry, n)| (EntryId { seq: run.first.seq.saturating_add(n), ..run.first }, entry))
         });
-        let mut reader = Reader::up_to(commits.runs.iter().map(CommitRun::last));
         // Another peer may have sent the start of it. If that differed, the signature will not match.
         for (id, sent) in all.skip((held.next().0 - commits.first.0) as usize) {
             let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
             match sent {
                 _ if id.seq != origin.committed + 1 => return Err(BatchError::OutOfOrder(id)),
                 _ if id.seq <= origin.held => {
-                    let held = reader.read(self.tree.rows(), id);
-                    self.writer.commit(self.tree, &held.entry(), &held)?;
+                    let (held, entry) =
+                        self.noticed.pop_front_if(|(held, _)| held.id == id).unwrap_or_else(|| {
+                            let held = self.reader.read(self.tree.rows(), id);
+                            let entry = held.entry();
+                            (held, entry)
+                        });
+                    self.writer.commit(self.tree, &entry, &held)?;
                 }
                 Some(entry) if entry.id == id => {
                     self.admit(entry)?;
@@ -171,7 +209,6 @@ impl Intake<'_, '_> {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
-            self.writer.replay.open(self.tree, op.seen.object);
             let known = Known {
                 tree: self.tree,
                 replay: &self.writer.replay,
@@ -204,7 +241,7 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
 struct Known<'k> {
     tree: &'k Tree<'k>,
     replay: &'k Replay,
-    made: &'k BTreeMap<Seen, Made>,
+    made: &'k HashMap<Seen, Made>,
     /// No earlier entry of this origin has made a version with a greater one.
     serial: u64,
 }
@@ -220,14 +257,7 @@ fn follows<'o>(known: &Known, entry: &Entry, op: &'o Op) -> Result<Option<(Seen,
         }
         let describe = |version: &Version| (version.body.is_directory(), version.lamport < entry.lamport);
         // Replay may be half-way through moving a version to another branch, so its place says nothing.
-        let head = known.replay.inspect_shown(known.tree, seen.object, |object| {
-            object
-                .branches
-                .iter()
-                .map(|branch| &branch.head)
-                .find(|head| head.id == seen.version)
-                .map(describe)
-        })?;
+        let head = known.replay.inspect_head(known.tree, seen, |head| head.map(describe))?;
         head.or_else(|| Some(describe(&known.tree.view().old_version(seen)?.version)))
     };
     let is_directory = |seen: Seen| match find(seen) {

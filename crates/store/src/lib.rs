@@ -9,6 +9,7 @@
 
 mod generation;
 mod marker;
+mod readers;
 mod snapshot;
 
 use std::collections::BTreeMap;

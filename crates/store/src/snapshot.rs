@@ -2,27 +2,18 @@
 
 use std::io;
 use std::ops::Bound::{Excluded, Included};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fjall::Readable;
 use hawser_model::codec;
 use hawser_tree::storage::{Rows, Scan, Table};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::generation::Generation;
-use crate::{NOTES, full_key};
+use crate::{NOTES, full_key, readers};
 
 /// A piece of an export ends with the row that takes it past this.
 const PIECE_BYTES: usize = 1 << 20;
-
-/// In a large tree a read decompresses a block as a rule, and one thread's reads would limit catching up.
-static READERS: LazyLock<Option<ThreadPool>> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(4).thread_name(|_| "reader".into()).build().ok());
-
-/// Fewer are not worth waking a thread for.
-const KEYS_FOR_A_READER: usize = 16;
 
 type Row = (Vec<u8>, Vec<u8>);
 
@@ -103,13 +94,7 @@ impl Rows for Snapshot {
     }
 
     fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
-        let get = |(table, key): &(Table, &[u8])| self.get(*table, key);
-        match READERS.as_ref().filter(|_| keys.len() >= 2 * KEYS_FOR_A_READER) {
-            Some(readers) => {
-                readers.install(|| keys.par_iter().with_min_len(KEYS_FOR_A_READER).map(get).collect())
-            }
-            None => keys.iter().map(get).collect(),
-        }
+        readers::get_all(self, keys)
     }
 
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {

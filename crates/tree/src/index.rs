@@ -1,8 +1,9 @@
 //! The tables that are derived from records. They change only here, by the difference between a
 //! record's old and new state.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
+use foldhash::{HashSet, HashSetExt};
 use hawser_model::{Kind, Name, ObjectId, Place};
 use serde::{Deserialize, Serialize};
 
@@ -107,8 +108,9 @@ impl Tree<'_> {
         let lacks = |faces: &[Face], face: &Face| faces.iter().all(|other| other.ino != face.ino);
         for face in was.iter().filter(|face| lacks(is, face)) {
             // A rename over another file hands the number to that object, which may be stored first.
-            if self.view().owner_of(face.ino) == Some(id) {
-                self.txn.delete(Table::Inodes, Key::new().number(face.ino.0));
+            let key = Key::new().number(face.ino.0);
+            if !self.txn.changes(Table::Inodes, key.as_ref()) || self.view().owner_of(face.ino) == Some(id) {
+                self.txn.delete(Table::Inodes, key);
             }
         }
         for face in is.iter().filter(|face| lacks(was, face)) {
@@ -224,6 +226,14 @@ struct PlaceChange {
     directories: Vec<ObjectId>,
 }
 
+impl PlaceChange {
+    /// Whether it gives no event, unless its directory is a merged one.
+    fn is_idle(&self, view: &View, name: &Name) -> bool {
+        let is_plain = !self.tenants_changed && !self.contested && self.directories.is_empty();
+        is_plain && conflict_name::parse(&view.key(name)).is_none()
+    }
+}
+
 impl Touched {
     pub fn add(&mut self, event: Event) {
         self.events.push(event);
@@ -251,6 +261,9 @@ impl Touched {
     pub fn into_events(self, view: &View) -> (Vec<Event>, bool) {
         let (mut events, mut conflicts) = (self.events, self.conflicts);
         for (parent, names) in self.places {
+            if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name)) {
+                continue;
+            }
             let Some(dir) = view.directory_of(parent) else { continue };
             conflicts |= dir.is_merged();
             for (name, change) in names {
@@ -277,7 +290,7 @@ impl Touched {
                 );
             }
         }
-        let mut seen = HashSet::new();
+        let mut seen = HashSet::with_capacity(events.len());
         events.retain(|event| seen.insert(event.clone()));
         (events, conflicts)
     }

@@ -89,9 +89,10 @@ impl<'a> Tree<'a> {
     }
 
     /// Reads at once most of the rows that showing `ops` will need, which is faster than one by one.
-    pub fn read_ahead<'o>(&self, ops: impl Iterator<Item = &'o Op>) {
+    /// Each comes with whether it is held already, and is now being committed.
+    pub fn read_ahead<'o>(&self, ops: impl Iterator<Item = (&'o Op, bool)>) {
         let mut keys = Vec::new();
-        for Op { seen, action } in ops {
+        for (Op { seen, action }, is_held) in ops {
             keys.push((Table::Objects, Key::of(seen.object)));
             let places = match action {
                 Action::Create { place, .. } | Action::Delete { from: place } => [Some(place), None],
@@ -101,12 +102,12 @@ impl<'a> Tree<'a> {
             for Place { parent, name } in places.into_iter().flatten() {
                 keys.push((Table::Objects, Key::of(*parent)));
                 // A new file takes its name only when its bytes land.
-                if !matches!(action, Action::Create { body, .. } if body.bytes_apart().is_some()) {
+                if is_held || !matches!(action, Action::Create { body, .. } if body.bytes_apart().is_some()) {
                     keys.push((Table::Names, name_key(*parent, &self.header.names.key(name.as_bytes()))));
                 }
             }
         }
-        self.txn.get_all(&keys.iter().map(|(table, key)| (*table, key.as_ref())).collect::<Vec<_>>());
+        self.txn.expect(&keys);
     }
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.

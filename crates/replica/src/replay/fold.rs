@@ -73,7 +73,8 @@ impl Replay {
     /// Folds the stale objects again, and the directories that depend on them.
     pub fn fold(&mut self, tree: &mut Tree, mut effort: Effort) -> Result<(), Unfinished> {
         let stale = self.work.iter().filter(|(_, work)| work.stale).map(|(id, _)| *id);
-        let (moved, unmoved): (Vec<_>, Vec<_>) = stale.partition(|id| self.work[id].has_moves());
+        let (moved, unmoved): (Vec<_>, Vec<_>) =
+            sorted(stale).into_iter().partition(|id| self.work[id].has_moves());
         let mut joint: Option<Joint> = saved(tree, JOINT_KEY);
 
         let mut outcome = self.fold_alone(tree, &unmoved, &mut effort);
@@ -128,7 +129,7 @@ impl Replay {
             }
         }
         let touched = self.work.iter().filter(|(_, work)| work.has_moves()).map(|(id, _)| *id);
-        let all: Vec<ObjectId> = touched.chain(joint.changed.iter().copied()).collect();
+        let all: Vec<ObjectId> = sorted(touched.chain(joint.changed.iter().copied()));
         all.into_iter().try_for_each(|id| self.advance(tree, id, Layer::Joint, None, effort))
     }
 
@@ -143,6 +144,7 @@ impl Replay {
     ) -> Result<(), Halt> {
         loop {
             let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            work.changed = true;
             let base = work.base.as_ref().expect("only an object with tentative operations is folded");
             let fold = work.fold.get_or_insert_with(|| Box::new(Fold::resume(tree, id, base, layer)));
             let Some((op, context)) = fold.next(tree, id, base, end) else { return Ok(()) };
@@ -207,7 +209,11 @@ impl Fold {
 
     fn next(&mut self, tree: &Tree, id: ObjectId, base: &Base, end: Option<Rank>) -> Option<(Op, Context)> {
         let left = base.queue.length() - self.progress.operations;
-        if self.ahead.is_empty() && left > 0 {
+        if let Some((table, key)) =
+            base.queue.only_row(Line::Object(id)).filter(|_| self.ahead.is_empty() && left > 0)
+        {
+            self.ahead.extend(load::<(Op, Context)>(tree.rows(), table, key));
+        } else if self.ahead.is_empty() && left > 0 {
             let rest = base.queue.after(tree.rows(), Line::Object(id), self.progress.last);
             self.ahead.extend(rest.take(READ_AHEAD.min(left as usize)));
         }
@@ -230,4 +236,11 @@ impl Progress {
 /// What an earlier slice has left.
 fn saved<T: DeserializeOwned>(tree: &Tree, key: impl AsRef<[u8]>) -> Option<T> {
     tree.is_rehearsing().then(|| load(tree.rows(), Table::Folds, key))?
+}
+
+/// Every node must spend its effort on the same objects, and a hash table's order is its own.
+fn sorted(objects: impl Iterator<Item = ObjectId>) -> Vec<ObjectId> {
+    let mut objects: Vec<_> = objects.collect();
+    objects.sort_unstable();
+    objects
 }

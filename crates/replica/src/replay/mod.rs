@@ -13,17 +13,17 @@
 //! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
 //! for one command is rehearsed beside what they see.
 
+mod ahead;
 mod base;
 mod fold;
 mod moves;
 mod queue;
 
-use std::collections::BTreeMap;
-
-use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen};
+use foldhash::HashMap;
+use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen, VersionId};
 use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table};
-use hawser_tree::{Object, OldVersion, Tree, View};
+use hawser_tree::{Object, OldVersion, Tree, Version, View};
 
 use base::Base;
 use fold::Fold;
@@ -34,16 +34,19 @@ use queue::{Line, Rank};
 /// The objects that a command has touched, until they are shown.
 #[derive(Default)]
 pub(crate) struct Replay {
-    work: BTreeMap<ObjectId, Work>,
+    work: HashMap<ObjectId, Work>,
     moves: Moves,
 }
 
+#[derive(Default)]
 struct Work {
     /// The state after all entries held, unless it is stale.
     shown: Option<Object>,
     /// `None` if it has no tentative operations, so that `shown` is also its committed state.
     base: Option<Base>,
     had_base: bool,
+    /// It has not only been read.
+    changed: bool,
     stale: bool,
     fold: Option<Box<Fold>>,
 }
@@ -76,6 +79,7 @@ impl Replay {
             let (id, context) = (op.seen.object, Context::new(entry, index, None));
             let rank = Rank::of(&context);
             let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+            work.changed = true;
             let is_move = work.is_moved_by(op);
             let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone(), op));
             work.stale |= !base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
@@ -101,7 +105,7 @@ impl Replay {
     ) -> Result<(), Inapplicable> {
         for (index, op) in entry.ops.iter().enumerate() {
             let (id, context) = (op.seen.object, Context::new(entry, index, Some(csn)));
-            self.open(tree, id);
+            self.work.entry(id).or_insert_with(|| Work::load(tree, id)).changed = true;
             let step = self.apply(tree, Layer::Committed, op, &context)?;
             let work = self.work.get_mut(&id).expect("just read");
             let is_move = work.is_moved_by(op);
@@ -151,6 +155,8 @@ impl Replay {
     pub fn show(&mut self, tree: &mut Tree) {
         let Self { work, moves } = std::mem::take(self);
         moves.finish(tree);
+        let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
+        work.sort_by_cached_key(|(id, _)| *id);
         for (id, work) in work {
             assert!(!work.stale, "{id} has not been folded");
             match &work.base {
@@ -164,14 +170,14 @@ impl Replay {
         }
     }
 
-    /// Reads an object that is about to be changed.
-    pub fn open(&mut self, tree: &Tree, id: ObjectId) {
-        self.work.entry(id).or_insert_with(|| Work::load(tree, id));
-    }
-
-    /// Looks at what would be shown of an object, were it not stale.
-    pub fn inspect_shown<T>(&self, tree: &Tree, id: ObjectId, look: impl FnOnce(&Object) -> T) -> Option<T> {
-        self.inspect(tree, id, |work| work.shown.as_ref().map(look))
+    /// Looks at a version if it is a head, committed or shown. `None` if there is no such object.
+    pub fn inspect_head<T>(
+        &self,
+        tree: &Tree,
+        seen: Seen,
+        look: impl FnOnce(Option<&Version>) -> T,
+    ) -> Option<T> {
+        self.inspect(tree, seen.object, |work| work.shown.is_some().then(|| look(work.head(seen.version))))
     }
 
     fn apply_on_top(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
@@ -226,7 +232,12 @@ impl Work {
     fn load(tree: &Tree, id: ObjectId) -> Self {
         let (shown, tentative) = tree.view().object_and_status(id);
         let base = tentative.then(|| Base::load(tree.rows(), id).expect("what is tentative has a base"));
-        Self { shown, had_base: tentative, base, stale: false, fold: None }
+        Self { shown, had_base: tentative, base, changed: false, stale: false, fold: None }
+    }
+
+    fn head(&self, version: VersionId) -> Option<&Version> {
+        let states = self.shown.iter().chain(self.base.iter().flat_map(|base| &base.object));
+        states.flat_map(|object| &object.branches).map(|branch| &branch.head).find(|head| head.id == version)
     }
 
     /// Whether `op` moves this, and so could close a cycle.

@@ -97,6 +97,11 @@ impl Queue {
         at_front
     }
 
+    /// The row of its only item, if that is known without a scan.
+    pub fn only_row(&self, line: Line) -> Option<(Table, Key)> {
+        self.bounds.filter(|(low, high)| low == high).map(|(only, _)| (line.table(), line.key(only)))
+    }
+
     /// What comes after `last`, or else all of it. Taking more than there is passes deleted rows.
     pub fn after<'r, T: DeserializeOwned>(
         &self,

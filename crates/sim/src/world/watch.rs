@@ -27,6 +27,10 @@ impl World {
 
         let Executed { reply, changes, events, log_grew } =
             execute(&Metered::new(self.rows(index)), now, &command);
+        if let Command::Ingest { .. } = command {
+            let twin = execute(self.rows(index), now, &command);
+            ensure!(twin.changes == changes, Promise::Protocol, "two nodes would differ after {command:?}");
+        }
         ensure!(
             reply.is_ok() || changes.is_empty(),
             Promise::Protocol,

@@ -1,15 +1,18 @@
 //! Keys that sort as their parts do.
 
+use std::borrow::Borrow;
+
 use hawser_model::{ObjectId, Origin, SiteId, VersionId};
+use smallvec::SmallVec;
 
 /// A key under construction. No part but the last may be of free length.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key(Vec<u8>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(SmallVec<[u8; 32]>);
 
 impl Key {
     /// The empty key.
     pub fn new() -> Self {
-        Self(Vec::with_capacity(40))
+        Self::default()
     }
 
     /// The key of an object, and the prefix of what belongs to it.
@@ -68,6 +71,18 @@ impl Key {
 impl AsRef<[u8]> for Key {
     fn as_ref(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
     }
 }
 

@@ -105,6 +105,9 @@ pub trait Rows {
         keys.iter().map(|(table, key)| self.get(*table, key)).collect()
     }
 
+    /// Says that these rows are about to be read, to whatever can gain by knowing.
+    fn expect(&self, _keys: &[(Table, Key)]) {}
+
     /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
     /// `from` itself starts with `prefix`.
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_>;

@@ -1,9 +1,11 @@
 //! Rows that are read from the store only once.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
-use super::{Rows, Scan, Table};
+use foldhash::HashMap;
+
+use super::{Key, Rows, Scan, Table};
 
 /// Some rows, with a memory of those read. A command reads the same few many times over, so it is
 /// simpler to make that cheap than to hand each row from step to step.
@@ -12,7 +14,7 @@ pub struct Remembered<'a> {
     read: RefCell<[Values; Table::ALL.len()]>,
 }
 
-type Values = HashMap<Vec<u8>, Option<Vec<u8>>>;
+type Values = HashMap<Key, Option<Vec<u8>>>;
 
 impl<'a> Remembered<'a> {
     /// Its memory grows with what is read, so use it for one bounded piece of work.
@@ -26,20 +28,21 @@ impl Rows for Remembered<'_> {
         let read = &mut self.read.borrow_mut()[table as usize];
         read.get(key).cloned().unwrap_or_else(|| {
             let value = self.rows.get(table, key);
-            read.insert(key.to_vec(), value.clone());
+            read.insert(key.into(), value.clone());
             value
         })
     }
 
-    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
-        let mut unread = keys.to_vec();
-        unread.retain(|(table, key)| !self.read.borrow()[*table as usize].contains_key(*key));
-        unread.sort_unstable();
-        unread.dedup();
+    fn expect(&self, keys: &[(Table, Key)]) {
+        let mut read = self.read.borrow_mut();
+        let is_new = |(table, key): &&(Table, Key)| match read[*table as usize].entry(key.clone()) {
+            Entry::Occupied(_) => false,
+            Entry::Vacant(slot) => slot.insert(None).is_none(),
+        };
+        let unread: Vec<_> = keys.iter().filter(is_new).map(|(table, key)| (*table, key.as_ref())).collect();
         for (value, (table, key)) in self.rows.get_all(&unread).into_iter().zip(unread) {
-            self.read.borrow_mut()[table as usize].insert(key.to_vec(), value);
+            *read[table as usize].get_mut(key).expect("just entered") = value;
         }
-        keys.iter().map(|(table, key)| self.get(*table, key)).collect()
     }
 
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {

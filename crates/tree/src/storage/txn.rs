@@ -6,11 +6,11 @@ use std::ops::Bound;
 use hawser_model::codec;
 use serde::Serialize;
 
-use super::{Rows, Scan, Table};
+use super::{Key, Rows, Scan, Table};
 
 /// Rows to put and to delete, atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Changes([BTreeMap<Vec<u8>, Option<Vec<u8>>>; Table::ALL.len()]);
+pub struct Changes([BTreeMap<Key, Option<Vec<u8>>>; Table::ALL.len()]);
 
 impl Changes {
     /// Whether nothing changes.
@@ -28,7 +28,9 @@ impl Changes {
     /// Each row, with its new value or `None` if it goes.
     pub fn into_rows(self) -> impl Iterator<Item = (Table, Vec<u8>, Option<Vec<u8>>)> {
         let tables = Table::ALL.into_iter().zip(self.0);
-        tables.flat_map(|(table, rows)| rows.into_iter().map(move |(key, value)| (table, key, value)))
+        tables.flat_map(|(table, rows)| {
+            rows.into_iter().map(move |(key, value)| (table, key.as_ref().to_vec(), value))
+        })
     }
 }
 
@@ -51,12 +53,12 @@ impl<'a> Txn<'a> {
 
     /// Encodes and puts one row.
     pub fn put<T: Serialize>(&mut self, table: Table, key: impl AsRef<[u8]>, value: &T) {
-        self.changes.0[table as usize].insert(key.as_ref().to_vec(), Some(codec::encode(value)));
+        self.changes.0[table as usize].insert(key.as_ref().into(), Some(codec::encode(value)));
     }
 
     /// Deletes one row, if it is there.
     pub fn delete(&mut self, table: Table, key: impl AsRef<[u8]>) {
-        self.changes.0[table as usize].insert(key.as_ref().to_vec(), None);
+        self.changes.0[table as usize].insert(key.as_ref().into(), None);
     }
 
     /// Whether a row has been put or deleted.
@@ -90,19 +92,23 @@ impl Rows for Txn<'_> {
         changed.map(|value| value.or_else(|| below.next()).expect("each key has an answer")).collect()
     }
 
+    fn expect(&self, keys: &[(Table, Key)]) {
+        self.below.expect(keys);
+    }
+
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         let mut below = self.below.scan(table, prefix, from).peekable();
         let prefix = prefix.to_vec();
         let changed =
             self.changes.0[table as usize].range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let mut changed = changed.take_while(move |(key, _)| key.starts_with(&prefix)).peekable();
+        let mut changed = changed.take_while(move |(key, _)| key.as_ref().starts_with(&prefix)).peekable();
         Box::new(std::iter::from_fn(move || {
-            while let Some((key, value)) =
-                changed.next_if(|(key, _)| below.peek().is_none_or(|(unchanged, _)| *key <= unchanged))
+            while let Some((key, value)) = changed
+                .next_if(|(key, _)| below.peek().is_none_or(|(unchanged, _)| key.as_ref() <= &unchanged[..]))
             {
-                below.next_if(|(replaced, _)| replaced == key);
+                below.next_if(|(replaced, _)| replaced == key.as_ref());
                 if let Some(value) = value {
-                    return Some((key.clone(), value.clone()));
+                    return Some((key.as_ref().to_vec(), value.clone()));
                 }
             }
             below.next()
