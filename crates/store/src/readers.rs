@@ -17,8 +17,9 @@ const HELPERS: usize = 4;
 /// Fewer are not worth waking a thread for.
 const KEYS_FOR_A_HELPER: usize = 24;
 
-static POOL: LazyLock<Option<ThreadPool>> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(HELPERS).thread_name(|_| "reader".into()).build().ok());
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    ThreadPoolBuilder::new().num_threads(HELPERS).thread_name(|_| "reader".into()).build().ok()
+});
 
 type Value = Option<Vec<u8>>;
 
@@ -47,7 +48,9 @@ pub(crate) fn get_all(rows: &Snapshot, keys: &[(Table, &[u8])]) -> Vec<Value> {
 impl Job {
     /// Makes one read, and returns whether there may be more.
     fn help(&self) -> bool {
-        let Ok(left) = self.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) else { return false };
+        let Ok(left) = self.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) else {
+            return false;
+        };
         let (table, key, value) = &self.reads[left - 1];
         value.set(self.rows.get(*table, key.as_ref())).is_ok()
     }

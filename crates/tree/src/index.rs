@@ -261,7 +261,8 @@ impl Touched {
     pub fn into_events(self, view: &View) -> (Vec<Event>, bool) {
         let (mut events, mut conflicts) = (self.events, self.conflicts);
         for (parent, names) in self.places {
-            if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name)) {
+            if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name))
+            {
                 continue;
             }
             let Some(dir) = view.directory_of(parent) else { continue };

@@ -32,9 +32,11 @@ impl Past {
         self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
     }
 
-    /// Notes a call that succeeded, made on the tree `before`.
-    pub fn record(&mut self, call: &Call, before: &Tree, own_copy: Option<Ino>) {
+    /// Notes a call that succeeded, and turned `before` into `after`.
+    pub fn record(&mut self, call: &Call, before: &Tree, after: &Tree, own_copy: Option<Ino>) {
         self.abandoned.extend(own_copy);
+        let gone = before.nodes().map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none());
+        self.abandoned.extend(gone.filter(|_| matches!(call, Call::Save(_))));
         let (source, target) = match call {
             Call::Unlink(at) => (before.holder(at), before.holder(at)),
             Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),

@@ -60,7 +60,9 @@ impl View<'_> {
     /// The draft that has vacated a name which the object has just come to.
     fn draft_in_the_way(&self, id: ObjectId, was: &[Face]) -> Option<DraftId> {
         // An import makes files without a draft, and they must show when it returns.
-        let is_imported = |face: &Face| was.is_empty() && face.arrival.origin == self.origin();
+        // A file of this site's that comes back because its delete has lost is not one: it has a note.
+        let is_imported =
+            |face: &Face| was.is_empty() && face.arrival.origin == self.origin() && face.notes.is_empty();
         let mut newcomers = self.record(id).faces(id).into_iter();
         newcomers.find_map(|face| {
             if was.iter().any(|old| old.place == face.place) || is_imported(&face) {

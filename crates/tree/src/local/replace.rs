@@ -105,10 +105,14 @@ impl Edit<'_, '_> {
         stale: Option<Seen>,
     ) {
         let holder = self.pin_around(dir, usurper);
-        if stale.is_some() {
+        if let Some(basis) = stale {
             self.yield_number(copy, &inode);
             inode.hold.iter_mut().for_each(|hold| hold.public = None);
-            return self.replace(dir, &holder, inode, stale);
+            // The holder is another inode, so even a save from this site is not the caller's to overwrite.
+            return match self.has_seen(&holder, basis, &inode) {
+                true => self.put(&holder, &inode),
+                false => self.keep_both(dir, &holder, inode, basis),
+            };
         }
         let place = self.displace(dir, &holder, &inode);
         self.move_to(copy, dir, &place.name);
