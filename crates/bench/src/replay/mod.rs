@@ -36,6 +36,9 @@ pub struct Arguments {
     /// The most batches taken in by one command.
     #[arg(long, default_value_t = hawser_replica::MAX_BATCHES)]
     batches: usize,
+    /// Waits for a line of input before the timed part, so that a profiler can be attached.
+    #[arg(long)]
+    pause: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -70,6 +73,9 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         a.and(b)
     })?;
 
+    if arguments.pause {
+        std::io::stdin().read_line(&mut String::new())?;
+    }
     let mut time = |other: &mut Replica| {
         // Resets the peak of resident memory.
         std::fs::write("/proc/self/clear_refs", "5")?;
