@@ -350,3 +350,34 @@ fn other_sites_entries_leave_room_for_local_saves_and_resume() {
     fs::remove_file(filler).unwrap();
     converge(&lab);
 }
+
+#[test]
+fn a_save_is_refused_when_one_node_is_full_and_so_is_the_replacement_for_another() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let leader = lab.leader("skarv").unwrap();
+    let others: Vec<String> = lab.nodes("skarv").into_iter().filter(|node| *node != leader).collect();
+    save(&lab.mount(&leader).join("0"), &numbered(0)).unwrap();
+    lab.kill(&others[0]).unwrap();
+    lab.wipe(&others[0]).unwrap();
+    for node in &others {
+        // Enough is left to join and to follow the log, but none of it for saves.
+        fill_from_outside(&lab, node);
+        sh(
+            lab.disk_dir(node),
+            if *node == others[0] { "truncate -s -24M filler" } else { "truncate -s -8M filler" },
+        );
+    }
+    lab.launch(&others[0]).unwrap();
+    let path = lab.mount(&leader).join("1");
+    let saver = std::thread::spawn(move || hawser_e2e::with_own_descriptors(|| save(&path, &numbered(1))));
+    eventually("the refusal", || saver.is_finished());
+    assert_full(saver.join().unwrap());
+
+    others.iter().for_each(|node| fs::remove_file(lab.disk_dir(node).join("filler")).unwrap());
+    save(&lab.mount(&leader).join("1"), &numbered(1)).unwrap();
+    converge(&lab);
+    assert_intact(&lab.mount(&others[0]), 0..2);
+}

@@ -123,7 +123,7 @@ impl Site {
             // A new node must have filled before it votes, so that every majority goes on including a
             // holder of every byte. One that has restarted, perhaps from an old disk, is shown as
             // catching up until it has looked: only then is it safe to take the next node down.
-            let votes = self.nodes().iter().any(|node| node.member.id == self.node() && node.voter);
+            let votes = self.votes();
             if votes || filled >= Filled::Enough {
                 let _ = self.0.log.promote().await;
             }
@@ -136,6 +136,10 @@ impl Site {
             pause = if votes { (pause * 2).min(SWEEP_PAUSE.end) } else { SWEEP_PAUSE.start };
             filled = self.sweep().await;
         }
+    }
+
+    fn votes(&self) -> bool {
+        self.nodes().iter().any(|node| node.member.id == self.node() && node.voter)
     }
 
     async fn sweep(&self) -> Filled {
@@ -165,8 +169,10 @@ impl Site {
         contents.retain(|content| !self.0.keeper.pulling.lock().contains_key(content));
         let mut filled = if contents.len() == lacking { Filled::Whole } else { Filled::Enough };
         for contents in contents.chunks(OBJECTS_PER_PAGE) {
-            // As other sites' work does, this leaves the last of the disk to new saves.
-            let goals = contents.iter().map(|&content| Goal::Hold(content, Purpose::Incoming)).collect();
+            // A voter leaves the last of the disk to new saves, as other sites' work does. A newcomer
+            // needs as much of it as its neighbours have used, or it would never vote.
+            let purpose = if self.votes() { Purpose::Incoming } else { Purpose::Save };
+            let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
             filled = filled.min(match self.pull_durably(goals, Vec::new(), None).await {
                 // A deleted file's bytes may be gone everywhere, and no sweep would bring them back.
                 Ok(_) | Err(Trouble::Nowhere) => Filled::Whole,

@@ -13,7 +13,7 @@ use hawser_net::{NodeAddr, Service};
 use super::pull::Goal;
 use super::serve::{self, Keep};
 use super::{BytesError, RETRY};
-use crate::{Site, address_of, or_wait};
+use crate::{NodeStatus, Role, Site, address_of, or_wait};
 
 /// A save sends this much unasked. Neighbours pull the rest, at their own pace.
 const OFFERED_BYTES: usize = 1 << 20;
@@ -78,9 +78,7 @@ impl Site {
                 if group.is_majority(&holders) {
                     return Ok(());
                 }
-                let members = group.nodes.iter().map(|node| node.member.id);
-                let willing: Vec<_> =
-                    members.filter(|id| refusals.iter().all(|(node, _)| node != id)).collect();
+                let willing = may_yet_hold(&group.nodes, |id| refusals.iter().any(|(node, _)| *node == id));
                 if let Some(&(_, error)) = refusals.first().filter(|_| !group.is_majority(&willing)) {
                     return Err(error);
                 }
@@ -126,4 +124,14 @@ impl Site {
             }
         }
     }
+}
+
+/// The nodes that are worth waiting for. One that is down may come back, unless a newcomer is taking
+/// its place: that one then answers for it, and cannot vote for as long as it is too full.
+fn may_yet_hold(nodes: &[NodeStatus], has_refused: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    let (refused, rest): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| has_refused(node.member.id));
+    let replaced = refused.iter().filter(|node| !node.voter).count();
+    let (down, up): (Vec<_>, Vec<_>) =
+        rest.into_iter().partition(|node| node.voter && node.role == Role::Down);
+    up.into_iter().chain(down.into_iter().skip(replaced)).map(|node| node.member.id).collect()
 }
