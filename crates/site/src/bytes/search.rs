@@ -168,6 +168,8 @@ impl RoomSearch<'_> {
             return false;
         }
         let (site, rounds) = (self.site, &self.site.0.keeper.room.rounds);
+        // A neighbour may ask before this node has a tree to look at.
+        site.ready().await;
         let waiting = self.waiting.get_or_insert_with(|| site.begin_waiting());
         let mut outlooks = rounds.outlook.subscribe();
         while let Ok(space) = site.content().space()

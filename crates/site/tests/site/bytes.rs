@@ -131,3 +131,19 @@ async fn a_replacement_votes_without_bytes_that_a_majority_never_had() {
     let node = group.add_node().await;
     assert!(holds(&group.site(node), content));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_no_tree_yet_waits_for_it_before_it_looks_for_room() {
+    let mut group = Group::start(3).await;
+    for node in group.all() {
+        group.stop(node).await;
+    }
+    group.restart(0).await;
+    let site = group.site(0);
+    let mut room = site.search_for_room(1);
+    let mut finding = Box::pin(room.find());
+    assert_waits("the search", &mut finding).await;
+    group.restart(1).await;
+    group.restart(2).await;
+    assert!(soon(finding).await);
+}
