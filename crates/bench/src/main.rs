@@ -7,6 +7,7 @@ mod failover;
 mod files;
 mod floor;
 mod fresh_reads;
+mod intake;
 mod link;
 mod local;
 mod measure;
@@ -57,6 +58,8 @@ enum Benchmark {
     Sequential(sequential::Arguments),
     /// The content store alone, with millions of blobs: opening after a kill, lookups and reclaiming.
     Blobs(blobs::Arguments),
+    /// How fast a site takes in small files when the link is not the limit.
+    Intake(intake::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -86,6 +89,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
+        Benchmark::Intake(arguments) => intake::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }
