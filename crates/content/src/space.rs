@@ -20,6 +20,8 @@ pub enum Purpose {
     Incoming,
     /// They replace a copy that is damaged or missing, and a read may be waiting.
     Repair,
+    /// They are in the site log, which cannot go on until they are stored.
+    Logged,
 }
 
 /// The state of the disk.
@@ -67,6 +69,7 @@ impl Space {
     pub fn room(&self, purpose: Purpose) -> u64 {
         match purpose {
             Purpose::Incoming => self.incoming_bytes,
+            Purpose::Logged => self.available_bytes,
             Purpose::Save => self.free_bytes,
             Purpose::Repair => {
                 self.free_bytes.max(self.available_bytes.saturating_sub(self.reserve_bytes / 8 * 3))

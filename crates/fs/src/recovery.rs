@@ -1,6 +1,7 @@
 //! Finds a home for a save to a file that stayed open until the site had forgotten its directory.
 
 use hawser_model::{Attrs, Body, Content, Name};
+use hawser_site::Cargo;
 use hawser_tree::{At, Call, CallError, Ino, Item, LastShown, Save};
 
 use crate::FileSystem;
@@ -11,12 +12,19 @@ const RECOVERED: &str = "Recovered";
 
 impl FileSystem {
     /// Makes `save` to a new file in [`RECOVERED`].
-    pub(crate) async fn recover(&self, uid: u32, lost: &Item, save: Save) -> Result<Option<Item>, CallError> {
+    pub(crate) async fn recover(
+        &self,
+        uid: u32,
+        lost: &Item,
+        save: Save,
+        cargo: Cargo,
+    ) -> Result<Option<Item>, CallError> {
         let at = At { dir: self.make_refuge(uid, lost.attrs.gid).await?, name: lost.place.name.clone() };
         let file = self.create_for(uid, at, Body::File(Content::EMPTY), lost.attrs.clone()).await?;
         let last_shown = Some(Box::new(LastShown { seen: file.seen, place: file.place, attrs: file.attrs }));
         let save = Save { ino: file.ino, built_on: None, basis: None, reclaim: false, last_shown, ..save };
-        self.0.site.call(uid, Call::Save(save)).await
+        let saved = self.0.site.call_under_locks(file.ino, uid, Call::Save(save), cargo).await;
+        saved.expect("nothing has locked a new file")
     }
 
     /// A new directory for one user, in place of those that kept others from reading the file.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hawser_content::{Purpose, Saved};
 use hawser_model::{Body, Content};
-use hawser_site::{Family, Lock, LockLost, Mode};
+use hawser_site::{Cargo, Family, Lock, LockLost, Mode};
 use hawser_tree::{Call, CallError, Ino, Item, LastShown, Save};
 use tokio::sync::MutexGuard;
 
@@ -93,7 +93,9 @@ impl FileSystem {
         let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
         let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
         let securing_since = Instant::now();
-        if let Some(built) = built.as_ref().filter(|_| !file.is_unlinked()) {
+        let cargo = site.cargo(content);
+        let apart = built.as_ref().filter(|_| cargo.is_none());
+        if let Some(built) = apart.filter(|_| !file.is_unlinked()) {
             site.secure(built).await.map_err(Cause::errno)?;
         }
 
@@ -104,10 +106,13 @@ impl FileSystem {
         }
         let saved = match file.is_unlinked() {
             true => Err(CallError::Unlinked),
-            false => self.submit(&state, content, built_on, occasion).await.map_err(|LockLost| {
-                state.abandon_writes(Errno::IO);
-                broken("this node was taken for dead, and lost the lock under which a file was written")
-            })?,
+            false => self
+                .submit(&state, content, cargo.unwrap_or_default(), built_on, occasion)
+                .await
+                .map_err(|LockLost| {
+                    state.abandon_writes(Errno::IO);
+                    broken("this node was taken for dead, and lost the lock under which a file was written")
+                })?,
         };
         let item = match saved {
             Ok(item) => item,
@@ -123,7 +128,7 @@ impl FileSystem {
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         self.finish_save(&mut state, item, occasion);
         drop(state);
-        if built.is_some() && !file.is_unlinked() && securing_since.elapsed() > SURELY_KEPT_FOR {
+        if apart.is_some() && !file.is_unlinked() && securing_since.elapsed() > SURELY_KEPT_FOR {
             site.secure_all(&[content], Purpose::Save).await.map_err(Cause::errno)?;
         }
         Ok(Attempt::Done)
@@ -156,6 +161,7 @@ impl FileSystem {
         &self,
         state: &State,
         content: Content,
+        cargo: Cargo,
         built_on: Option<Content>,
         occasion: Occasion,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
@@ -172,10 +178,17 @@ impl FileSystem {
             reclaim: unsaved.by_real_name,
             last_shown: Some(Box::new(LastShown { seen, place: place.clone(), attrs: attrs.clone() })),
         };
-        Ok(match self.0.site.call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone())).await? {
-            Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save).await,
-            result => result,
-        })
+        Ok(
+            match self
+                .0
+                .site
+                .call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone()), cargo.clone())
+                .await?
+            {
+                Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
+                result => result,
+            },
+        )
     }
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {

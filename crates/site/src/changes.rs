@@ -1,10 +1,11 @@
 //! How what the state machine has applied reaches the rest of the node.
 
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use hawser_model::NodeId;
 use hawser_tree::Event;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, watch};
 
 use crate::{Position, View};
@@ -61,6 +62,10 @@ pub(crate) struct Published {
     cache: RwLock<Option<Weak<dyn Cache>>>,
     /// Notified when the view may hold fewer locks than before.
     pub locks_changed: Notify,
+    /// When a program's call, from any node, was last applied.
+    pub called_at: Mutex<Option<Instant>>,
+    /// When the log last brought time with it.
+    pub time_passed_at: Mutex<Instant>,
 }
 
 impl Published {
@@ -71,6 +76,8 @@ impl Published {
             changes: broadcast::Sender::new(QUEUED_BATCHES),
             cache: RwLock::default(),
             locks_changed: Notify::new(),
+            called_at: Mutex::default(),
+            time_passed_at: Instant::now().into(),
         }
     }
 

@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
-use tokio::time::{Instant, sleep};
+use hawser_sitelog::Handling;
+use tokio::time::sleep;
 
 use crate::order::{self, Life, Order, Row};
-use crate::{Site, or_wait};
+use crate::{Cargo, Site, or_wait};
 
+/// While drafts are waiting, the log goes no longer than this without bringing time.
 const TICK: Duration = Duration::from_millis(50);
-
-/// While the site stalls, so does a program in the middle of a save. That time is not held against it.
-const LONGEST_TICK: Duration = Duration::from_millis(250);
 
 const ROLL_CALL: Duration = Duration::from_millis(250);
 
@@ -41,21 +40,18 @@ impl Site {
     }
 
     async fn lead(&self) {
-        self.submit(Order::Lead).await;
+        self.submit(Order::Nothing).await;
         self.0.leading.send_replace(true);
         tokio::join!(self.tick_drafts(), self.call_the_roll(), self.publish_addresses());
     }
 
     async fn tick_drafts(&self) {
         loop {
-            // Time counts only from when a draft is seen, so none falls due early.
-            let mut last = Instant::now();
-            while self.view().tree().totals().timed_drafts > 0 {
-                sleep(TICK).await;
-                let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
-                self.submit(Order::Replica(Command::Tick { elapsed_ms: elapsed.as_millis() as u64 })).await;
+            let rest = TICK.saturating_sub(self.0.published.time_passed_at.lock().elapsed());
+            if rest.is_zero() && self.view().tree().totals().timed_drafts > 0 {
+                self.submit_as(Order::Nothing, Cargo::default(), Handling::Background).await;
             }
-            sleep(TICK).await;
+            sleep(if rest.is_zero() { TICK } else { rest }).await;
         }
     }
 

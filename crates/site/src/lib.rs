@@ -1,8 +1,8 @@
 //! One site as one machine, whether it has one node, three or five.
 //!
 //! Every change is an [order](order) in the site log, which every node [executes](machine) on its
-//! own rows. File bytes stay out of the log, and are [made durable on a majority](Site::secure)
-//! before the order that names them.
+//! own rows. File bytes are [made durable on a majority](Site::secure) before the order that names
+//! them, or, if they are few, [go with it](Site::cargo).
 //!
 //! Calls on a [`Site`] wait while there is no majority: none fails for that, and none answers from
 //! stale state. To stop waiting, drop the future. What it had submitted takes effect at most once.
@@ -27,14 +27,14 @@ use ::bytes::Bytes;
 use hawser_model::{NodeId, codec};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::{Batch, Command, EFFORT, Refusal, Reply};
-use hawser_sitelog::{SiteLog, SubmitError};
+use hawser_sitelog::{Handling, SiteLog, SubmitError};
 use hawser_tree::{Call, CallError, Item};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, RoomSearch};
+pub use bytes::{BytesError, Cargo, RoomSearch};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};
@@ -80,13 +80,22 @@ impl Site {
 
     /// Makes a change for user `uid`, and returns the item that it made, saved, moved or changed.
     pub async fn call(&self, uid: u32, call: Call) -> Result<Option<Item>, CallError> {
+        // A file that is only being created need not be durable before its first save.
+        if let Call::Create { held_by: Some(_), .. } = call {
+            self.ready().await;
+            let order = Order::Unsynced(Command::Call { uid, call: call.clone() });
+            match self.submit_and_show(order, Cargo::default()).await {
+                Answer::Refused => {}
+                answer => return item_of(answer.into_reply()),
+            }
+        }
         item_of(self.execute(Command::Call { uid, call }).await)
     }
 
     /// Executes `command`. On return it is durable on a majority, and every node shows it.
     pub async fn execute(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
-        self.submit_and_show(Order::Replica(command)).await.into_reply()
+        self.submit_and_show(Order::Replica(command), Cargo::default()).await.into_reply()
     }
 
     /// Executes a slice of other sites' work. Slices go one at a time. On return it is durable on a
@@ -94,7 +103,7 @@ impl Site {
     pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
         let _turn = self.0.remote_turn.acquire().await;
-        self.submit(Order::Replica(command)).await.into_reply()
+        self.submit_as(Order::Replica(command), Cargo::default(), Handling::Background).await.into_reply()
     }
 
     /// Takes in batches from one peer, in slices. Together they must fit in one command.
@@ -163,10 +172,11 @@ impl Site {
         &self.0.log
     }
 
-    async fn submit_and_show(&self, order: Order) -> Answer {
+    async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
         let term = || self.0.log.group().borrow().term;
         let (began, first_term) = (Instant::now(), term());
-        let answer = self.submit(order).await;
+        let handling = if let Order::Unsynced(_) = order { Handling::Unsynced } else { Handling::Ordinary };
+        let answer = self.submit_as(order, cargo, handling).await;
         // An election says nothing of how busy the site is.
         self.wait_for_tenants(if term() == first_term { began.elapsed() } else { Duration::ZERO }).await;
         answer
@@ -178,9 +188,13 @@ impl Site {
     }
 
     async fn submit(&self, order: Order) -> Answer {
+        self.submit_as(order, Cargo::default(), Handling::Ordinary).await
+    }
+
+    async fn submit_as(&self, order: Order, cargo: Cargo, handling: Handling) -> Answer {
         let naming = order.content().map(|content| self.naming(content));
-        let stamped = Stamped { by: self.0.node, at: SystemTime::now().into(), order };
-        let submitted = self.0.log.submit(codec::encode(&stamped).into()).await;
+        let stamped = Stamped { by: self.0.node, at: SystemTime::now().into(), order, cargo };
+        let submitted = self.0.log.submit(codec::encode(&stamped).into(), handling).await;
         if let Some(naming) = naming {
             naming.settle();
         }

@@ -3,23 +3,29 @@
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_model::codec;
-use hawser_sitelog::{Era, Index, Notes, Pieces, StateMachine};
+use hawser_content::{Pin, Purpose};
+use hawser_model::{Body, codec};
+use hawser_sitelog::{Chore, Era, Index, Notes, Pieces, StateMachine};
 use hawser_store::Store;
+use hawser_tree::Call;
 use hawser_tree::storage::{Changes, Txn};
 
 use crate::changes::Published;
-use crate::order::{Effects, Executor};
+use crate::order::{Effects, Executor, Stamped};
 use crate::{Applied, Change, View};
 
 pub(crate) struct Machine {
     store: Store,
+    content: hawser_content::Store,
     published: Arc<Published>,
     /// What has been executed since the last commit.
     changes: Changes,
     effects: Effects,
+    /// On the bytes that came with it.
+    pins: Vec<Pin>,
     /// The rows have changed in a way that no events describe. Until the next commit, readers keep
     /// the view that they had.
     replaced: bool,
@@ -28,9 +34,9 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub fn new(store: Store, published: Arc<Published>) -> Self {
-        let (changes, effects, position) = Default::default();
-        Self { store, published, changes, effects, replaced: true, position }
+    pub fn new(store: Store, content: hawser_content::Store, published: Arc<Published>) -> Self {
+        let (changes, effects, pins, position) = Default::default();
+        Self { store, content, published, changes, effects, pins, replaced: true, position }
     }
 
     fn with_executor<T>(&mut self, work: impl FnOnce(&mut Executor) -> T) -> T {
@@ -43,13 +49,17 @@ impl Machine {
 
     fn publish(&mut self) {
         let position = self.position;
-        let (Effects { events, locks_changed }, replaced) =
+        let (Effects { events, locks_changed, called }, replaced) =
             (take(&mut self.effects), take(&mut self.replaced));
         let change = match replaced {
             true => Some(Change::Missed),
             false => (!events.is_empty()).then(|| Change::Applied(Arc::new(Applied { position, events }))),
         };
         self.published.publish(View { rows: self.store.snapshot().clone(), position }, change);
+        self.pins.clear();
+        if called {
+            *self.published.called_at.lock() = Some(Instant::now());
+        }
         if locks_changed || replaced {
             self.published.locks_changed.notify_waiters();
         }
@@ -79,10 +89,29 @@ impl StateMachine for Machine {
         Ok(())
     }
 
+    fn pass_time(&mut self, elapsed_ms: u64) {
+        self.with_executor(|executor| executor.pass_time(elapsed_ms));
+        *self.published.time_passed_at.lock() = Instant::now();
+    }
+
+    fn recall(&mut self, command: &[u8]) -> io::Result<()> {
+        let Stamped { order, cargo, .. } = decode(command)?;
+        // What a full disk lacks it has most likely reclaimed, so only a file that is shown gets the reserve.
+        let is_shown = |call: &Call| {
+            let tree = hawser_tree::View::new(self.store.snapshot());
+            matches!(call, Call::Save(save) if tree.stat(save.ino).is_ok_and(|item| item.body == Body::File(save.content)))
+        };
+        match cargo.unload(&self.content, Purpose::Incoming) {
+            Err(_) if order.call().is_some_and(is_shown) => {
+                cargo.unload(&self.content, Purpose::Logged).map(drop).map_err(io::Error::other)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes> {
-        let order = codec::decode(command).map_err(|error| {
-            io::Error::other(format!("cannot read the site log: {error}; run one version on all nodes"))
-        })?;
+        let order = decode(command)?;
+        self.pins.extend(order.cargo.unload(&self.content, Purpose::Logged).map_err(io::Error::other)?);
         Ok(codec::encode(&self.with_executor(|executor| executor.execute(index.0, order))).into())
     }
 
@@ -95,6 +124,11 @@ impl StateMachine for Machine {
 
     fn sync(&mut self) -> io::Result<()> {
         self.store.sync()
+    }
+
+    fn finish_sync(&mut self) -> Chore {
+        let content = self.content.clone();
+        Box::new(move || content.sync().map_err(io::Error::other))
     }
 
     fn export(&mut self) -> io::Result<Pieces> {
@@ -110,4 +144,10 @@ impl StateMachine for Machine {
     fn import(&mut self, piece: &[u8]) -> io::Result<()> {
         self.store.import(piece)
     }
+}
+
+fn decode(command: &[u8]) -> io::Result<Stamped> {
+    codec::decode(command).map_err(|error| {
+        io::Error::other(format!("cannot read the site log: {error}; run one version on all nodes"))
+    })
 }

@@ -1,12 +1,13 @@
 //! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
 
 use hawser_model::{Content, NodeId, Time};
-use hawser_replica::{Command, Refusal, Reply};
+use hawser_replica::{Command, Executed, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{Call, CallError, Event, Ino};
 use serde::{Deserialize, Serialize};
 
+use crate::bytes::Cargo;
 use crate::leases;
 use crate::locks::{self, Holding, Lock};
 
@@ -17,6 +18,8 @@ pub(crate) struct Stamped {
     /// That node's wall clock, for display only.
     pub at: Time,
     pub order: Order,
+    /// The bytes of a small file that the order names.
+    pub cargo: Cargo,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub(crate) enum Order {
     Replica(Command),
     /// For the replica, unless the node has lost the locks that it took in this life.
     Fenced(Life, Command),
+    /// For the replica, unless it would log something: other sites must hear only of what is durable.
+    Unsynced(Command),
     /// Replaces what one owner holds of a file, unless another's lock is in the way.
     Hold(Ino, Holding),
     /// The node has started or is stopping, so nothing is open or locked there.
@@ -35,18 +40,24 @@ pub(crate) enum Order {
     Lease(leases::Step),
     /// Succeeds only the first time.
     Claim([u8; 16]),
-    /// Changes nothing itself, but like any order it makes a new leader's era begin.
-    Lead,
+    /// Changes nothing itself, but like any order it makes a new leader's era begin, and time pass.
+    Nothing,
 }
 
 impl Order {
+    /// The program's call that this is.
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Self::Replica(Command::Call { call, .. })
+            | Self::Fenced(_, Command::Call { call, .. })
+            | Self::Unsynced(Command::Call { call, .. }) => Some(call),
+            _ => None,
+        }
+    }
+
     /// The bytes that this would bring into the tree from this node.
     pub fn content(&self) -> Option<Content> {
-        let (Self::Replica(Command::Call { call, .. }) | Self::Fenced(_, Command::Call { call, .. })) = self
-        else {
-            return None;
-        };
-        match call {
+        match self.call()? {
             Call::Create { body, .. } => body.bytes_apart(),
             Call::Save(save) => Some(save.content),
             _ => None,
@@ -61,7 +72,7 @@ pub(crate) enum Answer {
     Granted(Life),
     InTheWay(Lock),
     Claimed,
-    /// A fenced command, or a claim, was not carried out.
+    /// A fenced or unsynced command, or a claim, was not carried out.
     Refused,
     /// The order never entered the log.
     TooLarge,
@@ -125,6 +136,8 @@ pub(crate) fn life(rows: &dyn Rows, node: NodeId) -> Option<Life> {
 pub(crate) struct Effects {
     pub events: Vec<(Option<NodeId>, Event)>,
     pub locks_changed: bool,
+    /// A program made a call.
+    pub called: bool,
 }
 
 /// Carries out orders.
@@ -139,21 +152,17 @@ impl Executor<'_> {
     pub fn begin(&mut self, era: Era) {
         self.txn.put(Table::Host, Row::Era.key(), &era.nonce);
         if let Some(at) = load(&self.txn, Table::Host, Row::Clock.key()) {
-            let _ = self.run(None, at, &Command::Restart { nonce: era.nonce as u32, cold: era.cold });
+            let _ = self.run(at, &Command::Restart { nonce: era.nonce as u32, cold: era.cold });
         }
     }
 
-    pub fn execute(&mut self, index: u64, Stamped { by, at, order }: Stamped) -> Answer {
+    pub fn execute(&mut self, index: u64, Stamped { by, at, order, .. }: Stamped) -> Answer {
         match order {
             Order::Fenced(since, _) if life(&self.txn, by) != Some(since) => Answer::Refused,
             Order::Replica(command) | Order::Fenced(_, command) => {
-                let caller = matches!(command, Command::Call { .. }).then_some(by);
-                if caller.is_some() {
-                    self.live(index, by);
-                }
-                self.txn.put(Table::Host, Row::Clock.key(), &at);
-                Answer::Replica(self.run(caller, at, &command))
+                self.carry_out(index, by, at, &command, true)
             }
+            Order::Unsynced(command) => self.carry_out(index, by, at, &command, false),
             Order::Hold(file, holding) => match locks::replace(&mut self.txn, file, holding) {
                 Ok(()) => {
                     self.effects.locks_changed = true;
@@ -173,12 +182,39 @@ impl Executor<'_> {
                 self.txn.put(Table::Host, key, &());
                 if first { Answer::Claimed } else { Answer::Refused }
             }
-            Order::GiveUp { .. } | Order::Lead => Answer::Done,
+            Order::GiveUp { .. } | Order::Nothing => Answer::Done,
         }
     }
 
-    fn run(&mut self, caller: Option<NodeId>, at: Time, command: &Command) -> Result<Reply, Refusal> {
+    /// Seals the drafts that fall due.
+    pub fn pass_time(&mut self, elapsed_ms: u64) {
+        if let Some(at) = load(&self.txn, Table::Host, Row::Clock.key())
+            && hawser_replica::is_started(&self.txn)
+            && hawser_tree::View::new(&self.txn).totals().timed_drafts > 0
+        {
+            let _ = self.run(at, &Command::Tick { elapsed_ms });
+        }
+    }
+
+    fn carry_out(&mut self, index: u64, by: NodeId, at: Time, command: &Command, synced: bool) -> Answer {
         let executed = hawser_replica::execute(&self.txn, at, command);
+        if executed.log_grew && !synced {
+            return Answer::Refused;
+        }
+        let caller = matches!(command, Command::Call { .. }).then_some(by);
+        if caller.is_some() {
+            self.live(index, by);
+            self.effects.called = true;
+        }
+        self.txn.put(Table::Host, Row::Clock.key(), &at);
+        Answer::Replica(self.absorb(caller, executed))
+    }
+
+    fn run(&mut self, at: Time, command: &Command) -> Result<Reply, Refusal> {
+        self.absorb(None, hawser_replica::execute(&self.txn, at, command))
+    }
+
+    fn absorb(&mut self, caller: Option<NodeId>, executed: Executed) -> Result<Reply, Refusal> {
         self.txn.absorb(executed.changes);
         self.effects.events.extend(executed.events.into_iter().map(|event| (caller, event)));
         executed.reply
@@ -197,7 +233,7 @@ impl Executor<'_> {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
             locks::release_all(&mut self.txn, node);
             self.effects.locks_changed = true;
-            let _ = self.run(None, at, &Command::NodeGone(node));
+            let _ = self.run(at, &Command::NodeGone(node));
         }
         Answer::Done
     }

@@ -76,8 +76,12 @@ impl Site {
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.into_iter().map(member).collect();
         let log_config = sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds);
-        let opened =
-            SiteLog::open(log_config, Machine::new(store, published.clone()), Calls(net.clone())).await;
+        let opened = SiteLog::open(
+            log_config,
+            Machine::new(store, content.clone(), published.clone()),
+            Calls(net.clone()),
+        )
+        .await;
         let log = opened.map_err(|error| match damage {
             Some(damage) => StartError::BeyondRepair(damage, error),
             None => StartError::Log(error),

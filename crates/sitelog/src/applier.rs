@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
-use crate::types::{Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes};
+use crate::submit::{Handling, LANES};
+use crate::types::{Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes, handling};
 
-/// The keys of two notes. Every other is a session, under its node's id.
+/// The keys of two notes. Every other holds sessions, under its node's id.
 const POSITION: u64 = u64::MAX;
 const MEMBERS: u64 = u64::MAX - 1;
 
@@ -40,7 +42,7 @@ pub(crate) struct Members {
     pub removed: BTreeSet<u64>,
 }
 
-/// A node's last batch. It has one in flight at most, so this is all that must be remembered. The
+/// A node's last batch in one lane. It has one in flight at most, so this is all that must be remembered. The
 /// replies are here because the node may learn of its batch only from a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Session {
@@ -50,6 +52,9 @@ pub(crate) struct Session {
     pub replies: Vec<Bytes>,
 }
 
+/// One for each lane in which the node has submitted anything.
+pub(crate) type Sessions = [Option<Arc<Session>>; LANES];
+
 /// What this node has applied.
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
@@ -58,14 +63,14 @@ pub(crate) struct Progress {
     pub behind: bool,
     pub members: Arc<Members>,
     /// This node's own.
-    pub session: Option<Arc<Session>>,
+    pub sessions: Sessions,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
     position: Position,
     members: Arc<Members>,
-    sessions: BTreeMap<u64, Arc<Session>>,
+    sessions: BTreeMap<u64, Sessions>,
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
@@ -143,8 +148,11 @@ impl Applier {
 
     fn execute(&mut self, log_id: LogId, batch: Batch) -> io::Result<()> {
         let State { position, members, sessions } = &mut self.state;
-        let repeated = sessions.get(&batch.node).is_some_and(|session| batch.serial <= session.serial);
-        if repeated || members.roster.get_node(&batch.node).is_none() {
+        if members.roster.get_node(&batch.node).is_none() {
+            return Ok(());
+        }
+        let session = &mut sessions.entry(batch.node).or_default()[batch.handling.lane()];
+        if session.as_ref().is_some_and(|session| batch.serial <= session.serial) {
             return Ok(());
         }
         let cold = batch.cold_from > position.cold_at;
@@ -153,11 +161,13 @@ impl Applier {
             position.leader = Some(log_id.leader_id);
             position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
         }
+        if batch.elapsed_ms > 0 {
+            self.machine.pass_time(batch.elapsed_ms);
+        }
         let index = Index(log_id.index);
         let replies = batch.commands.iter().map(|command| self.machine.execute(index, command));
         let replies = replies.collect::<io::Result<_>>()?;
-        sessions
-            .insert(batch.node, Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));
+        *session = Some(Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));
         Ok(())
     }
 
@@ -190,7 +200,7 @@ impl Applier {
             applied: self.state.position.applied,
             behind: self.index() < self.reached,
             members: self.state.members.clone(),
-            session: self.state.sessions.get(&self.me).cloned(),
+            sessions: self.state.sessions.get(&self.me).cloned().unwrap_or_default(),
         });
     }
 
@@ -201,14 +211,14 @@ impl Applier {
             last_log_id: state.position.applied,
             last_membership: state.members.roster.clone(),
         };
-        // Raft may purge whatever a snapshot covers.
-        self.machine.sync()?;
         let notes = std::iter::once_with(move || Ok(codec::encode(&state).into()));
         Ok(Snapshot { meta, snapshot: Box::new(notes.chain(self.machine.export()?)) })
     }
 
     fn install(&mut self, mut pieces: Pieces) -> io::Result<()> {
         self.state = decode(&pieces.next().transpose()?.unwrap_or_default())?;
+        // The log that this replaces may have been this node's only durable copy of something.
+        self.machine.finish_sync()()?;
         self.machine.clear()?;
         pieces.try_for_each(|piece| self.machine.import(&piece?))?;
         self.commit(&self.state.keys())
@@ -289,10 +299,31 @@ impl Machine {
         self.with(|applier| applier.apply(entries)).await
     }
 
+    /// See [`StateMachine::recall`].
+    pub async fn recall(&self, commands: Vec<Bytes>) -> io::Result<()> {
+        self.with(move |applier| commands.iter().try_for_each(|command| applier.machine.recall(command)))
+            .await
+    }
+
+    /// Makes all that has been applied durable, so that the log may drop it.
+    pub async fn sync(&self) -> io::Result<()> {
+        let rest =
+            self.with(|applier| applier.machine.sync().map(|()| applier.machine.finish_sync())).await?;
+        tokio::task::spawn_blocking(rest).await?
+    }
+
+    /// Raft may purge whatever a snapshot covers.
+    async fn synced_snapshot(&self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
+        let snapshot = self.with(Applier::snapshot).await?;
+        self.sync().await.map(|()| snapshot)
+    }
+
     /// Syncs the user's machine, and drops it.
     pub async fn close(&self) -> io::Result<()> {
         self.blocking(|applier| match applier.take() {
-            Some(mut applier) if !applier.failed => applier.machine.sync(),
+            Some(mut applier) if !applier.failed => {
+                applier.machine.sync().and_then(|()| applier.machine.finish_sync()())
+            }
             _ => Ok(()),
         })
         .await
@@ -312,7 +343,7 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut entries = entries.fuse();
+        let mut entries = entries.fuse().peekable();
         loop {
             let (mut commit, mut responders, mut bytes) = (Vec::new(), Vec::new(), 0);
             while bytes < COMMIT_BYTES
@@ -321,6 +352,11 @@ impl RaftStateMachine<Types> for Machine {
                 bytes += entry_bytes(&entry);
                 commit.push(entry);
                 responders.extend(responder);
+                // Those who wait for this commit must not wait for background work too.
+                let next = Pin::new(&mut entries).peek().await;
+                if matches!(next, Some(Ok((next, _))) if handling(next) == Handling::Background) {
+                    break;
+                }
             }
             if commit.is_empty() {
                 return Ok(());
@@ -339,7 +375,8 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<alias::SnapshotOf<Types, Pieces>>> {
-        self.with(|applier| applier.state.position.applied.map(|_| applier.snapshot()).transpose()).await
+        let is_new = self.progress.borrow().applied.is_none();
+        if is_new { Ok(None) } else { self.synced_snapshot().await.map(Some) }
     }
 }
 
@@ -347,6 +384,6 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Pieces;
 
     async fn build_snapshot(&mut self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
-        self.with(Applier::snapshot).await
+        self.synced_snapshot().await
     }
 }

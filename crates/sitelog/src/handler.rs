@@ -6,13 +6,16 @@ use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::{ReadPolicy, Snapshot};
+use tokio::time::timeout;
 
 use crate::admission::Standing;
 use crate::error::Stopped;
+use crate::link::SLOW;
 use crate::machine::Index;
 use crate::node::Node;
 use crate::outdated;
 use crate::snapshot::Spool;
+use crate::submit::Handling;
 use crate::types::Types;
 use crate::wire::{Probe, Request, Response, SnapshotPart};
 
@@ -97,7 +100,10 @@ impl Node {
             Request::Propose(mut batch) if batch.node == from => {
                 batch.nonce = rand::random();
                 batch.cold_from = batch.cold_from.max(self.link.peers.lock().cold_from);
-                raft.client_write(batch).await.ok().map(|_| Response::Done)
+                // What falls due may be sent to other sites, so it must not be forgotten.
+                let mut clock = self.clock.try_lock().ok().filter(|_| batch.handling != Handling::Unsynced);
+                batch.elapsed_ms = clock.as_mut().map_or(0, |clock| clock.take_elapsed_ms());
+                timeout(SLOW, raft.client_write(batch)).await.ok()?.ok().map(|_| Response::Done)
             }
             // A majority confirms the leadership anew. No lease is involved, so no clock or pause matters.
             Request::ReadIndex => {

@@ -11,6 +11,7 @@
 mod admission;
 mod applier;
 mod barrier;
+mod clock;
 mod error;
 mod group;
 mod handler;
@@ -34,10 +35,10 @@ mod wire;
 pub use error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 pub use group::{Group, Member, NodeStatus, Role};
 pub use link::{Reply, Transport};
-pub use machine::{Era, Index, Notes, Pieces, StateMachine};
+pub use machine::{Chore, Era, Index, Notes, Pieces, StateMachine};
 pub use recovery::{RecoveryPlan, Survivor};
 pub use sitelog::{Config, SiteLog, found, found_on_state};
-pub use submit::Applied;
+pub use submit::{Applied, Handling};
 
 /// The longest command, and the longest piece of a snapshot.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;

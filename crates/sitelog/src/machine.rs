@@ -12,6 +12,9 @@ pub type Notes = BTreeMap<u64, Bytes>;
 /// A machine's rows, in pieces of at most [`MAX_COMMAND_BYTES`](crate::MAX_COMMAND_BYTES).
 pub type Pieces = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
+/// Work that may block, and that the log does beside applying entries.
+pub type Chore = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
 /// A position in the site log. Commands that were batched share one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Index(pub u64);
@@ -40,6 +43,16 @@ pub trait StateMachine: Send + 'static {
     /// Comes before the first command of each era, and counts as a command.
     fn begin(&mut self, era: Era) -> io::Result<()>;
 
+    /// Says that time has passed, by the leader's monotonic clock, and counts as a command. Time
+    /// passes only with batches, so whoever waits for it must submit something now and then.
+    fn pass_time(&mut self, _elapsed_ms: u64) {}
+
+    /// At start, shows the machine each command in the log that its notes already cover, in case a
+    /// crash kept the notes and lost what only [`finish_sync`](Self::finish_sync) makes durable.
+    fn recall(&mut self, _command: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Executes a command on top of all earlier ones. The reply is kept in a note until the
     /// submitting node submits again.
     fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes>;
@@ -50,6 +63,11 @@ pub trait StateMachine: Send + 'static {
 
     /// Makes every commit durable. The log drops no entry that a sync has not covered.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// The part of a sync that need not hold up further commands. It runs before any entry is dropped.
+    fn finish_sync(&mut self) -> Chore {
+        Box::new(|| Ok(()))
+    }
 
     /// The rows as of the last commit, without the notes. This must be cheap: the pieces are read
     /// later, on another thread, or never.

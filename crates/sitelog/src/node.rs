@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::admission::{Report, Standing};
 use crate::applier::Machine;
+use crate::clock::Clock;
 use crate::error::Stopped;
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
@@ -51,6 +52,7 @@ pub(crate) struct Node {
     pub stopped: watch::Sender<Option<Stopped>>,
 
     pub ticket: tokio::sync::RwLock<Ticket>,
+    pub clock: tokio::sync::Mutex<Clock>,
     pub spool: Arc<tokio::sync::Mutex<Spool>>,
     /// Held by the leader for the length of a change of membership.
     pub changing: tokio::sync::Mutex<()>,

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::{NodeId, codec};
-use openraft::BasicNode;
+use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Standing;
 use crate::applier::{Machine, Progress, notes_after_founding};
+use crate::clock::Clock;
 use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
@@ -25,7 +26,7 @@ use crate::node::{Node, member};
 use crate::peers::DOWN_AFTER;
 use crate::recovery::RecoveryPlan;
 use crate::store::Store;
-use crate::submit::{self, Applied, Submission};
+use crate::submit::{self, Applied, Handling, LANES, Submission};
 use crate::types::{Entry, LeaderId, Vote, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
@@ -89,7 +90,7 @@ pub struct SiteLog(Arc<Handle>);
 
 struct Handle {
     node: Arc<Node>,
-    submissions: mpsc::Sender<Submission>,
+    submissions: [mpsc::Sender<Submission>; LANES],
     readers: mpsc::Sender<oneshot::Sender<Index>>,
 
     /// Closed once the files are.
@@ -142,6 +143,13 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
             (log, Files::default())
         }
     };
+    if let Some(applied) = progress.applied {
+        let batches = log.entries.range(..=applied.index).filter_map(|(_, entry)| match &entry.payload {
+            EntryPayload::Normal(batch) => Some(batch),
+            _ => None,
+        });
+        machine.recall(batches.flat_map(|batch| batch.commands.iter().cloned()).collect()).await?;
+    }
     Ok(Store::start(dir, log, files)?)
 }
 
@@ -171,24 +179,26 @@ impl SiteLog {
             group: watch::Sender::default(),
             stopped: watch::Sender::default(),
             ticket: Ticket::new().into(),
+            clock: Clock::new().into(),
             spool: Arc::default(),
             changing: tokio::sync::Mutex::default(),
             recoveries,
         });
         node.publish_group();
 
-        let (submissions, submission_queue) = mpsc::channel(submit::QUEUE_COMMANDS);
+        let [(ordinary, ordinary_queue), (background, background_queue)] =
+            [(); LANES].map(|()| mpsc::channel(submit::QUEUE_COMMANDS));
         let (readers, reader_queue) = mpsc::channel(barrier::QUEUE_READERS);
 
         let mut tasks = JoinSet::new();
         tasks.spawn(supervisor::run(node.clone(), orders));
         tasks.spawn(upkeep::watch_peers(node.clone()));
         tasks.spawn(membership::enlist(node.clone()));
-        tasks.spawn(submit::run(node.clone(), submission_queue));
+        tasks.spawn(submit::run(node.clone(), [ordinary_queue, background_queue]));
         tasks.spawn(barrier::run(node.clone(), reader_queue));
         let (closing, closed) = watch::channel(());
         tokio::spawn(close_when_stopped(node.clone(), tasks, closing));
-        Ok(Self(Arc::new(Handle { node, submissions, readers, closed })))
+        Ok(Self(Arc::new(Handle { node, submissions: [ordinary, background], readers, closed })))
     }
 
     pub(crate) fn node(&self) -> &Arc<Node> {
@@ -233,13 +243,15 @@ impl SiteLog {
 
     /// Executes `command` exactly once on every node, and returns when this one has committed it.
     ///
-    /// A node's commands take effect in the order of their submission. One whose call is dropped
-    /// takes effect in its turn, or never.
-    pub async fn submit(&self, command: Bytes) -> Result<Applied, SubmitError> {
+    /// A node's commands take effect in the order of their submission, except that any may pass a
+    /// [`Handling::Background`] one, or be passed by it. One whose call is dropped takes effect in its turn, or never.
+    pub async fn submit(&self, command: Bytes, handling: Handling) -> Result<Applied, SubmitError> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(SubmitError::TooLarge(command.len()));
         }
-        Ok(self.ask(&self.0.submissions, |done| Submission { command, done }).await?)
+        Ok(self
+            .ask(&self.0.submissions[handling.lane()], |done| Submission { command, handling, done })
+            .await?)
     }
 
     /// Waits until this node has applied all that any node had applied when it was called, and

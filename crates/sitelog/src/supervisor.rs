@@ -94,6 +94,7 @@ impl Node {
         };
         let mut records = Vec::new();
         if !continues {
+            self.machine.sync().await?;
             records.push(Record::Reset(applied));
             if last > applied {
                 tracing::warn!("the state machine has lost entries that the log no longer holds");

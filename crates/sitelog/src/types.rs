@@ -6,6 +6,8 @@ use bytes::Bytes;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::submit::Handling;
+
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = ());
 
 pub(crate) type Raft = openraft::Raft<Types, crate::applier::Machine>;
@@ -23,11 +25,14 @@ pub(crate) struct Batch {
     pub node: u64,
     /// Tells this run of the node from its earlier ones.
     pub run: u64,
-    /// A batch takes effect only if this is above that of the node's last one.
+    /// A batch takes effect only if this is above that of the node's last one in the same lane.
     pub serial: u64,
+    pub handling: Handling,
     pub commands: Vec<Bytes>,
     /// Drawn by the leader, in case this batch begins an era.
     pub nonce: u64,
+    /// Set by the leader: the time that passes before the commands.
+    pub elapsed_ms: u64,
     /// The site may have forgotten entries from this index on.
     pub cold_from: Option<u64>,
 }
@@ -48,6 +53,14 @@ impl fmt::Debug for Batch {
 /// A little more than the room that `command` takes in an entry.
 pub(crate) fn command_bytes(command: &Bytes) -> usize {
     command.len() + 8
+}
+
+/// How the batch in `entry` is handled. Raft's own entries are ordinary ones.
+pub(crate) fn handling(entry: &Entry) -> Handling {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(batch) => batch.handling,
+        _ => Handling::Ordinary,
+    }
 }
 
 /// About the room that `entry` takes.

@@ -55,6 +55,7 @@ impl Site {
             self.age_pins(),
             self.keep_room(),
             self.scrub(),
+            self.watch_for_cargo(),
             self.forward_shares()
         );
     }

@@ -2,10 +2,11 @@
 //!
 //! There is one way for bytes to move: a node that should hold a file [pulls](pull) the blobs that it
 //! lacks from whichever neighbour has them. A save [asks](secure) its neighbours to do so, and a node
-//! that was not asked [finds out](fill) by itself.
+//! that was not asked [finds out](fill) by itself. Only a small file's bytes may go with its name, as [cargo].
 
 mod ahead;
 mod awaiting;
+mod cargo;
 mod fill;
 mod pull;
 mod room;
@@ -14,6 +15,7 @@ mod secure;
 mod serve;
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::Site;
+pub use cargo::Cargo;
 use pull::{Goal, Trouble};
 pub use search::RoomSearch;
 
@@ -71,6 +74,7 @@ pub(crate) struct Keeper {
     room: room::Room,
     windows: ahead::Windows,
     direct_reads: Semaphore,
+    takes_cargo: AtomicBool,
     /// How many pulls of each content are under way.
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
@@ -86,6 +90,7 @@ impl Keeper {
             room: Default::default(),
             windows: Default::default(),
             direct_reads: Semaphore::new(MAX_DIRECT_READS),
+            takes_cargo: false.into(),
             pulling: Mutex::default(),
             missed: Mutex::default(),
             shares: broadcast::Sender::new(QUEUED_SHARES),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
 
 use crate::order::{Answer, Life, Order};
-use crate::{Site, item_of, or_wait};
+use crate::{Cargo, Site, item_of, or_wait};
 pub(crate) use table::{Holding, release_all, replace};
 
 /// The kinds of lock. As on Linux, none sees another.
@@ -156,16 +156,23 @@ impl Site {
     }
 
     /// Like [`Self::call`], but only if all locks taken on `file` through this node are still held.
+    /// The bytes that it names are in `cargo`, or else have been secured.
     pub async fn call_under_locks(
         &self,
         file: Ino,
         uid: u32,
         call: Call,
+        cargo: Cargo,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
         let owners = (file, Family::Posix, 0)..=(file, Family::Flock, u64::MAX);
         let since = self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min();
-        let Some(since) = since else { return Ok(self.call(uid, call).await) };
-        match self.submit_and_show(Order::Fenced(since, Command::Call { uid, call })).await {
+        let command = Command::Call { uid, call };
+        let order = match since {
+            Some(since) => Order::Fenced(since, command),
+            None => Order::Replica(command),
+        };
+        self.ready().await;
+        match self.submit_and_show(order, cargo).await {
             Answer::Refused => Err(LockLost),
             answer => Ok(item_of(answer.into_reply())),
         }

@@ -99,7 +99,7 @@ async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
     let (node, other) = ((leader + 1) % 3, group.site(leader));
     let site = group.site(node);
     site.lock(posix(0..=0, Mode::Shared)).await;
-    site.call_under_locks(FILE, 0, creation("a", Content::EMPTY)).await.unwrap().unwrap();
+    site.call_under_locks(FILE, 0, creation("a", Content::EMPTY), Default::default()).await.unwrap().unwrap();
 
     group.deafen(node, true);
     soon(other.lock(posix(ALL, Mode::Exclusive))).await;
@@ -108,8 +108,11 @@ async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
 
     // Taking more does not make up for it: the program still trusts what it read under the first.
     soon(site.lock(posix(ALL, Mode::Exclusive))).await;
-    assert_eq!(site.call_under_locks(FILE, 0, creation("b", Content::EMPTY)).await, Err(LockLost));
+    assert_eq!(
+        site.call_under_locks(FILE, 0, creation("b", Content::EMPTY), Default::default()).await,
+        Err(LockLost)
+    );
     site.unlock(FILE, Family::Posix, 1, ALL).await;
     site.lock(posix(ALL, Mode::Exclusive)).await;
-    site.call_under_locks(FILE, 0, creation("b", Content::EMPTY)).await.unwrap().unwrap();
+    site.call_under_locks(FILE, 0, creation("b", Content::EMPTY), Default::default()).await.unwrap().unwrap();
 }

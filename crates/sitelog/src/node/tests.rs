@@ -28,7 +28,7 @@ async fn look_while_applying() {
         }
     });
     for _ in 0..500 {
-        log.submit(Bytes::new()).await.unwrap();
+        log.submit(Bytes::new(), crate::Handling::Ordinary).await.unwrap();
     }
     log.shutdown().await;
     looker.join().unwrap();

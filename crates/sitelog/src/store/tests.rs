@@ -69,7 +69,16 @@ fn id(term: u64, index: u64) -> LogId {
 async fn append(store: &Store, term: u64, indexes: std::ops::Range<u64>) {
     for index in indexes {
         let commands = vec![Bytes::from(vec![0xee; 300_000])];
-        let batch = Batch { node: 1, run: 1, serial: index, commands, nonce: 0, cold_from: None };
+        let batch = Batch {
+            node: 1,
+            run: 1,
+            serial: index,
+            handling: crate::Handling::Ordinary,
+            commands,
+            nonce: 0,
+            elapsed_ms: 0,
+            cold_from: None,
+        };
         let entry = Entry { log_id: id(term, index), payload: EntryPayload::Normal(batch) };
         store.write(vec![Record::Append(entry)]).await.unwrap();
     }

@@ -1,13 +1,14 @@
 //! Frames: what one round of writing adds to a segment, and how to tell where they end.
 //!
 //! ```text
-//! length: u32 | check of the length: u32 | body, padded to 8 bytes | check of the body: u64
+//! length and a flag: u32 | check of those: u32 | body, padded to 8 bytes | check of the body: u64
 //! ```
 //!
-//! Both checks also cover the frame's address. A segment is filled with zeros before it is used,
-//! and a frame is synced before the next is written. So a crash can spoil only the last frame, and
-//! only by leaving some of its sectors zero. Anything else is damage.
+//! Both checks also cover the frame's address. A segment is filled with zeros before it is used, and
+//! the flag says whether all earlier frames had been synced. So a crash can spoil only the frames
+//! from the last such one on, and only by leaving some of their sectors zero. Anything else is damage.
 
+const AFTER_UNSYNCED: u32 = 1 << 31;
 const HEADER_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 8;
 const ALIGN: usize = 8;
@@ -40,11 +41,12 @@ pub(super) fn length(body_bytes: usize) -> usize {
 }
 
 /// Frames `body`, which must not be empty, for one place in one segment.
-pub(super) fn encode(segment: u64, offset: usize, body: &[u8]) -> Vec<u8> {
-    let body_bytes = u32::try_from(body.len()).expect("a round is far below 4 GiB").to_le_bytes();
+pub(super) fn encode(segment: u64, offset: usize, body: &[u8], after_unsynced: bool) -> Vec<u8> {
+    let body_bytes = i32::try_from(body.len()).expect("a round is far below 2 GiB") as u32;
+    let first = (body_bytes | if after_unsynced { AFTER_UNSYNCED } else { 0 }).to_le_bytes();
     let mut frame = Vec::with_capacity(length(body.len()));
-    frame.extend(body_bytes);
-    frame.extend(&check(segment, offset, &body_bytes)[..4]);
+    frame.extend(first);
+    frame.extend(&check(segment, offset, &first)[..4]);
     frame.extend(body);
     frame.resize(length(body.len()) - TRAILER_BYTES, 0);
     frame.extend(check(segment, offset, &frame));
@@ -54,7 +56,7 @@ pub(super) fn encode(segment: u64, offset: usize, body: &[u8]) -> Vec<u8> {
 /// The length of the body at `offset`, if a sound header is there.
 fn header(segment: u64, bytes: &[u8], offset: usize) -> Option<usize> {
     let (length_bytes, stored) = bytes.get(offset..offset + HEADER_BYTES)?.split_first_chunk::<4>()?;
-    let body_bytes = u32::from_le_bytes(*length_bytes) as usize;
+    let body_bytes = (u32::from_le_bytes(*length_bytes) & !AFTER_UNSYNCED) as usize;
     let fits = body_bytes > 0 && offset + length(body_bytes) <= bytes.len();
     (fits && stored == &check(segment, offset, length_bytes)[..4]).then_some(body_bytes)
 }
@@ -72,12 +74,15 @@ pub(super) fn diagnose(segment: u64, bytes: &[u8], offset: usize) -> End {
     if is_zero(&bytes[offset..]) {
         return End::Clean;
     }
-    let followed = (offset..bytes.len()).step_by(ALIGN).any(|later| decode(segment, bytes, later).is_some());
+    let was_synced = (offset..bytes.len()).step_by(ALIGN).any(|later| {
+        let flagged = |first: &[u8; 4]| u32::from_le_bytes(*first) & AFTER_UNSYNCED != 0;
+        decode(segment, bytes, later).is_some() && !bytes[later..].first_chunk().is_some_and(flagged)
+    });
     let end = bytes.len().min(offset + header(segment, bytes, offset).map_or(HEADER_BYTES, length));
     let unwritten = (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).any(|sector| {
         is_zero(&bytes[offset.max(sector * SECTOR_BYTES)..end.min((sector + 1) * SECTOR_BYTES)])
     });
-    if unwritten && !followed { End::Torn } else { End::Damaged }
+    if unwritten && !was_synced { End::Torn } else { End::Damaged }
 }
 
 #[cfg(test)]
@@ -88,9 +93,9 @@ mod tests {
 
     /// A segment of two frames, and where the second starts and ends.
     fn segment(first: usize, second: usize) -> (Vec<u8>, usize, usize) {
-        let mut bytes = encode(7, 0, &vec![0xa5; first]);
+        let mut bytes = encode(7, 0, &vec![0xa5; first], false);
         let start = bytes.len();
-        bytes.extend(encode(7, start, &vec![0x5a; second]));
+        bytes.extend(encode(7, start, &vec![0x5a; second], false));
         let end = bytes.len();
         bytes.resize(16 << 10, 0);
         (bytes, start, end)
@@ -136,8 +141,18 @@ mod tests {
     }
 
     #[test]
+    fn frames_that_were_not_synced_may_be_lost_in_any_order_until_one_follows_a_sync() {
+        let mut bytes = encode(7, 0, &[0xa5; 2000], false);
+        bytes.extend(encode(7, bytes.len(), &[0x5a; 10], true));
+        bytes[512..1024].fill(0);
+        assert_eq!(read(&bytes), (0, End::Torn));
+        bytes.extend(encode(7, bytes.len(), &[0x5a; 10], false));
+        assert_eq!(read(&bytes), (0, End::Damaged));
+    }
+
+    #[test]
     fn a_frame_is_sound_only_where_it_was_written() {
-        let frame = encode(7, 0, b"body");
+        let frame = encode(7, 0, b"body", false);
         assert_eq!(decode(7, &frame, 0), Some(&b"body"[..]));
         assert_eq!(decode(8, &frame, 0), None);
     }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Entry, LogId, Roster, Vote, entry_bytes};
+use crate::submit::Handling;
+use crate::types::{Entry, LogId, Roster, Vote, entry_bytes, handling};
 
 /// One change to the log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +28,11 @@ impl Record {
             Self::Append(entry) => Some(entry.log_id.index),
             _ => None,
         }
+    }
+
+    /// Whether it must be on the disk before it is acknowledged.
+    pub(super) fn needs_sync(&self) -> bool {
+        !matches!(self, Self::Append(entry) if handling(entry) == Handling::Unsynced)
     }
 
     pub(super) fn bytes(&self) -> usize {

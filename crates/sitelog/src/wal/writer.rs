@@ -22,6 +22,8 @@ use super::{Files, Head, Opening, Record, Segment, frame, path, sync_dir};
 const SEGMENT_BYTES: usize = 2 << 20;
 /// A round takes no more jobs once it is this large.
 const ROUND_BYTES: usize = 1 << 20;
+/// Frames that needed no sync get one after this long without another round.
+const SYNC_WHEN_IDLE: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Called once the records are durable. Dropped instead if the writer is closed first.
@@ -59,7 +61,7 @@ impl Writer {
 
     /// Makes a log of `records` in a directory that has none.
     pub fn create(dir: &Path, records: &[Record]) -> io::Result<()> {
-        Tail::open(dir, Head::default(), Files::default())?.write(records)
+        Tail::open(dir, Head::default(), Files::default())?.write(records, true)
     }
 
     pub fn write(&self, records: Vec<Record>, done: Done) {
@@ -91,17 +93,26 @@ impl Drop for Writer {
 }
 
 fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
-    while let Ok(first) = queue.recv() {
-        let (mut records, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
+    loop {
+        let first = match queue.recv_timeout(SYNC_WHEN_IDLE) {
+            Ok(first) => first,
+            Err(idle_or_closed) => {
+                // If this fails, the next round tries again.
+                tail.sync().ok();
+                if idle_or_closed == mpsc::RecvTimeoutError::Timeout { continue } else { return }
+            }
+        };
+        let (mut records, mut waiting, mut bytes, mut sync) = (Vec::new(), Vec::new(), 0, false);
         for job in std::iter::once(first).chain(queue.try_iter()) {
             bytes += job.records.iter().map(Record::bytes).sum::<usize>();
+            sync |= job.records.is_empty() || job.records.iter().any(Record::needs_sync);
             records.extend(job.records);
             waiting.push(job.done);
             if bytes >= ROUND_BYTES {
                 break;
             }
         }
-        while let Err(error) = tail.write(&records) {
+        while let Err(error) = tail.write(&records, sync) {
             if !flags.stalled.swap(true, Ordering::Relaxed) {
                 tracing::error!("cannot write the site log, and will keep trying: {error}");
             }
@@ -128,11 +139,13 @@ struct Tail {
     /// The last segment and its length, once there is one.
     file: Option<(File, usize)>,
     end: usize,
+    /// The frames since the last sync, which end at `end`. At most a segment.
+    unsynced: Vec<u8>,
 }
 
 impl Tail {
     fn open(dir: &Path, head: Head, Files { segments, end, torn }: Files) -> io::Result<Self> {
-        let mut tail = Self { dir: dir.to_owned(), head, segments, file: None, end };
+        let mut tail = Self { dir: dir.to_owned(), head, segments, file: None, end, unsynced: Vec::new() };
         let Some(last) = tail.segments.back() else {
             fs::create_dir_all(dir)?;
             sync_dir(&dir.join(".."))?;
@@ -151,24 +164,41 @@ impl Tail {
         Ok(tail)
     }
 
-    /// After an error, call again with the same records. Writing them anew matters: the kernel may
-    /// have forgotten the pages of a failed sync.
-    fn write(&mut self, records: &[Record]) -> io::Result<()> {
+    /// After an error, call again with the same records.
+    fn write(&mut self, records: &[Record], sync: bool) -> io::Result<()> {
         let body = codec::encode(records);
         let frame_bytes = frame::length(body.len());
         if self.file.as_ref().is_none_or(|(_, file_bytes)| self.end + frame_bytes > *file_bytes) {
+            self.sync()?;
             self.add_segment(frame_bytes)?;
         }
-        let (Some((file, _)), Some(segment)) = (&self.file, self.segments.back_mut()) else {
-            unreachable!("a segment was just added");
-        };
-        file.write_all_at(&frame::encode(segment.number, self.end, &body), self.end as u64)?;
-        file.sync_data()?;
-        self.end += frame_bytes;
+        let number = self.segments.back().expect("a segment was just added").number;
+        let frame = frame::encode(number, self.end, &body, !self.unsynced.is_empty());
+        self.put(&frame, sync)?;
+        let segment = self.segments.back_mut().expect("a segment was just added");
         for record in records {
             segment.last_index = segment.last_index.max(record.index());
             self.head.play(record);
         }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.unsynced.is_empty() { Ok(()) } else { self.put(&[], true) }
+    }
+
+    fn put(&mut self, frame: &[u8], sync: bool) -> io::Result<()> {
+        let (file, _) = self.file.as_ref().expect("frames go into a segment");
+        if sync {
+            // All that it covers is written anew: the kernel may have forgotten the pages of a failed sync.
+            file.write_all_at(&[&self.unsynced, frame].concat(), (self.end - self.unsynced.len()) as u64)?;
+            file.sync_data()?;
+            self.unsynced.clear();
+        } else {
+            file.write_all_at(frame, self.end as u64)?;
+            self.unsynced.extend(frame);
+        }
+        self.end += frame.len();
         Ok(())
     }
 
@@ -178,7 +208,7 @@ impl Tail {
         let number = self.segments.back().map_or(1, |last| last.number + 1);
         let file_bytes = SEGMENT_BYTES.max((OPENING_BYTES + frame_bytes).next_multiple_of(OPENING_BYTES));
         let opening = Opening { file_bytes, previous_end: self.end, head: self.head.clone() };
-        let mut bytes = frame::encode(number, 0, &codec::encode(&opening));
+        let mut bytes = frame::encode(number, 0, &codec::encode(&opening), false);
         let end = bytes.len();
         bytes.resize(file_bytes, 0);
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hawser_sitelog::{MAX_COMMAND_BYTES, Role, Stopped, SubmitError};
+use hawser_sitelog::{Handling, MAX_COMMAND_BYTES, Role, Stopped, SubmitError};
 
 use crate::site::{Site, until};
 
@@ -36,8 +36,10 @@ fn commands_are_batched_and_keep_their_order() {
 #[test]
 fn the_largest_command_passes_and_a_larger_one_is_refused() {
     let site = Site::of(3);
-    let submit =
-        |bytes| site.on(2, |client| async move { client.log.submit(vec![7; bytes].into()).await }).wait();
+    let submit = |bytes| {
+        site.on(2, |client| async move { client.log.submit(vec![7; bytes].into(), Handling::Ordinary).await })
+            .wait()
+    };
     submit(MAX_COMMAND_BYTES).unwrap();
     assert_eq!(submit(MAX_COMMAND_BYTES + 1), Err(SubmitError::TooLarge(MAX_COMMAND_BYTES + 1)));
     site.check();
@@ -145,7 +147,8 @@ fn shutting_down_ends_waiting_calls() {
     site.on(leader, |client| async move { client.log.shutdown().await }).wait();
     site.write(follower).wait();
     site.isolate(follower);
-    let write = site.on(follower, |client| async move { client.log.submit("late".into()).await });
+    let write =
+        site.on(follower, |client| async move { client.log.submit("late".into(), Handling::Ordinary).await });
     site.on(follower, |client| async move { client.log.shutdown().await }).wait();
     assert_eq!(write.wait(), Err(SubmitError::Stopped(Stopped::ShutDown)));
 }

@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_sitelog::{Config, Member, OpenError, Role, SiteLog};
+use hawser_sitelog::{Config, Handling, Member, OpenError, Role, SiteLog};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -70,7 +70,12 @@ impl Client {
     pub async fn write(&self, padding: usize) -> usize {
         let number = self.history.issued.fetch_add(1, Ordering::SeqCst);
         let command = Bytes::from(format!("{number}{}", ".".repeat(padding)));
-        let Ok(applied) = self.log.submit(command.clone()).await else { return std::future::pending().await };
+        // These tests cut no power to the log's own files, so all kinds must come through alike.
+        let handling =
+            [Handling::Ordinary, Handling::Unsynced, Handling::Background][rand::random_range(0..3)];
+        let Ok(applied) = self.log.submit(command.clone(), handling).await else {
+            return std::future::pending().await;
+        };
         let place: usize = str::from_utf8(&applied.reply).unwrap().parse().unwrap();
         self.history.acknowledged.lock().push((place, command));
         self.history.known.fetch_max(place + 1, Ordering::SeqCst);
