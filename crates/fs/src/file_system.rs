@@ -16,6 +16,7 @@ use crate::error::Cause;
 use crate::handles::{Handle, Handles};
 use crate::listing::DirHandle;
 use crate::open_files::OpenFiles;
+use crate::process::Threads;
 use crate::recent::Recent;
 use crate::stage::StagingSpace;
 use crate::strays::release_strays;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub handles: Handles<Handle>,
     pub dir_handles: Handles<DirHandle>,
     pub editors: Mutex<Editors>,
+    pub threads: Threads,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
@@ -72,6 +74,7 @@ impl FileSystem {
             creating,
             handles: Handles::new(),
             dir_handles: Handles::new(),
+            threads: Threads::new(),
             editors: Mutex::new(Editors::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: tasks,

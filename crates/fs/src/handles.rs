@@ -125,7 +125,7 @@ impl FileSystem {
                 item => return Err(if item.body.is_directory() { Errno::ISDIR } else { Errno::INVAL }),
             },
         };
-        let process = Process::of_thread(caller.thread);
+        let process = self.0.threads.process_of(caller.thread);
         let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
         if access.truncate {
             self.drop_privileges(caller.uid, &file, access.drop_set_id).await?;

@@ -1,20 +1,23 @@
 //! Reading directories.
 //!
 //! A listing takes many calls, and a name that is moved between two of them could be missed or seen
-//! twice. So the first call reads all the names from one view, and the handle keeps them.
+//! twice. So the first call has all the names read from one view, and the handle keeps them. A large
+//! directory is read on another thread, while the caller works through the pages that are ready.
 
 use std::sync::Arc;
 
 use hawser_model::Kind;
 use hawser_site::View;
-use hawser_tree::{Cursor, Ino};
+use hawser_tree::{Cursor, Ino, Listed};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::error::Cause;
-use crate::{FileSystem, HandleId, Metadata, Result};
+use crate::{FileSystem, HandleId, Result};
 
-/// A directory with more names than this is read on a thread that may be kept busy.
-const NAMES_PER_PAGE: usize = 512;
+/// The caller's own thread reads this many names, which for most directories is all.
+const FIRST_PAGE_NAMES: usize = 256;
+const PAGE_NAMES: usize = 2048;
 
 /// One name in a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,29 +30,47 @@ pub struct DirItem {
     pub kind: Kind,
 }
 
-/// The rest of a listing.
+/// The next part of a listing. It is empty only at the end.
 pub struct Listing {
-    dir: Ino,
-    items: Arc<[DirItem]>,
+    /// The first may begin before `offset`.
+    pages: Vec<Arc<Page>>,
     offset: u64,
 }
 
 impl Listing {
     /// Each item, with the offset at which to go on after it.
     pub fn items(&self) -> impl Iterator<Item = (u64, &DirItem)> {
-        (self.offset + 1..).zip(self.items.get(self.offset as usize..).unwrap_or_default())
+        let rest = self
+            .pages
+            .iter()
+            .flat_map(|page| &page.items[self.offset.saturating_sub(page.offset) as usize..]);
+        (self.offset + 1..).zip(rest)
     }
 }
 
+struct Page {
+    offset: u64,
+    items: Vec<DirItem>,
+}
+
+impl Page {
+    fn end(&self) -> u64 {
+        self.offset + self.items.len() as u64
+    }
+}
+
+/// The pages so far. The sender is dropped after the last.
+type Pages = watch::Receiver<Vec<Arc<Page>>>;
+
 pub(crate) struct DirHandle {
     dir: Ino,
-    items: Mutex<Option<Arc<[DirItem]>>>,
+    pages: Mutex<Option<Pages>>,
 }
 
 impl FileSystem {
     /// Opens a directory.
     pub fn open_dir(&self, dir: Ino) -> HandleId {
-        self.0.dir_handles.add(|_| DirHandle { dir, items: Mutex::default() }).0
+        self.0.dir_handles.add(|_| DirHandle { dir, pages: Mutex::default() }).0
     }
 
     /// Closes a directory.
@@ -60,70 +81,57 @@ impl FileSystem {
     /// The directory as it was when it was last read from offset 0.
     pub async fn read_dir(&self, handle: HandleId, offset: u64) -> Result<Listing> {
         let handle = self.0.dir_handles.get(handle)?;
-        let kept = handle.items.lock().clone().filter(|_| offset > 0);
-        let items = match kept {
-            Some(items) => items,
+        let kept = handle.pages.lock().clone().filter(|_| offset > 0);
+        let mut pages = match kept {
+            Some(pages) => pages,
             None => {
-                let items = self.list(handle.dir).await?;
-                handle.items.lock().insert(items).clone()
+                let pages = list(self.0.site.fresh().await, handle.dir)?;
+                handle.pages.lock().insert(pages).clone()
             }
         };
-        Ok(Listing { dir: handle.dir, items, offset })
+        let Ok(pages) = pages.wait_for(|pages| pages.last().is_some_and(|last| last.end() > offset)).await
+        else {
+            return Ok(Listing { pages: Vec::new(), offset });
+        };
+        let passed = pages.partition_point(|page| page.end() <= offset);
+        Ok(Listing { pages: pages[passed..].iter().take(2).cloned().collect(), offset })
     }
+}
 
-    /// Also gives what [`lookup`](Self::lookup) would say now of the first `most` items, where that
-    /// is still the inode that was listed.
-    pub async fn read_dir_plus(
-        &self,
-        handle: HandleId,
-        offset: u64,
-        most: usize,
-    ) -> Result<(Listing, Vec<Option<Metadata>>)> {
-        let listing = self.read_dir(handle, offset).await?;
-        let mut found = Vec::new();
-        if listing.items().next().is_some() {
-            let rows = self.0.site.fresh().await;
-            for (_, listed) in listing.items().take(most) {
-                let name = hawser_model::Name::new(listed.name.clone()).ok();
-                let item = name.and_then(|name| rows.tree().lookup(listing.dir, &name).ok());
-                found.push(match item.filter(|item| item.ino == listed.ino) {
-                    Some(item) => Some(self.with_unsaved(&rows, &item).await),
-                    None => None,
-                });
+fn list(rows: View, dir: Ino) -> Result<Pages> {
+    let parent = rows.tree().locate(dir).map_or(dir, |at| at.dir);
+    let dots = [(".", dir), ("..", parent)].map(|(name, ino)| DirItem {
+        name: name.into(),
+        ino,
+        kind: Kind::Directory,
+    });
+    let (items, mut next) = read_page(&rows, dir, None, FIRST_PAGE_NAMES)?;
+    let first = Page { offset: 0, items: dots.into_iter().chain(items).collect() };
+    let mut offset = first.end();
+    let (sender, pages) = watch::channel(vec![Arc::new(first)]);
+    if next.is_some() {
+        tokio::task::spawn_blocking(move || {
+            while let Some(cursor) = next.take().filter(|_| !sender.is_closed()) {
+                let items;
+                (items, next) =
+                    read_page(&rows, dir, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
+                let page = Page { offset, items };
+                offset = page.end();
+                sender.send_modify(|pages| pages.push(Arc::new(page)));
             }
-        }
-        Ok((listing, found))
-    }
-
-    async fn list(&self, dir: Ino) -> Result<Arc<[DirItem]>> {
-        let rows = self.0.site.fresh().await;
-        let parent = rows.tree().locate(dir).map_or(dir, |at| at.dir);
-        let dots = [(".", dir), ("..", parent)];
-        let mut items =
-            dots.map(|(name, ino)| DirItem { name: name.into(), ino, kind: Kind::Directory }).to_vec();
-        let Some(mut cursor) = read_page(&rows, dir, None, &mut items)? else { return Ok(items.into()) };
-        let rest = tokio::task::spawn_blocking(move || {
-            while let Some(next) = read_page(&rows, dir, Some(&cursor), &mut items)? {
-                cursor = next;
-            }
-            Ok(items.into())
         });
-        rest.await.expect("listing does not panic")
     }
+    Ok(pages)
 }
 
 fn read_page(
     rows: &View,
     dir: Ino,
     after: Option<&Cursor>,
-    items: &mut Vec<DirItem>,
-) -> Result<Option<Cursor>> {
-    let page = rows.tree().list(dir, after, NAMES_PER_PAGE).map_err(Cause::errno)?;
-    let names = page.names.into_iter();
-    items.extend(names.map(|listed| DirItem {
-        name: listed.name.as_bytes().to_vec(),
-        ino: listed.ino,
-        kind: listed.kind,
-    }));
-    Ok(page.next)
+    names: usize,
+) -> Result<(Vec<DirItem>, Option<Cursor>)> {
+    let page = rows.tree().list(dir, after, names).map_err(Cause::errno)?;
+    let items =
+        page.names.into_iter().map(|Listed { name, ino, kind }| DirItem { name: name.into(), ino, kind });
+    Ok((items.collect(), page.next))
 }

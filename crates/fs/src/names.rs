@@ -59,7 +59,7 @@ impl FileSystem {
         body: Body,
         mode: u16,
     ) -> Result<Metadata> {
-        let process = (!body.is_directory()).then(|| Process::of_thread(caller.thread)).flatten();
+        let process = (!body.is_directory()).then(|| self.0.threads.process_of(caller.thread)).flatten();
         let item = self.make_item(caller, process, at(dir, name)?, body, mode, false).await?;
         Ok(Metadata::of(&item, true))
     }
@@ -74,7 +74,7 @@ impl FileSystem {
         mode: u16,
         access: Access,
     ) -> Result<Opened> {
-        let (site, process) = (&self.0.site, Process::of_thread(caller.thread));
+        let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let item =
@@ -184,7 +184,7 @@ impl FileSystem {
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
-        let process = Process::of_thread(caller.thread);
+        let process = self.0.threads.process_of(caller.thread);
         let basis = self.0.editors.lock().basis(process, to_key);
         let moved = self
             .0

@@ -2,9 +2,17 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rustix::fs::{Access, AtFlags, accessat};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+
+use crate::recent::Recent;
+
+/// Each takes a descriptor, and there may be twice as many.
+const REMEMBERED_THREADS: usize = 256;
 
 /// One life of one process, whichever of its threads is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -13,9 +21,31 @@ pub(crate) struct Process {
     started_ticks: u64,
 }
 
-impl Process {
+/// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
+pub(crate) struct Threads(Mutex<Recent<u32, Arc<(File, Process)>>>);
+
+impl Threads {
+    pub fn new() -> Self {
+        Self(Mutex::new(Recent::new(REMEMBERED_THREADS)))
+    }
+
     /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
-    pub fn of_thread(thread: u32) -> Option<Self> {
+    pub fn process_of(&self, thread: u32) -> Option<Process> {
+        // A thread's directory is empty once it has ended, even if another has taken its number.
+        let known = self.0.lock().get(&thread).cloned();
+        if let Some(known) =
+            known.filter(|known| accessat(&known.0, "stat", Access::EXISTS, AtFlags::empty()).is_ok())
+        {
+            return Some(known.1);
+        }
+        let (directory, process) = (File::open(format!("/proc/{thread}")).ok()?, Process::of_thread(thread)?);
+        self.0.lock().insert(thread, Arc::new((directory, process)));
+        Some(process)
+    }
+}
+
+impl Process {
+    fn of_thread(thread: u32) -> Option<Self> {
         let status = read_proc(thread, "status")?;
         let pid = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
         Some(Self { pid, started_ticks: started_ticks(pid)? })
@@ -53,10 +83,12 @@ mod tests {
         assert_eq!(this_thread(), std::thread::spawn(this_thread).join().unwrap());
 
         let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
-        let process = Process::of_thread(child.id()).unwrap();
+        let threads = Threads::new();
+        let process = threads.process_of(child.id()).unwrap();
+        assert_eq!(threads.process_of(child.id()), Some(process));
         assert!(process != this_thread() && process.may_be_running());
         child.kill().unwrap();
         child.wait().unwrap();
-        assert!(!process.may_be_running());
+        assert!(!process.may_be_running() && threads.process_of(child.id()).is_none());
     }
 }

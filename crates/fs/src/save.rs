@@ -23,6 +23,9 @@ const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
 /// was held up for longer than this makes sure of them again, now that they have a name.
 const SURELY_KEPT_FOR: Duration = Duration::from_secs(1);
 
+/// Storing this much takes less time than handing it to another thread and back.
+const BUILT_IN_PLACE_BYTES: u64 = 32 << 10;
+
 /// Why a file is being saved.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Occasion {
@@ -142,6 +145,9 @@ impl FileSystem {
             return Ok(None);
         }
         let attempt = || async {
+            if base == Content::EMPTY && stage.size(0) <= BUILT_IN_PLACE_BYTES {
+                return stage.build(base);
+            }
             let stage = stage.clone();
             tokio::task::spawn_blocking(move || stage.build(base)).await.expect("saving does not panic")
         };

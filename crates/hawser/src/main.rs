@@ -13,6 +13,10 @@ use clap::Parser;
 
 use args::Command;
 
+/// Most of what a call allocates is freed on another thread, which the C library is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let outcome = match args::Args::parse().command {
         Command::Init(args) => run::init(args),

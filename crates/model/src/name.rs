@@ -51,6 +51,12 @@ impl Name {
     }
 }
 
+impl From<Name> for Vec<u8> {
+    fn from(name: Name) -> Self {
+        name.0
+    }
+}
+
 impl TryFrom<Vec<u8>> for Name {
     type Error = NameError;
 

@@ -11,9 +11,8 @@ use bytes::Bytes;
 use fuser::{
     FallocateFlags, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
     LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
-    XattrFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use hawser_model::{Body, Kind, MAX_NAME_BYTES};
 use hawser_site::Family;
@@ -42,10 +41,7 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
-    .union(InitFlags::FUSE_DO_READDIRPLUS)
-    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
 
 pub(super) struct Adapter {
     pub fs: FileSystem,
@@ -71,7 +67,7 @@ macro_rules! replies {
 }
 
 replies! {
-    ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
+    ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
     ReplyOpen, ReplyWrite, ReplyXattr
 }
 
@@ -197,7 +193,7 @@ impl fuser::Filesystem for Adapter {
             Ok(metadata) => {
                 let entry = entry(&directories, place, &metadata);
                 // Under a second id nothing is lent, so `stat` asks again and gets the true inode number.
-                let ttl = if is_second(entry.ino) { TTL } else { cache.lend_again(metadata.ino, reading) };
+                let ttl = if is_second(entry.ino) { TTL } else { cache.lend_with_name(&metadata, reading) };
                 reply.entry_with_ttls(&ttl, &TTL, &entry, GENERATION)
             }
             Err(error) => {
@@ -379,7 +375,9 @@ impl fuser::Filesystem for Adapter {
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
         let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
+        let cache = self.cache.clone();
         self.run(req, Query, work, reply, move |reply, opened| {
+            cache.opened(ino(id));
             reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access))
         })
     }
@@ -502,29 +500,6 @@ impl fuser::Filesystem for Adapter {
                     convert::file_type(item.kind),
                     OsStr::from_bytes(&item.name),
                 ) {
-                    break;
-                }
-            }
-            reply.ok()
-        })
-    }
-
-    fn readdirplus(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
-        // An item with its attributes takes at least this much of the reply.
-        let most = reply.remaining_capacity() / 160;
-        let fs = self.fs.clone();
-        let work = async move { fs.read_dir_plus(HandleId(fh.0), offset, most).await };
-        self.run(req, Query, work, reply, move |mut reply, (page, found)| {
-            for ((next, item), metadata) in page.items().zip(found) {
-                let name = OsStr::from_bytes(&item.name);
-                // Directories are left to lookups, which choose their node ids.
-                let full = match metadata.filter(|metadata| metadata.kind != Kind::Directory) {
-                    Some(metadata) => reply.add(next, name, &TTL, &attr(&metadata), GENERATION),
-                    None => {
-                        reply.add_without_attr(INodeNo(item.ino.0), next, convert::file_type(item.kind), name)
-                    }
-                };
-                if full {
                     break;
                 }
             }

@@ -9,13 +9,19 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, Notifier};
+use hawser_model::Kind;
 use hawser_site::{Cache, Change, Position, Site};
 use hawser_tree::{Event, Ino};
 use parking_lot::Mutex;
 
+use crate::Metadata;
+
 /// A loan is remembered for far longer than it runs, since the kernel starts its timer late when busy.
 /// So the loans number at most the inodes that the kernel asks about in twice this time.
 const REMEMBERED: Duration = Duration::from_secs(2);
+
+/// Enough for the system call that looked a file up to check its mode without asking again.
+const FIRST_LOAN: Duration = Duration::from_millis(5);
 
 pub(super) struct KernelCache {
     site: Site,
@@ -26,8 +32,18 @@ pub(super) struct KernelCache {
 
 struct Loans {
     /// When each inode's attributes were last lent.
-    lent: HashMap<Ino, Instant>,
+    lent: HashMap<Ino, (Instant, Borrower)>,
     pruned: Instant,
+}
+
+/// The kernel ignores news of an inode that it does not have yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Borrower {
+    HasInode,
+    /// The answer that introduces the inode may still be on its way.
+    MayLackInode,
+    /// The inode changed at such a time, so the news must be repeated.
+    MayHaveMissedNews,
 }
 
 /// Taken before attributes are read, to tell afterwards whether they may already be out of date.
@@ -47,37 +63,64 @@ impl KernelCache {
     /// How long the kernel may keep the answer to its question about an inode. If the inode changes
     /// while the answer is on its way, the kernel itself discards it.
     pub fn lend(&self, ino: Ino, reading: Reading) -> Duration {
+        self.lend_to(Borrower::HasInode, ino, reading)
+    }
+
+    fn lend_to(&self, borrower: Borrower, ino: Ino, reading: Reading) -> Duration {
         let lease = self.site.lease_left();
         if lease.is_zero() {
             return Duration::ZERO;
         }
         let (now, mut loans) = (Instant::now(), self.loans.lock());
         if now - loans.pruned > REMEMBERED {
-            loans.lent.retain(|_, lent| now - *lent < REMEMBERED);
+            loans.lent.retain(|_, (lent, _)| now - *lent < REMEMBERED);
             loans.pruned = now;
         }
-        loans.lent.insert(ino, now);
+        let loan = loans.lent.entry(ino).or_insert((now, borrower));
+        *loan = (now, if loan.1 == Borrower::MayHaveMissedNews { loan.1 } else { borrower });
         drop(loans);
         // In this order, a change either shows here or finds the loan.
         if self.site.view().position() == reading.0 { lease } else { Duration::ZERO }
     }
 
-    /// The same for the answer to a lookup. The kernel ignores news of an inode that it does not have
-    /// yet, so this lends only what it is known to have.
-    pub fn lend_again(&self, ino: Ino, reading: Reading) -> Duration {
-        let known = self.loans.lock().lent.contains_key(&ino);
-        if known { self.lend(ino, reading) } else { Duration::ZERO }
+    /// The same for the answer to a lookup, which may be the first that the kernel hears of the inode.
+    pub fn lend_with_name(&self, found: &Metadata, reading: Reading) -> Duration {
+        let borrower = self.loans.lock().lent.get(&found.ino).map(|(_, borrower)| *borrower);
+        match (borrower, found.kind) {
+            (Some(Borrower::HasInode), _) => self.lend(found.ino, reading),
+            // Every later use of a file begins with another lookup, or with an open.
+            (_, Kind::File) => self.lend_to(Borrower::MayLackInode, found.ino, reading).min(FIRST_LOAN),
+            _ => Duration::ZERO,
+        }
     }
 
-    /// The kernel has dropped the inode.
+    /// The kernel is opening the inode, so it has it.
+    pub fn opened(&self, ino: Ino) {
+        // Under the lock, so that a second open cannot return first.
+        if let Some((_, borrower)) = self.loans.lock().lent.get_mut(&ino)
+            && std::mem::replace(borrower, Borrower::HasInode) == Borrower::MayHaveMissedNews
+        {
+            self.take_back(ino);
+        }
+    }
+
+    fn take_back(&self, ino: Ino) {
+        // A negative offset leaves the pages alone: the kernel drops those on seeing new attributes.
+        // This fails only once the mount is gone.
+        let _ = self.notifier.wait().inval_inode(INodeNo(ino.0), -1, 0);
+    }
+
+    /// The kernel has dropped the inode, though a later lookup may have been answered already.
     pub fn forget(&self, ino: Ino) {
-        self.loans.lock().lent.remove(&ino);
+        if let Some((_, borrower @ Borrower::HasInode)) = self.loans.lock().lent.get_mut(&ino) {
+            *borrower = Borrower::MayLackInode;
+        }
     }
 }
 
 impl Cache for KernelCache {
     fn changed(&self, change: &Change) {
-        let loans = self.loans.lock();
+        let mut loans = self.loans.lock();
         let touched = |(_, event): &(_, Event)| match event {
             Event::Inode(ino) | Event::Unlinked(ino) | Event::Listing(ino) => Some(*ino),
             Event::Name(at) => Some(at.dir),
@@ -91,13 +134,14 @@ impl Cache for KernelCache {
             }
             _ => loans.lent.keys().copied().collect(),
         };
+        for ino in &wrong {
+            if let Some((_, borrower @ Borrower::MayLackInode)) = loans.lent.get_mut(ino) {
+                *borrower = Borrower::MayHaveMissedNews;
+            }
+        }
         drop(loans);
         wrong.sort();
         wrong.dedup();
-        for ino in wrong {
-            // A negative offset leaves the pages alone: the kernel drops those on seeing new attributes.
-            // This fails only once the mount is gone.
-            let _ = self.notifier.wait().inval_inode(INodeNo(ino.0), -1, 0);
-        }
+        wrong.into_iter().for_each(|ino| self.take_back(ino));
     }
 }

@@ -6,7 +6,6 @@ mod names;
 mod progress;
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 
 use hawser_model::{Attrs, Body, Genesis, Kind, Member, Name, ObjectId, Origin, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
@@ -106,19 +105,28 @@ impl<'a> View<'a> {
     /// The next `limit` names of a directory, and the conflict copies of those.
     pub fn list(&self, dir: Ino, after: Option<&Cursor>, limit: usize) -> Result<Page, CallError> {
         let (dir, limit) = (self.directory(dir)?, limit.max(1));
-        let mut rows = BTreeMap::<Vec<u8>, Vec<Tenant>>::new();
+        let mut rows = Vec::<(Vec<u8>, Vec<Tenant>)>::new();
         for member in &dir.members {
             let prefix = Key::of(*member);
             let from = after.map_or_else(|| prefix.clone(), |after| name_key(*member, &after.0).successor());
-            for (key, value) in
+            for (mut key, value) in
                 self.rows.scan(Table::Names, prefix.as_ref(), from.as_ref()).take(limit.saturating_add(1))
             {
-                let tenants: Vec<Tenant> = decode_row(Table::Names, &value);
-                rows.entry(key[prefix.as_ref().len()..].to_vec()).or_default().extend(tenants);
+                key.drain(..prefix.as_ref().len());
+                rows.push((key, decode_row(Table::Names, &value)));
             }
         }
-        let next = rows.keys().nth(limit - 1).filter(|_| rows.len() > limit).cloned().map(Cursor);
-        let mut names = Vec::new();
+        if dir.is_merged() {
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+            rows.dedup_by(|later, first| {
+                later.0 == first.0 && {
+                    first.1.append(&mut later.1);
+                    true
+                }
+            });
+        }
+        let next = rows.get(limit - 1).filter(|_| rows.len() > limit).map(|(key, _)| Cursor(key.clone()));
+        let mut names = Vec::with_capacity(rows.len());
         for (key, mut tenants) in rows.into_iter().take(limit) {
             if let [Tenant { ino, kind, spelling, .. }] = &mut tenants[..] {
                 let name =
