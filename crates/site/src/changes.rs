@@ -62,7 +62,7 @@ pub(crate) struct Published {
     cache: RwLock<Option<Weak<dyn Cache>>>,
     /// Notified when the view may hold fewer locks than before.
     pub locks_changed: Notify,
-    /// When a program's call, from any node, was last applied.
+    /// When a program's call was last made on this node, or applied from any.
     pub called_at: Mutex<Option<Instant>>,
     /// When the log last brought time with it.
     pub time_passed_at: Mutex<Instant>,

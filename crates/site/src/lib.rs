@@ -14,6 +14,7 @@ mod leases;
 mod locks;
 mod machine;
 mod order;
+mod remote;
 mod seed;
 mod start;
 #[cfg(feature = "testing")]
@@ -26,12 +27,12 @@ use std::time::{Duration, Instant, SystemTime};
 use ::bytes::Bytes;
 use hawser_model::{NodeId, codec};
 use hawser_net::{Net, NodeAddr, Service};
-use hawser_replica::{Batch, Command, EFFORT, Refusal, Reply};
+use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::{Handling, SiteLog, SubmitError};
 use hawser_tree::{Call, CallError, Item};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use bytes::{BytesError, Cargo, RoomSearch};
@@ -42,9 +43,6 @@ use order::{Answer, Order, Stamped};
 pub use seed::{disown, found_on_seed};
 pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
 pub use view::View;
-
-/// How many batches go in one slice.
-const BATCHES_AT_ONCE: usize = 64;
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
@@ -58,8 +56,7 @@ struct Shared {
     holdings: locks::Holdings,
     leases: leases::Leases,
     keeper: bytes::Keeper,
-    /// One permit: a local call then never has more than one slice of remote work ahead of it.
-    remote_turn: Semaphore,
+    remote_turn: remote::Turn,
     ready: watch::Sender<bool>,
     leading: watch::Sender<bool>,
     tasks: Mutex<JoinSet<()>>,
@@ -96,32 +93,6 @@ impl Site {
     pub async fn execute(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
         self.submit_and_show(Order::Replica(command), Cargo::default()).await.into_reply()
-    }
-
-    /// Executes a slice of other sites' work. Slices go one at a time. On return it is durable on a
-    /// majority, and this node shows it.
-    pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
-        self.ready().await;
-        let _turn = self.0.remote_turn.acquire().await;
-        self.submit_as(Order::Replica(command), Cargo::default(), Handling::Background).await.into_reply()
-    }
-
-    /// Takes in batches from one peer, in slices. Together they must fit in one command.
-    /// After a refusal, only those before some point are in.
-    pub async fn ingest(&self, batches: &[Batch]) -> Result<(), Refusal> {
-        self.ready().await;
-        for batches in batches.chunks(BATCHES_AT_ONCE) {
-            let command = Command::Ingest { batches: batches.to_vec(), effort: EFFORT };
-            self.wait_for_room_for(&command).await;
-            let mut reply = self.execute_remote(command).await?;
-            while reply == Reply::Again {
-                let ingest =
-                    |batches: &[Batch]| Command::Ingest { batches: batches.to_vec(), effort: EFFORT };
-                while self.execute_remote(ingest(&[])).await? == Reply::Again {}
-                reply = self.execute_remote(ingest(batches)).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Whether this is the first time that any node of the site has claimed `key`.
@@ -175,6 +146,7 @@ impl Site {
     async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
         let term = || self.0.log.group().borrow().term;
         let (began, first_term) = (Instant::now(), term());
+        *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(_) = order { Handling::Unsynced } else { Handling::Ordinary };
         let answer = self.submit_as(order, cargo, handling).await;
         // An election says nothing of how busy the site is.

@@ -12,7 +12,7 @@ use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::Command;
 use hawser_sitelog::{self as sitelog, SiteLog, Transport};
 use hawser_store::Store;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::bytes::Keeper;
 use crate::changes::Published;
@@ -95,7 +95,7 @@ impl Site {
             holdings: Default::default(),
             leases: Default::default(),
             keeper: Keeper::new(content),
-            remote_turn: Semaphore::new(1),
+            remote_turn: Default::default(),
             ready: watch::Sender::new(false),
             leading: watch::Sender::new(false),
             tasks: Default::default(),

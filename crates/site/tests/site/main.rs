@@ -2,6 +2,7 @@
 
 mod bytes;
 mod calls;
+mod cargo;
 mod leases;
 mod locks;
 

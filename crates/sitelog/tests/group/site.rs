@@ -71,8 +71,11 @@ impl Client {
         let number = self.history.issued.fetch_add(1, Ordering::SeqCst);
         let command = Bytes::from(format!("{number}{}", ".".repeat(padding)));
         // These tests cut no power to the log's own files, so all kinds must come through alike.
-        let handling =
-            [Handling::Ordinary, Handling::Unsynced, Handling::Background][rand::random_range(0..3)];
+        let handling = match (padding % 2, rand::random()) {
+            (1, _) => Handling::Background,
+            (_, true) => Handling::Unsynced,
+            (_, false) => Handling::Ordinary,
+        };
         let Ok(applied) = self.log.submit(command.clone(), handling).await else {
             return std::future::pending().await;
         };

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_content::Purpose;
-use hawser_replica::Command;
 use tokio::sync::mpsc;
 
 use super::Shared;
@@ -22,8 +21,8 @@ pub async fn run(shared: Arc<Shared>, mut arrivals: mpsc::UnboundedReceiver<Arri
         let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
         match shared.site.secure_all(&contents, Purpose::Incoming).await {
             Ok(()) => {
-                let versions = batch.iter().map(|arrival| arrival.wanted.seen).collect();
-                if let Err(refusal) = shared.site.execute_remote(Command::Land(versions)).await {
+                let versions: Vec<_> = batch.iter().map(|arrival| arrival.wanted.seen).collect();
+                if let Err(refusal) = shared.site.land(&versions).await {
                     tracing::error!(%refusal, "fetched content could not be landed");
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }

@@ -1,0 +1,92 @@
+//! Other sites' work, and how it gives way to the people at this one.
+//!
+//! The site log executes one thing at a time, so a call waits for whatever is ahead of it. While people
+//! are at work, other sites' work goes in slices that take a fraction of a save, and none starts in the
+//! middle of one. Otherwise it goes in large slices, which is several times as fast.
+
+use std::time::{Duration, Instant};
+
+use hawser_model::Seen;
+use hawser_replica::{Batch, Command, EFFORT, Refusal, Reply};
+use hawser_sitelog::Handling;
+use tokio::sync::Mutex;
+
+use crate::order::Order;
+use crate::{Cargo, Site};
+
+/// People count as at work for this long after a call. The first after a longer pause may meet a large slice.
+const AT_WORK_FOR: Duration = Duration::from_secs(10);
+
+/// A save is several calls, each of which follows the one before within about this.
+const LULL: Duration = Duration::from_millis(4);
+
+/// The longest that one slice waits for a lull.
+const PATIENCE: Duration = Duration::from_millis(12);
+
+/// How much goes in one command.
+struct Slice {
+    batches: usize,
+    versions: usize,
+    effort: u64,
+}
+
+const SMALL: Slice = Slice { batches: 1, versions: 24, effort: EFFORT / 8 };
+const LARGE: Slice = Slice { batches: 32, versions: 512, effort: EFFORT };
+
+/// Held for each slice, so that they go one at a time. Says how long the next may wait for a lull: no
+/// longer than slices have worked, since in a full office none ever comes.
+#[derive(Default)]
+pub(crate) struct Turn(Mutex<Duration>);
+
+impl Site {
+    /// Executes one slice of work that nobody here is waiting for. On return it is durable on a
+    /// majority, and this node shows it.
+    pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
+        self.ready().await;
+        let mut patience = self.0.remote_turn.0.lock().await;
+        let queued = Instant::now();
+        while self.was_called_within(LULL) && queued.elapsed() < *patience {
+            tokio::time::sleep(LULL / 4).await;
+        }
+        let (left, began) = (patience.saturating_sub(queued.elapsed()), Instant::now());
+        let answer = self.submit_as(Order::Replica(command), Cargo::default(), Handling::Background).await;
+        *patience = PATIENCE.min(left + began.elapsed());
+        answer.into_reply()
+    }
+
+    /// Takes in batches from one peer, in slices. Together they must fit in one command.
+    /// After a refusal, only those before some point are in.
+    pub async fn ingest(&self, mut batches: &[Batch]) -> Result<(), Refusal> {
+        self.ready().await;
+        let ingest =
+            |batches: &[Batch]| Command::Ingest { batches: batches.to_vec(), effort: self.slice().effort };
+        while !batches.is_empty() {
+            let (now, later) = batches.split_at(batches.len().min(self.slice().batches));
+            let command = ingest(now);
+            self.wait_for_room_for(&command).await;
+            match self.execute_remote(command).await? {
+                Reply::Again => while self.execute_remote(ingest(&[])).await? == Reply::Again {},
+                _ => batches = later,
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows versions whose bytes are durable at this site, in slices.
+    pub async fn land(&self, mut versions: &[Seen]) -> Result<(), Refusal> {
+        while !versions.is_empty() {
+            let now;
+            (now, versions) = versions.split_at(versions.len().min(self.slice().versions));
+            self.execute_remote(Command::Land(now.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    fn slice(&self) -> Slice {
+        if self.was_called_within(AT_WORK_FOR) { SMALL } else { LARGE }
+    }
+
+    fn was_called_within(&self, span: Duration) -> bool {
+        self.0.published.called_at.lock().is_some_and(|at| at.elapsed() < span)
+    }
+}
