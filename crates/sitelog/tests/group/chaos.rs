@@ -16,10 +16,13 @@ fn setting(name: &str) -> Option<u64> {
 }
 
 fn load(site: &Site, id: u64) {
-    for reads in [false, false, true] {
+    for padding in [Some(100), Some(100), Some(101), None] {
         site.on(id, |client| async move {
             loop {
-                let _ = if reads { client.read().await } else { client.write(100).await };
+                match padding {
+                    Some(padding) => client.write(padding).await,
+                    None => client.read().await,
+                };
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
         });
