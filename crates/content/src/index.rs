@@ -6,6 +6,7 @@
 
 use std::path::Path;
 
+use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use hawser_model::codec;
 use serde::de::DeserializeOwned;
@@ -28,7 +29,17 @@ impl Index {
     pub fn open(dir: &Path) -> fjall::Result<Self> {
         let builder = Database::builder(dir).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
         let database = builder.worker_threads(2).open()?;
-        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // Names are random, so every lookup is in another part of the index. A table's whole filter is too
+        // large for the cache, and would be read again each time.
+        let in_parts = || PartitioningPolicy::new([false, true]);
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(in_parts())
+                .index_block_partitioning_policy(in_parts())
+                // Nor is there anything to compress.
+                .data_block_compression_policy(CompressionPolicy::disabled())
+        };
         Ok(Self { blobs: database.keyspace("blobs", options)?, database })
     }
 
