@@ -13,6 +13,7 @@ mod local;
 mod measure;
 mod replay;
 mod sequential;
+mod size;
 mod testbed;
 mod workload;
 
@@ -60,6 +61,8 @@ enum Benchmark {
     Blobs(blobs::Arguments),
     /// How fast a site takes in small files when the link is not the limit.
     Intake(intake::Arguments),
+    /// Imports a large tree, and measures a node's disk, memory and restart with it.
+    Size(size::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -90,6 +93,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
         Benchmark::Intake(arguments) => intake::run(&run, &arguments),
+        Benchmark::Size(arguments) => size::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

@@ -4,11 +4,13 @@
 //! do. Shore and the vessels work in the same directories, move them under each other, and now and
 //! then edit or delete the same file. It all follows from a seed, so the right outcome is known.
 
+mod archive;
 mod bytes;
 mod outcome;
 mod program;
 mod project;
 mod shift;
+mod tar;
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +19,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+pub use self::tar::import;
+pub use archive::Archive;
 pub use bytes::Writer;
 pub use program::{Program, write_durably};
 pub use project::{SHORE, Side};
@@ -54,6 +58,16 @@ impl Workload {
             .par_iter()
             .with_max_len(1)
             .try_for_each(|project| Ok(project.populate(root, &self.writer)?))
+    }
+
+    /// Like [`Self::populate`], but through `hawser import` at the node in `data`.
+    pub fn import(&self, hawser: &Path, data: &Path) -> Result<()> {
+        let import = |some: &[Project]| {
+            import(hawser, data, |tar| {
+                Ok(some.iter().try_for_each(|project| project.pack(tar, &self.writer))?)
+            })
+        };
+        self.projects.par_chunks(PROJECTS / 16).with_max_len(1).try_for_each(import)
     }
 
     /// Has each side make its number of operations under its root. Shore comes first.

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::bytes::{Writer, size};
 use super::program::Program;
+use super::tar::{Stamp, Tar};
 
 const FILES_PER_FOLDER: usize = 24;
 const FOLDERS_PER_AREA: usize = 8;
@@ -98,6 +99,18 @@ impl Project {
         self.files
             .iter()
             .try_for_each(|file| std::fs::write(root.join(self.file_path(file)), file.content(writer)))
+    }
+
+    /// Writes the whole project to `tar`, a folder at a time.
+    pub fn pack(&self, tar: &mut Tar<impl io::Write>, writer: &Writer) -> io::Result<()> {
+        let areas = self.areas.iter().map(|area| Path::new(&self.name).join(area));
+        let mut directories = areas.chain(self.folders.iter().map(|folder| self.folder_path(folder)));
+        directories.try_for_each(|path| tar.directory(&path, Stamp::default()))?;
+        let mut files: Vec<_> = self.files.iter().collect();
+        files.sort_by_key(|file| file.folder);
+        files
+            .iter()
+            .try_for_each(|file| tar.file(&self.file_path(file), Stamp::default(), &file.content(writer)))
     }
 }
 
