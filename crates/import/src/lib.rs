@@ -1,7 +1,7 @@
 //! Loads a directory or a tar stream into a site, far faster than copying it through the mount.
 //!
-//! One thread reads the source and stores its bytes. Meanwhile the batch before is made durable on a
-//! majority and named in one command. Nothing in the tree is replaced, and a file that is there with
+//! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
+//! majority, and still earlier ones are named. Nothing in the tree is replaced, and a file that is there with
 //! the same size and time is not read again, so an import that was interrupted is simply run again.
 
 mod archive;
@@ -16,13 +16,17 @@ use hawser_content::Purpose;
 use hawser_model::Name;
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_site::Site;
+use hawser_tree::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
 use packer::{Batch, Packer};
 
-/// Batches that have been read and wait their turn.
-const BATCHES_AHEAD: usize = 2;
+/// Batches that may wait for each of the two later stages.
+const BATCHES_AHEAD: usize = 16;
+
+/// The most in one command, at a site that is otherwise idle. The first save after that waits for them all.
+const BATCHES_AT_ONCE: usize = 8;
 
 /// Further problems are only counted.
 const PROBLEMS_LISTED: usize = 100;
@@ -85,7 +89,7 @@ pub async fn import(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     site.fresh().await;
-    let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
+    let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
     let mut packer = Packer::new(site.clone(), to, sender);
     let reading = tokio::task::spawn_blocking(move || {
         let read = match source {
@@ -95,42 +99,76 @@ pub async fn import(
         // What was read whole before an error is kept.
         read.and(packer.send())
     });
-    while let Some(batch) = batches.recv().await {
-        load(site, batch, owner, progress).await?;
-    }
+    let (secured, to_load) = mpsc::channel(BATCHES_AHEAD);
+    let (securing, loading) =
+        tokio::join!(secure(site, batches, secured), load(site, to_load, owner, progress));
+    loading.and(securing)?;
     reading.await.expect("reading does not panic")
 }
 
+/// Makes the batches' bytes durable, with one flush for all that are waiting.
+async fn secure(
+    site: &Site,
+    mut read: mpsc::Receiver<Batch>,
+    secured: mpsc::Sender<Batch>,
+) -> Result<(), Error> {
+    let mut batches = Vec::new();
+    while read.recv_many(&mut batches, BATCHES_AHEAD).await > 0 {
+        let contents: Vec<_> =
+            batches.iter().flat_map(|batch| &batch.saved).map(|saved| saved.content).collect();
+        site.secure_all(&contents, Purpose::Save).await?;
+        for batch in batches.drain(..) {
+            secured.send(batch).await.map_err(|_| Error::Abandoned)?;
+        }
+    }
+    Ok(())
+}
+
+/// Names what the batches hold. While anybody else is working, it takes one at a time.
 async fn load(
     site: &Site,
-    batch: Batch,
+    mut secured: mpsc::Receiver<Batch>,
     owner: (u32, u32),
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
-    let Batch { shipments, saved, unchanged, mut problems, .. } = batch;
-    let contents: Vec<_> = saved.iter().map(|saved| saved.content).collect();
-    site.secure_all(&contents, Purpose::Save).await?;
-    let Reply::Imported(outcomes) =
-        site.execute_remote(Command::Import { owner, shipments: shipments.clone() }).await?
-    else {
-        unreachable!("an import is answered with its outcomes")
-    };
-    let goods =
-        shipments.iter().flat_map(|shipment| shipment.goods.iter().map(move |thing| (shipment, thing)));
-    for ((shipment, thing), outcome) in goods.zip(&outcomes) {
-        if let Err(error) = outcome {
-            let path: Vec<String> =
-                shipment.directory.iter().chain([&thing.name]).map(Name::to_string).collect();
-            problems.push(format!("{}: {error}", path.join("/")));
+    let (mut batches, mut position, mut at_once) = (Vec::new(), site.view().position(), 1);
+    while secured.recv_many(&mut batches, at_once).await > 0 {
+        let shipments: Vec<_> = batches.iter().flat_map(|batch| &batch.shipments).cloned().collect();
+        let mut outcomes = Vec::new().into_iter();
+        if !shipments.is_empty() {
+            let Reply::Imported(replies) = site.execute_remote(Command::Import { owner, shipments }).await?
+            else {
+                unreachable!("an import is answered with its outcomes")
+            };
+            outcomes = replies.into_iter();
         }
+        progress
+            .send_modify(|progress| batches.drain(..).for_each(|batch| progress.add(batch, &mut outcomes)));
+        let before = std::mem::replace(&mut position, site.view().position());
+        at_once = if position.0 - before.0 > 1 { 1 } else { (at_once + 1).min(BATCHES_AT_ONCE) };
     }
-    progress.send_modify(|progress| {
-        progress.imported += outcomes.iter().filter(|outcome| outcome.is_ok()).count() as u64;
-        progress.bytes += contents.iter().map(|content| content.size).sum::<u64>();
-        progress.unchanged += unchanged;
-        progress.failed += problems.len() as u64;
-        progress.problems.extend(problems);
-        progress.problems.truncate(PROBLEMS_LISTED);
-    });
     Ok(())
+}
+
+impl Progress {
+    fn add(&mut self, batch: Batch, outcomes: &mut impl Iterator<Item = Result<(), CallError>>) {
+        let Batch { shipments, saved, unchanged, mut problems, .. } = batch;
+        let goods =
+            shipments.iter().flat_map(|shipment| shipment.goods.iter().map(move |thing| (shipment, thing)));
+        for ((shipment, thing), outcome) in goods.zip(outcomes) {
+            match outcome {
+                Ok(()) => self.imported += 1,
+                Err(error) => {
+                    let path: Vec<String> =
+                        shipment.directory.iter().chain([&thing.name]).map(Name::to_string).collect();
+                    problems.push(format!("{}: {error}", path.join("/")));
+                }
+            }
+        }
+        self.bytes += saved.iter().map(|saved| saved.content.size).sum::<u64>();
+        self.unchanged += unchanged;
+        self.failed += problems.len() as u64;
+        self.problems.extend(problems);
+        self.problems.truncate(PROBLEMS_LISTED);
+    }
 }

@@ -9,7 +9,7 @@ use hawser_content::{Purpose, Saved};
 use hawser_model::{Attrs, Body, Name, Time};
 use hawser_site::Site;
 use hawser_tree::{Imported, Ino, Item, Shipment};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::Error;
 
@@ -28,6 +28,8 @@ pub(crate) struct Batch {
     pub saved: Vec<Saved>,
     pub unchanged: u64,
     pub problems: Vec<String>,
+    /// Dropped once the batch is in the tree, for whoever waits for that.
+    sign: Option<oneshot::Sender<()>>,
     things: usize,
     content_bytes: u64,
     command_bytes: usize,
@@ -85,9 +87,13 @@ impl Packer {
 
     /// Adds a copy of something that came earlier in the source, since the tree has no hard links.
     pub fn copy(&mut self, found: Found, original: &Path) -> Result<(), Error> {
-        // A batch is in the tree once the one after it has been taken, so send empty ones behind it.
-        (0..crate::BATCHES_AHEAD + 2).try_for_each(|_| self.send())?;
-        self.looked_up = None;
+        if self.in_tree(original).is_none() {
+            let (sign, loaded) = oneshot::channel();
+            self.batch.sign = Some(sign);
+            self.send()?;
+            let _ = loaded.blocking_recv();
+            self.looked_up = None;
+        }
         // Links share their time. Another time means that the tree had its own file under that name.
         let linked = self.in_tree(original).filter(|item| item.mtime == found.mtime);
         let body = linked.map(|item| item.body).filter(|body| !body.is_directory());

@@ -95,6 +95,10 @@ impl Site {
                 }
             };
             let fill = async {
+                // Looking costs two reads for each change, and a node that is alone has nobody to ask.
+                if self.nodes().iter().all(|node| node.member.id == self.node()) {
+                    return;
+                }
                 let lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
                 if self.fill(lacking).await < Filled::Whole {
                     sweep_needed.notify_one();

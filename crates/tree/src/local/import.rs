@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::Journal;
 use super::namespace::require;
 use super::save::check_attrs;
+use crate::record::{Landed, Record};
+use crate::storage::{Key, Table};
 use crate::view::Directory;
 use crate::{Call, CallError, Ino, Tree};
 
@@ -114,10 +116,17 @@ impl Loader<'_, '_> {
     }
 
     fn flush(&mut self) {
-        let made: Vec<Seen> = self.ops.iter().map(|op| op.seen).collect();
-        if !made.is_empty() {
+        // Landed before they exist, so each is indexed once and is never incoming. Such a record shows nothing.
+        for Op { seen, .. } in &self.ops {
+            let landed = Landed { version: seen.version, ino: self.tree.header.next_ino(), superseded: None };
+            self.tree.txn.put(
+                Table::Objects,
+                Key::of(seen.object),
+                &Record { landed: vec![landed], ..Record::default() },
+            );
+        }
+        if !self.ops.is_empty() {
             self.journal.append(self.tree, self.owner.0, std::mem::take(&mut self.ops));
         }
-        made.into_iter().for_each(|version| drop(self.tree.land(version)));
     }
 }
