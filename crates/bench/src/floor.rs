@@ -5,7 +5,12 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::measure::each_at_once;
+
 const PIECE_BYTES: usize = 1_000_000_000;
+
+/// Each takes a core, and a few times its size in memory.
+const PIECES_AT_ONCE: usize = 3;
 
 /// One file's part in a net change.
 pub struct Change {
@@ -17,7 +22,7 @@ pub struct Change {
 
 /// The size of `changes`, compressed in solid pieces against the old versions.
 pub fn compressed_bytes(changes: impl Iterator<Item = Change>) -> Result<u64> {
-    let (mut changes, mut total) = (changes.filter(|change| !change.new.is_empty()).peekable(), 0);
+    let (mut changes, mut pieces) = (changes.filter(|change| !change.new.is_empty()).peekable(), Vec::new());
     while changes.peek().is_some() {
         let dir = tempfile::tempdir()?;
         let create = |name| std::fs::File::create(dir.path().join(name)).map(BufWriter::new);
@@ -30,11 +35,14 @@ pub fn compressed_bytes(changes: impl Iterator<Item = Change>) -> Result<u64> {
         }
         old.flush()?;
         new.flush()?;
+        pieces.push(dir);
+    }
+    let compress = |dir: &tempfile::TempDir| {
         // Lowest priority, since it runs while the fleet is being timed.
         let zstd = ["-n19", "zstd", "-q", "-19", "--long", "--patch-from=old", "new", "-o", "patch"];
-        let output = Command::new("nice").args(zstd).current_dir(&dir).output().context("running zstd")?;
+        let output = Command::new("nice").args(zstd).current_dir(dir).output().context("running zstd")?;
         ensure!(output.status.success(), "zstd failed: {}", String::from_utf8_lossy(&output.stderr));
-        total += dir.path().join("patch").metadata()?.len();
-    }
-    Ok(total)
+        Ok(dir.path().join("patch").metadata()?.len())
+    };
+    pieces.chunks(PIECES_AT_ONCE).map(|some| Ok(each_at_once(some, compress)?.iter().sum::<u64>())).sum()
 }

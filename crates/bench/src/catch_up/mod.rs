@@ -2,7 +2,7 @@
 
 mod people;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use hawser_lab::{Link, Site, Wire};
 
-use crate::Run;
 use crate::measure::{each_at_once, peak_memory_mb, stage};
 use crate::testbed::{PATIENCE, System, Testbed};
-use crate::workload::{SHORE, Workload};
+use crate::workload::{Archive, SHORE, Workload};
+use crate::{Run, size};
 use people::Experience;
 
 /// Enough threads for a busy office, however few cores the machine has.
@@ -24,6 +24,12 @@ pub struct Arguments {
     /// How many files and operations.
     #[arg(long, value_enum, default_value = "standard")]
     size: Size,
+    /// Starts from this tree, made by `size --stock`, and seeds the vessels from a copy. Full size needs one.
+    #[arg(long, value_name = "DIR", required_if_eq("size", "full"))]
+    stock: Option<PathBuf>,
+    /// Each side's net change in bytes, from an earlier run with the same seed. At full size they take long to find.
+    #[arg(long, value_delimiter = ',', requires = "seed")]
+    floors: Vec<u64>,
     /// Nodes at each site.
     #[arg(long, default_value_t = 1)]
     nodes: usize,
@@ -47,6 +53,8 @@ enum Size {
     Quick,
     /// 100,000 files; 50,000 operations on shore and 10,000 at sea.
     Standard,
+    /// 400,000 files beside the stock's 30 million; 1,000,000 operations on shore and 200,000 at sea.
+    Full,
 }
 
 struct Counts {
@@ -61,6 +69,7 @@ impl Size {
         let (files, shore_operations, vessel_operations, quiet_seconds) = match self {
             Self::Quick => (15_000, 7_500, 1_500, 10),
             Self::Standard => (100_000, 50_000, 10_000, 40),
+            Self::Full => (400_000, 1_000_000, 200_000, 40),
         };
         Counts { files, shore_operations, vessel_operations, quiet: Duration::from_secs(quiet_seconds) }
     }
@@ -79,8 +88,15 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let fleet = Fleet::start(run, arguments)?;
     let Fleet { bed: bed @ Testbed { lab, .. }, sites } = &fleet;
 
-    stage("writing the tree", || workload.populate(&lab.mount(&sites[SHORE])))?;
-    stage("copying it to the vessels", || bed.prepare().and_then(|()| bed.deliver_all()))?;
+    let archive = arguments
+        .stock
+        .as_ref()
+        .map(|stock| fleet.seed(run, stock, &workload, arguments.nodes))
+        .transpose()?;
+    if archive.is_none() {
+        stage("writing the tree", || workload.populate(&lab.mount(&sites[SHORE])))?;
+        stage("copying it to the vessels", || bed.prepare().and_then(|()| bed.deliver_all()))?;
+    }
     lab.reshape(&sites[SHORE], Link::new(arguments.mbit.max(20.0), 150, 0.0))?;
     for vessel in fleet.vessels() {
         lab.cut(vessel)?;
@@ -93,19 +109,36 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     if run.system != System::Hawser {
         return compare(&fleet, &workload, arguments.mbit, &counts);
     }
-    let old = workload.untouched(20_000);
+    let mut old = workload.untouched(20_000);
+    if let Some(archive) = &archive {
+        old.extend(archive.sample(20_000));
+        each_at_once(sites, |site| size::report(lab, site, archive.files() + counts.files))?;
+    }
 
-    let (floors, caught_up) = thread::scope(|scope| {
-        let workload = &workload;
-        let floors: Vec<_> =
-            (0..sites.len()).map(|side| scope.spawn(move || workload.floor_bytes(side))).collect();
-        let caught_up = fleet.with_people("busy", &old, || fleet.catch_up());
-        (
-            floors.into_iter().map(|floor| floor.join().expect("no panic")).collect::<Result<Vec<u64>>>(),
-            caught_up,
-        )
+    // The floors are found meanwhile, and at full size they can take longer than all the rest.
+    let floor =
+        |side| arguments.floors.get(side).map_or_else(|| workload.floor_bytes(side), |known| Ok(*known));
+    let (floors, measured) = thread::scope(|scope| {
+        let floors = scope.spawn(|| each_at_once(0..sites.len(), floor));
+        let measured = measure(&fleet, &workload, archive.as_ref(), &old, &counts);
+        (floors.join().expect("no panic"), measured)
     });
-    let (floors, ((elapsed, wire), busy)) = (floors?, caught_up?);
+    let (elapsed, wire) = measured?;
+    report(arguments.mbit, &counts, &floors?, &wire, elapsed);
+    Ok(())
+}
+
+/// Catches up while people work, and checks the result.
+fn measure(
+    fleet: &Fleet,
+    workload: &Workload,
+    archive: Option<&Archive>,
+    old: &[(PathBuf, Vec<u8>)],
+    counts: &Counts,
+) -> Result<(Duration, Vec<Wire>)> {
+    let Fleet { bed: Testbed { lab, .. }, sites } = fleet;
+    let ((elapsed, wire), busy) =
+        fleet.with_people("busy", old, || stage("catching up", || fleet.catch_up()))?;
 
     // The links are cut again, so nothing that arrives from here on can hide a wait that ended too soon.
     let copies = stage("checking every byte", || {
@@ -113,7 +146,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     })?;
     lab.heal_all()?;
     lab.settle(PATIENCE)?;
-    let ((), quiet) = fleet.with_people("quiet", &old, || {
+    let ((), quiet) = fleet.with_people("quiet", old, || {
         thread::sleep(counts.quiet);
         Ok(())
     })?;
@@ -130,8 +163,19 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         println!("{site} peak memory: {} MB", peak_memory_mb(lab, site)?);
     }
     println!("conflict copies: {copies}, all expected");
-    report(arguments.mbit, &counts, &floors, &wire, elapsed);
-    Ok(())
+    if let Some(archive) = archive {
+        println!(
+            "wire: {} bytes to the first vessel, {} from it",
+            wire[1].received_bytes, wire[1].sent_bytes
+        );
+        each_at_once(sites, |site| size::report(lab, site, archive.files() + counts.files))?;
+        sites.iter().try_for_each(|site| lab.stop(site))?;
+        let nodes = sites.iter().flat_map(|site| lab.nodes(site));
+        stage("checking the archive", || {
+            each_at_once(nodes, |node| archive.check_stored(&lab.data_dir(&node)))
+        })?;
+    }
+    Ok((elapsed, wire))
 }
 
 /// Another system's catch-up. Its users work on a plain disk, so they are left out, and its rules for
@@ -170,8 +214,36 @@ impl Fleet {
     fn start(run: &Run, arguments: &Arguments) -> Result<Self> {
         let vessels = (1..=arguments.vessels).map(|n| format!("vessel{n}"));
         let sites: Vec<String> = ["shore".to_owned()].into_iter().chain(vessels).collect();
-        let plans = sites.iter().map(|site| Site::new(site).nodes(arguments.nodes)).collect();
-        Ok(Self { bed: Testbed::start_in_port(run, plans)?, sites })
+        ensure!(arguments.stock.is_none() || run.system == System::Hawser, "only Hawser can use a stock");
+        let plan = |(side, site): (usize, &String)| {
+            let at_first =
+                if arguments.stock.is_some() { usize::from(side == SHORE) } else { arguments.nodes };
+            Site::new(site).nodes(at_first).spares(arguments.nodes - at_first)
+        };
+        Ok(Self { bed: Testbed::start_in_port(run, sites.iter().enumerate().map(plan).collect())?, sites })
+    }
+
+    /// Gives shore the stock's archive and the workload's files, and starts each vessel from a seed.
+    fn seed(&self, run: &Run, stock: &Path, workload: &Workload, nodes: usize) -> Result<Archive> {
+        let (lab, shore) = (&self.bed.lab, &self.sites[SHORE]);
+        let (archive, seed) = (size::restock(lab, shore, stock)?, lab.dir().join("seed"));
+        stage("importing the projects", || workload.import(&run.hawser, &lab.data_dir(shore)))?;
+        lab.stop(shore)?;
+        let made = stage("making a seed", || {
+            Ok(lab.hawser_within(shore, &["seed", &seed.to_string_lossy()], PATIENCE)?)
+        })?;
+        ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+        lab.start(shore)?;
+        stage("joining from it", || {
+            self.vessels()
+                .iter()
+                .try_for_each(|vessel| Ok(lab.join_from_seed(&format!("{vessel}-1"), &seed)?))
+        })?;
+        std::fs::remove_dir_all(seed)?;
+        each_at_once(&self.sites, |site| {
+            Ok((1..=nodes).try_for_each(|n| lab.start(&format!("{site}-{n}")))?)
+        })?;
+        self.bed.deliver_all().map(|()| archive)
     }
 
     fn vessels(&self) -> &[String] {
