@@ -1,8 +1,9 @@
 //! The catch-up benchmark. `journal/main-job.md` says what it measures and why.
 
 mod people;
+mod seeding;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use crate::testbed::{PATIENCE, System, Testbed};
 use crate::workload::{Archive, SHORE, Workload};
 use crate::{Run, size};
 use people::Experience;
+use seeding::Seeding;
 
 /// Enough threads for a busy office, however few cores the machine has.
 const CLIENTS: usize = 32;
@@ -88,11 +90,11 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let fleet = Fleet::start(run, arguments)?;
     let Fleet { bed: bed @ Testbed { lab, .. }, sites } = &fleet;
 
-    let archive = arguments
+    let stocked = arguments
         .stock
         .as_ref()
-        .map(|stock| fleet.seed(run, stock, &workload, arguments.nodes))
-        .transpose()?;
+        .map(|stock| Seeding::begin(run, lab, &sites[SHORE], stock, &workload, arguments.nodes));
+    let (archive, seeding) = stocked.transpose()?.unzip();
     if archive.is_none() {
         stage("writing the tree", || workload.populate(&lab.mount(&sites[SHORE])))?;
         stage("copying it to the vessels", || bed.prepare().and_then(|()| bed.deliver_all()))?;
@@ -105,7 +107,11 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let operations = |side| if side == SHORE { counts.shore_operations } else { counts.vessel_operations };
     let sides: Vec<_> =
         sites.iter().enumerate().map(|(side, site)| (lab.mount(site), operations(side))).collect();
-    stage("working apart", || workload.work(&sides))?;
+    let ready = |side: usize| {
+        seeding.iter().filter(|_| side != SHORE).try_for_each(|seeding| seeding.start(&sites[side]))
+    };
+    stage("working apart", || workload.work(&sides, ready))?;
+    drop(seeding);
     if run.system != System::Hawser {
         return compare(&fleet, &workload, arguments.mbit, &counts);
     }
@@ -221,29 +227,6 @@ impl Fleet {
             Site::new(site).nodes(at_first).spares(arguments.nodes - at_first)
         };
         Ok(Self { bed: Testbed::start_in_port(run, sites.iter().enumerate().map(plan).collect())?, sites })
-    }
-
-    /// Gives shore the stock's archive and the workload's files, and starts each vessel from a seed.
-    fn seed(&self, run: &Run, stock: &Path, workload: &Workload, nodes: usize) -> Result<Archive> {
-        let (lab, shore) = (&self.bed.lab, &self.sites[SHORE]);
-        let (archive, seed) = (size::restock(lab, shore, stock)?, lab.dir().join("seed"));
-        stage("importing the projects", || workload.import(&run.hawser, &lab.data_dir(shore)))?;
-        lab.stop(shore)?;
-        let made = stage("making a seed", || {
-            Ok(lab.hawser_within(shore, &["seed", &seed.to_string_lossy()], PATIENCE)?)
-        })?;
-        ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
-        lab.start(shore)?;
-        stage("joining from it", || {
-            self.vessels()
-                .iter()
-                .try_for_each(|vessel| Ok(lab.join_from_seed(&format!("{vessel}-1"), &seed)?))
-        })?;
-        std::fs::remove_dir_all(seed)?;
-        each_at_once(&self.sites, |site| {
-            Ok((1..=nodes).try_for_each(|n| lab.start(&format!("{site}-{n}")))?)
-        })?;
-        self.bed.deliver_all().map(|()| archive)
     }
 
     fn vessels(&self) -> &[String] {

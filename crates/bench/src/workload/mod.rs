@@ -26,6 +26,7 @@ pub use program::{Program, write_durably};
 pub use project::{SHORE, Side};
 
 use crate::floor;
+use crate::measure::each_at_once;
 
 use outcome::Outcome;
 use project::Project;
@@ -33,6 +34,9 @@ use shift::Shift;
 
 /// One person works on each project at each site.
 const PROJECTS: usize = 64;
+
+/// How many of them are at work at a time.
+const AT_WORK: usize = 24;
 
 /// The files, and the work that has been done on them.
 pub struct Workload {
@@ -71,7 +75,12 @@ impl Workload {
     }
 
     /// Has each side make its number of operations under its root. Shore comes first.
-    pub fn work(&mut self, sides: &[(PathBuf, usize)]) -> Result<()> {
+    /// A side begins once `ready` has returned for it.
+    pub fn work(
+        &mut self,
+        sides: &[(PathBuf, usize)],
+        ready: impl Fn(Side) -> Result<()> + Sync,
+    ) -> Result<()> {
         let (seed, writer): (u64, _) = (self.rng.random(), &self.writer);
         let side = |(side, (root, operations)): (Side, &(PathBuf, usize))| -> Result<Vec<Shift>> {
             let shift = |(n, project): (usize, &Project)| {
@@ -79,9 +88,11 @@ impl Workload {
                 let shift = Shift::work(project, side, share(*operations, n, 0.6), root, writer, seed);
                 shift.with_context(|| format!("working on {:?}", root.join(&project.name)))
             };
-            self.projects.par_iter().with_max_len(1).enumerate().map(shift).collect()
+            ready(side)?;
+            let people = rayon::ThreadPoolBuilder::new().num_threads(AT_WORK).build()?;
+            people.install(|| self.projects.par_iter().with_max_len(1).enumerate().map(shift).collect())
         };
-        self.shifts = sides.par_iter().enumerate().map(side).collect::<Result<_>>()?;
+        self.shifts = each_at_once(sides.iter().enumerate(), side)?;
         Ok(())
     }
 
@@ -139,7 +150,7 @@ mod tests {
         let root = dir.path();
         let mut workload = Workload::new(1, 600, 1);
         workload.populate(root).unwrap();
-        workload.work(&[(root.to_owned(), 600), (root.to_owned(), 0)]).unwrap();
+        workload.work(&[(root.to_owned(), 600), (root.to_owned(), 0)], |_| Ok(())).unwrap();
         assert_eq!(workload.check(root).unwrap(), 0);
         assert!(workload.floor_bytes(SHORE).unwrap() > workload.floor_bytes(1).unwrap());
 
