@@ -60,6 +60,7 @@ enum Size {
 }
 
 struct Counts {
+    projects: usize,
     files: usize,
     shore_operations: usize,
     vessel_operations: usize,
@@ -68,12 +69,18 @@ struct Counts {
 
 impl Size {
     fn counts(self) -> Counts {
-        let (files, shore_operations, vessel_operations, quiet_seconds) = match self {
-            Self::Quick => (15_000, 7_500, 1_500, 10),
-            Self::Standard => (100_000, 50_000, 10_000, 40),
-            Self::Full => (400_000, 1_000_000, 200_000, 40),
+        let (projects, files, shore_operations, vessel_operations, quiet_seconds) = match self {
+            Self::Quick => (64, 15_000, 7_500, 1_500, 10),
+            Self::Standard => (64, 100_000, 50_000, 10_000, 40),
+            Self::Full => (1_280, 400_000, 1_000_000, 200_000, 40),
         };
-        Counts { files, shore_operations, vessel_operations, quiet: Duration::from_secs(quiet_seconds) }
+        Counts {
+            projects,
+            files,
+            shore_operations,
+            vessel_operations,
+            quiet: Duration::from_secs(quiet_seconds),
+        }
     }
 }
 
@@ -86,7 +93,7 @@ struct Fleet {
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(CLIENTS).build_global()?;
     let (counts, vessels) = (arguments.size.counts(), usize::from(arguments.vessels));
-    let mut workload = Workload::new(run.seed, counts.files, vessels);
+    let mut workload = Workload::new(run.seed, counts.projects, counts.files, vessels);
     let fleet = Fleet::start(run, arguments)?;
     let Fleet { bed: bed @ Testbed { lab, .. }, sites } = &fleet;
 

@@ -12,6 +12,7 @@ mod project;
 mod shift;
 mod tar;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -32,11 +33,9 @@ use outcome::Outcome;
 use project::Project;
 use shift::Shift;
 
-/// One person works on each project at each site.
-const PROJECTS: usize = 64;
-
-/// How many of them are at work at a time.
-const AT_WORK: usize = 24;
+/// One person works on each project at each site, and one in so many is at work at a time.
+const ONE_AT_WORK_IN: usize = 3;
+const MOST_AT_WORK: usize = 160;
 
 /// The files, and the work that has been done on them.
 pub struct Workload {
@@ -48,11 +47,13 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(seed: u64, files: usize, vessels: usize) -> Self {
+    pub fn new(seed: u64, projects: usize, files: usize, vessels: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let writer = Writer::new(rng.random());
-        let projects =
-            (0..PROJECTS).map(|n| Project::new(rng.random(), n, share(files, n, 0.3), vessels, &writer));
+        let projects = shares(files, projects, 0.3)
+            .into_iter()
+            .enumerate()
+            .map(|(n, files)| Project::new(rng.random(), n, files, vessels, &writer));
         Self { projects: projects.collect(), rng, writer, shifts: Vec::new() }
     }
 
@@ -71,7 +72,7 @@ impl Workload {
                 Ok(some.iter().try_for_each(|project| project.pack(tar, &self.writer))?)
             })
         };
-        self.projects.par_chunks(PROJECTS / 16).with_max_len(1).try_for_each(import)
+        self.projects.par_chunks(self.projects.len().div_ceil(16)).with_max_len(1).try_for_each(import)
     }
 
     /// Has each side make its number of operations under its root. Shore comes first.
@@ -83,14 +84,22 @@ impl Workload {
     ) -> Result<()> {
         let (seed, writer): (u64, _) = (self.rng.random(), &self.writer);
         let side = |(side, (root, operations)): (Side, &(PathBuf, usize))| -> Result<Vec<Shift>> {
+            let (count, shares) = (self.projects.len(), shares(*operations, self.projects.len(), 0.6));
             let shift = |(n, project): (usize, &Project)| {
-                let seed = seed.wrapping_add((side * PROJECTS + n) as u64);
-                let shift = Shift::work(project, side, share(*operations, n, 0.6), root, writer, seed);
-                shift.with_context(|| format!("working on {:?}", root.join(&project.name)))
+                let seed = seed.wrapping_add((side * count + n) as u64);
+                let shift = Shift::work(project, side, shares[n], root, writer, seed);
+                shift
+                    .map(|shift| (n, shift))
+                    .with_context(|| format!("working on {:?}", root.join(&project.name)))
             };
             ready(side)?;
-            let people = rayon::ThreadPoolBuilder::new().num_threads(AT_WORK).build()?;
-            people.install(|| self.projects.par_iter().with_max_len(1).enumerate().map(shift).collect())
+            let people =
+                rayon::ThreadPoolBuilder::new().num_threads(count.div_ceil(ONE_AT_WORK_IN).min(MOST_AT_WORK));
+            // In order, so that the busiest projects begin first.
+            let all = || {
+                self.projects.iter().enumerate().par_bridge().map(shift).collect::<Result<BTreeMap<_, _>>>()
+            };
+            Ok(people.build()?.install(all)?.into_values().collect())
         };
         self.shifts = each_at_once(sides.iter().enumerate(), side)?;
         Ok(())
@@ -123,7 +132,7 @@ impl Workload {
             };
             (0..project.files.len())
                 .filter(left_alone)
-                .take(most / PROJECTS)
+                .take(most / self.projects.len())
                 .map(move |n| (project, &project.files[n]))
         });
         let first_bytes = |bytes: Vec<u8>| bytes[..bytes.len().min(4096)].to_vec();
@@ -133,11 +142,11 @@ impl Workload {
     }
 }
 
-/// Project `n`'s part of `total`, by Zipf's law with this exponent.
-fn share(total: usize, n: usize, exponent: f64) -> usize {
+/// Divides `total` into `count` parts, by Zipf's law with this exponent.
+fn shares(total: usize, count: usize, exponent: f64) -> Vec<usize> {
     let weight = |n: usize| (0..n).map(|rank| (rank as f64 + 1.0).powf(-exponent)).sum::<f64>();
-    let before = |n: usize| (total as f64 * weight(n) / weight(PROJECTS)).round() as usize;
-    before(n + 1) - before(n)
+    let before = |n: usize| (total as f64 * weight(n) / weight(count)).round() as usize;
+    (0..count).map(|n| before(n + 1) - before(n)).collect()
 }
 
 #[cfg(test)]
@@ -148,13 +157,13 @@ mod tests {
     fn the_check_accepts_what_was_done_and_notices_any_difference() {
         let dir = tempfile::tempdir().unwrap();
         let root = dir.path();
-        let mut workload = Workload::new(1, 600, 1);
+        let mut workload = Workload::new(1, 64, 600, 1);
         workload.populate(root).unwrap();
         workload.work(&[(root.to_owned(), 600), (root.to_owned(), 0)], |_| Ok(())).unwrap();
         assert_eq!(workload.check(root).unwrap(), 0);
         assert!(workload.floor_bytes(SHORE).unwrap() > workload.floor_bytes(1).unwrap());
 
-        let path = root.join(&workload.untouched(PROJECTS)[0].0);
+        let path = root.join(&workload.untouched(64)[0].0);
         let bytes = std::fs::read(&path).unwrap();
         std::fs::write(&path, "other").unwrap();
         assert!(workload.check(root).is_err());
