@@ -25,7 +25,7 @@ const MAX_CANDIDATES: usize = 16;
 pub struct Delta {
     steps: Vec<Step>,
     /// What the steps insert, followed by whatever comes after the last.
-    new: Vec<u8>,
+    pub new: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

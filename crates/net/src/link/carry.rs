@@ -195,6 +195,7 @@ impl Carrier {
     ) -> io::Result<()> {
         let send = async {
             while let Ok(mut message) = outbox.recv().await {
+                tracing::trace!(lane, bytes = message.len(), "message");
                 self.may_send[lane].acquire_many(charge(&message)).await.map_err(closed)?.forget();
                 loop {
                     let most =

@@ -31,7 +31,7 @@ pub enum Order {
 }
 
 /// Which lane answers take.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Way {
     /// The one for wants. Choosing well what to send next is not enough on a slow link: what is
     /// already in the bulk lane's buffers takes seconds to drain.

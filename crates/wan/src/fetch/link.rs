@@ -138,7 +138,7 @@ impl Link<'_> {
     }
 
     async fn take_answers(&self, mut lane: LaneReceiver) -> Ended {
-        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::new()?);
+        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::default());
         loop {
             let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
             let answers = opener.open(&lane.recv().await?)?;
@@ -148,7 +148,7 @@ impl Link<'_> {
 
     async fn take_requests(&self, mut lane: LaneReceiver) -> Ended {
         let mut stream = Unpacker::new()?;
-        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::new()?);
+        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::default());
         loop {
             match codec::decode(&stream.unpack(&lane.recv().await?, MAX_MESSAGE_BYTES)?)? {
                 Request::Blobs(class, asks) => {

@@ -101,14 +101,33 @@ pub enum Answer {
     Refer(Vec<SiteId>),
 }
 
-/// A message on the bulk lane.
+/// A message on the bulk lane. Its answers are taken apart, and each part continues a compressed stream
+/// of its own kind: in a mixture, bytes that do not compress spoil the statistics of those that do.
 #[derive(Serialize, Deserialize)]
 pub struct Parcel {
-    /// Which of two compressed streams it continues.
+    /// A list of [`Outline`]s.
+    pub outlines: Bytes,
+    /// Their new bytes, by [`Texture`].
+    pub new: [Bytes; 2],
+    /// Which of two streams the text continues.
     pub is_quick: bool,
-    /// The next piece of that stream: a list of answers, each with its ticket's distance
-    /// from the one before. Empty if there are none.
-    pub packed: Bytes,
-    /// What would gain nothing from the stream, or what there was no time to compress.
+    /// What there was no time to compress.
     pub stored: Vec<(Ticket, Nameless)>,
+}
+
+/// An answer without the new bytes of its delta.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    /// Of its ticket from the one before.
+    pub distance: i32,
+    pub answer: Answer,
+    /// Where its new bytes are, and how many.
+    pub new: (Texture, usize),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Texture {
+    /// Anything that compresses.
+    Text,
+    Noise,
 }

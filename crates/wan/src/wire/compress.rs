@@ -13,16 +13,29 @@ pub(crate) struct Strength {
     level: i32,
     window_log: u32,
     table_log: u32,
+    seeks_long_repeats: bool,
+}
+
+impl Strength {
+    const fn new(level: i32, window_log: u32, table_log: u32) -> Self {
+        Self { level, window_log, table_log, seeks_long_repeats: false }
+    }
 }
 
 /// Far faster than any link, and a few megabytes of memory for each.
-const MESSAGES: Strength = Strength { level: 12, window_log: 20, table_log: 18 };
+const MESSAGES: Strength = Strength::new(12, 20, 18);
+
+/// For what is said about content: small numbers, which repeat only by chance.
+pub(crate) const LIGHT: Strength = Strength::new(6, 16, 14);
 
 /// For content: keeps up with the slower links, in some 30 MB for each.
-pub(crate) const STRONG: Strength = Strength { level: 17, window_log: 23, table_log: 21 };
+pub(crate) const STRONG: Strength = Strength::new(17, 23, 21);
 
 /// For content: ten times as fast, for about a tenth more bytes.
-pub(crate) const QUICK: Strength = Strength { level: 9, window_log: 22, table_log: 20 };
+pub(crate) const QUICK: Strength = Strength::new(9, 22, 20);
+
+/// For content that does not compress, but may repeat another file's. It costs next to no time.
+pub(crate) const REPEATS: Strength = Strength { seeks_long_repeats: true, ..Strength::new(1, 22, 14) };
 
 const OWN_BLOCK_BYTES: usize = 200;
 
@@ -40,6 +53,7 @@ impl Packer {
         encoder.set_parameter(CParameter::WindowLog(strength.window_log))?;
         encoder.set_parameter(CParameter::HashLog(strength.table_log))?;
         encoder.set_parameter(CParameter::ChainLog(strength.table_log))?;
+        encoder.long_distance_matching(strength.seeks_long_repeats)?;
         Ok(Self(encoder))
     }
 

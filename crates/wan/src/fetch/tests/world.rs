@@ -128,7 +128,7 @@ impl World {
         for (from, to) in [(a, b), (b, a)] {
             let ways = WAYS.map(|way| {
                 let (store, parceller) = (self.sites[from].store.clone(), Parceller::new(way));
-                (Supplier { peer: id(to), store, parceller }, Opener::new().unwrap())
+                (Supplier { peer: id(to), store, parceller }, Opener::default())
             });
             self.links.insert((from, to), Supply { queue: Mutex::default(), ways });
             self.sites[to].puller.handle_connected(id(from));
