@@ -73,7 +73,7 @@ impl Governor {
     }
 
     pub(super) fn resume(&self, earlier: &Pace) {
-        self.0.state.lock().pace.resume(earlier);
+        self.0.state.lock().pace.resume(self.seconds(Instant::now()), earlier);
     }
 
     /// Waits until the next fragment is due, and would be sent at once. What has been written cannot
@@ -83,7 +83,7 @@ impl Governor {
         if early > 0.0 {
             tokio::time::sleep(Duration::from_secs_f64(early)).await;
         }
-        while self.0.state.lock().is_blocked() {
+        while self.is_blocked() {
             self.0.window_opened.notified().await;
         }
     }
@@ -124,14 +124,13 @@ impl Governor {
         }
     }
 
+    fn is_blocked(&self) -> bool {
+        let state = self.0.state.lock();
+        !state.pace.has_room(self.seconds(Instant::now()), state.in_flight as f64)
+    }
+
     fn seconds(&self, at: Instant) -> f64 {
         (at - self.0.opened).as_secs_f64()
-    }
-}
-
-impl State {
-    fn is_blocked(&self) -> bool {
-        self.in_flight as f64 >= self.pace.window()
     }
 }
 

@@ -20,6 +20,8 @@ const LEAST_RATE: f64 = 2.0 * PACKET;
 const MOST_RATE: f64 = 1.25e9;
 /// The least round trip that is reckoned with: timers and busy machines blur anything shorter.
 const LEAST_ROUND_TRIP: f64 = 0.05;
+/// How late acknowledgements may be before sending stops.
+const LATE_ACKS: f64 = 0.2;
 /// Delay that says nothing of a queue.
 const NOISE: f64 = 0.004;
 /// How fast two clocks may drift apart.
@@ -78,6 +80,7 @@ pub(super) struct Pace {
     /// Bytes acknowledged and lost since a time, and the overflow that the period before showed.
     tally: (f64, f64, f64),
     overflow: f64,
+    last_acked: f64,
     /// When the queue was last not too short, and not too long.
     last_queued: f64,
     last_bearable: f64,
@@ -93,18 +96,29 @@ impl Pace {
             base: (f64::MAX, 0.0),
             tally: (0.0, 0.0, 0.0),
             overflow: 0.0,
+            last_acked: 0.0,
             last_queued: 0.0,
             last_bearable: 0.0,
         }
+    }
+
+    pub(super) fn round_trip(&self) -> f64 {
+        self.round_trip
     }
 
     pub(super) fn rate(&self) -> f64 {
         self.rate.unwrap_or(FIRST_RATE / self.round_trip)
     }
 
-    /// The most bytes to have in flight. It matters only when acknowledgements stop coming.
+    /// The most bytes to have in flight.
     pub(super) fn window(&self) -> f64 {
-        2.0 * self.rate() * self.round_trip + 8.0 * PACKET
+        self.rate() * (self.round_trip + self.round_trip.max(LATE_ACKS)) + 8.0 * PACKET
+    }
+
+    /// Whether to send more. When acknowledgements stop, the link may be cut, and all more would be wasted.
+    pub(super) fn has_room(&self, now: f64, in_flight: f64) -> bool {
+        let path = self.rate() * (self.round_trip + LATE_ACKS) + 8.0 * PACKET;
+        in_flight < if now > self.last_acked + LATE_ACKS { path } else { self.window() }
     }
 
     /// How many packets to send together. More fill them better, but a slow sender must spread its few out.
@@ -117,11 +131,17 @@ impl Pace {
         self.round_trip / 6.0
     }
 
-    /// Starts from half of what an earlier link to the same site had found, so that a link which comes
-    /// and goes does not spend its time speeding up.
-    pub(super) fn resume(&mut self, earlier: &Self) {
+    /// Carries on at the rate that an earlier link to the same site had found. A link which comes and goes
+    /// would otherwise spend its time speeding up, and overshoot each time.
+    pub(super) fn resume(&mut self, now: f64, earlier: &Self) {
         let same_path = (0.4..1.5).contains(&(self.round_trip / earlier.round_trip));
-        self.rate = earlier.rate.map(|rate| rate / 2.0).filter(|rate| same_path && *rate > self.rate());
+        // A climb has proved only part of its rate.
+        let proved = if earlier.phase == Phase::Climb { 1.0 / CLIMB_GAIN } else { 1.0 };
+        self.rate = earlier.rate.map(|rate| rate * proved).filter(|rate| same_path && *rate > self.rate());
+        if self.rate.is_some() && earlier.phase != Phase::Climb {
+            (self.phase, self.last_queued, self.last_bearable) =
+                (Phase::Cruise, now + 4.0 * self.round_trip, now);
+        }
     }
 
     pub(super) fn handle_loss(&mut self, bytes: u64) {
@@ -130,7 +150,7 @@ impl Pace {
 
     /// `round_trip` is smoothed.
     pub(super) fn handle_ack(&mut self, now: f64, bytes: u64, round_trip: f64) {
-        self.round_trip = round_trip.max(LEAST_ROUND_TRIP);
+        (self.round_trip, self.last_acked) = (round_trip.max(LEAST_ROUND_TRIP), now);
         self.tally.0 += bytes as f64;
         let (delivered, lost, since) = self.tally;
         if now - since >= self.round_trip {

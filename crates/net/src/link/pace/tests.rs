@@ -131,7 +131,7 @@ impl Network {
                     flow.pace.handle_loss(u64::from(ack.lost) * PACKET as u64);
                 }
                 flow.tokens = (flow.tokens + flow.pace.rate() * STEP).min(12.0 * PACKET);
-                let due = flow.tokens > 0.0 && flow.in_flight < flow.pace.window();
+                let due = flow.tokens > 0.0 && flow.pace.has_room(now, flow.in_flight);
                 for _ in 0..if due { flow.pace.burst_packets() } else { 0 } {
                     let timed = now - flow.last_report >= flow.pace.report_every();
                     flow.last_report = if timed { now } else { flow.last_report };
@@ -228,4 +228,24 @@ fn a_change_of_rate_or_of_route_is_followed_within_seconds() {
         let outcome = network.run(shape(mbit, round_trip, 0.01), 15.0);
         assert!(outcome.used[0] > 0.95 && outcome.overflow < 0.01, "{mbit} {round_trip}: {outcome:?}");
     }
+}
+
+#[test]
+fn a_new_link_over_the_same_path_is_full_at_once_and_overflows_nothing() {
+    for mbit in [2.0, 20.0] {
+        let (mut old, mut new, shape) = (Network::new([1, 0]), Network::new([1, 0]), shape(mbit, 0.6, 0.01));
+        old.run(shape, 20.0);
+        new.flows[0].pace.resume(0.0, &old.flows[0].pace);
+        let outcome = new.run(shape, 20.0);
+        assert!(outcome.used[0] > 0.97 && outcome.overflow == 0.0, "{outcome:?}");
+    }
+}
+
+#[test]
+fn little_is_sent_into_a_link_that_has_been_cut() {
+    let mut network = Network::new([1, 0]);
+    network.run(shape(20.0, 0.6, 0.01), 20.0);
+    let Flow { pace, in_flight, .. } = &network.flows[0];
+    let has_room = |after: f64| pace.has_room(network.now + after, in_flight + after * pace.rate());
+    assert!(has_room(0.1) && !has_room(0.3));
 }
