@@ -169,6 +169,13 @@ impl Assembly {
         ids
     }
 
+    /// Like [`Self::request`], but only the lists that lead to the first chunk, and one at a time.
+    pub fn request_way_in(&mut self) -> Vec<BlobId> {
+        let next = self.wanted.peek().and_then(|Reverse((_, id))| self.needs.get(id));
+        let is_list = next.is_some_and(|need| need.size > Some(MAX_CHUNK_BYTES as u64));
+        self.request(usize::from(is_list && self.requested_bytes() == 0), u64::MAX)
+    }
+
     /// The most that a needed blob is likely to weigh.
     pub fn cost_bytes(&self, id: BlobId) -> u64 {
         self.needs.get(&id).map_or(0, Need::cost_bytes)

@@ -177,4 +177,6 @@ pub enum Event {
     Unlinked(Ino),
     /// The bytes that an object is waiting for have changed; see [`crate::View::wants_of`].
     Wants(hawser_model::ObjectId),
+    /// It waits for the same bytes as before, but whether the primary holds them has changed.
+    Ashore(hawser_model::ObjectId),
 }

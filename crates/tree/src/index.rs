@@ -78,14 +78,11 @@ impl Tree<'_> {
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let doubted = |record: &Record| record.doubted(self.header.origin.site).next().is_some();
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
-        let wanted = |branch: &Branch| (branch.head.id, branch.head.stored);
+        let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
         if !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
             self.touched.add(Event::Wants(id));
-        }
-        if new.draft().is_some() || new.object.is_none() {
-            self.touched.files.remove(&id);
-        } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
-            self.touched.files.entry(id).or_insert(was);
+        } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
+            self.touched.add(Event::Ashore(id));
         }
 
         if new.object.is_none() && new.sketch.is_none() {

@@ -124,7 +124,7 @@ impl Cache for KernelCache {
         let touched = |(_, event): &(_, Event)| match event {
             Event::Inode(ino) | Event::Unlinked(ino) | Event::Listing(ino) => Some(*ino),
             Event::Name(at) => Some(at.dir),
-            Event::Reshuffled | Event::Wants(_) => None,
+            Event::Reshuffled | Event::Wants(_) | Event::Ashore(_) => None,
         };
         let mut wrong: Vec<_> = match change {
             Change::Applied(applied)

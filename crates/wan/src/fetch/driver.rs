@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_model::{ObjectId, SiteId};
 use hawser_site::{Site, View};
-use hawser_tree::Want;
+use hawser_tree::{Event, Want};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::class::ByClass;
@@ -33,8 +33,8 @@ pub enum Input {
     Coming(LinkId, OwnedSemaphorePermit),
     Unmet(LinkId, Pending),
     News,
-    /// The objects whose wants have changed, or `None` if that is not known.
-    Changed(Option<Vec<ObjectId>>, OwnedSemaphorePermit),
+    /// How the wants have changed, or `None` if that is not known.
+    Changed(Option<Vec<Event>>, OwnedSemaphorePermit),
     Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
     Landed(Vec<Wanted>),
 }
@@ -113,9 +113,11 @@ impl Driver {
             Input::Coming(link, _permit) => puller.handle_coming(now, link.peer),
             Input::Unmet(link, pending) => puller.handle_unmet(now, link.peer, pending),
             Input::News => puller.handle_news(),
-            Input::Changed(Some(objects), _permit) => {
-                objects.into_iter().for_each(|object| puller.handle_changed(object))
-            }
+            Input::Changed(Some(events), _permit) => events.into_iter().for_each(|event| match event {
+                Event::Wants(object) => puller.handle_changed(object),
+                Event::Ashore(object) => puller.handle_ashore(object),
+                _ => {}
+            }),
             Input::Changed(None, _permit) => puller.handle_unknown_changes(),
             Input::Urgent(objects, reply, _permit) => {
                 let _ = reply.send(puller.arrived_bytes(&objects));

@@ -75,6 +75,8 @@ pub struct Job {
     pub advanced_at: Duration,
     /// Whether anything has been asked for yet. Until then a newer version simply replaces it.
     pub begun: bool,
+    /// Its file may yet turn out to be temporary, so no chunk is asked for.
+    pub settling: bool,
     /// Whether its file has changed since, and must be looked at again afterwards.
     pub outdated: bool,
 }
@@ -101,6 +103,7 @@ impl Job {
             started_at: Duration::ZERO,
             advanced_at: Duration::ZERO,
             begun: false,
+            settling: false,
             outdated: false,
         }
     }

@@ -4,8 +4,10 @@
 //! [`queue`] in what order to answer, [`ledger`] when to refer to another site, and [`parcel`] in
 //! what form to send. [`driver`], [`link`] and [`land`] carry them out.
 
+mod backlog;
 mod class;
 mod driver;
+mod fresh;
 mod job;
 mod land;
 mod ledger;
@@ -107,20 +109,25 @@ impl Fetcher {
 
     async fn watch(&self, mut changes: Changes) {
         loop {
-            let objects = match changes.next().await {
+            let events = match changes.next().await {
                 Change::Missed => None,
                 Change::Applied(applied) => {
-                    let wants = applied.events.iter().filter_map(|(_, event)| match event {
-                        Event::Wants(object) => Some(*object),
-                        _ => None,
-                    });
-                    Some(wants.collect::<Vec<_>>())
+                    let matters = |event: &&Event| matches!(event, Event::Wants(_) | Event::Ashore(_));
+                    Some(
+                        applied
+                            .events
+                            .iter()
+                            .map(|(_, event)| event)
+                            .filter(matters)
+                            .cloned()
+                            .collect::<Vec<_>>(),
+                    )
                 }
             };
-            if objects.as_ref().is_none_or(|objects| !objects.is_empty())
+            if events.as_ref().is_none_or(|events| !events.is_empty())
                 && let Ok(permit) = Arc::clone(&self.0.room).acquire_owned().await
             {
-                self.0.tell(Input::Changed(objects, permit));
+                self.0.tell(Input::Changed(events, permit));
             }
         }
     }

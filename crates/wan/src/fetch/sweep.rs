@@ -35,9 +35,15 @@ impl Default for Sweep {
 }
 
 impl Sweep {
-    /// Something may be wanted that is not being fetched, or there is a new peer to ask.
+    /// Something may be wanted that is not being fetched.
     pub fn restart(&mut self) {
         self.again = true;
+        self.patience = FIRST_PATIENCE;
+    }
+
+    /// There is a new peer to ask for what has been missed.
+    pub fn handle_new_source(&mut self) {
+        self.again |= self.misses > 0;
         self.patience = FIRST_PATIENCE;
     }
 

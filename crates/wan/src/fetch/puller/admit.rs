@@ -7,10 +7,11 @@ use hawser_content::{Assembly, Blob, Purpose};
 use hawser_model::ObjectId;
 
 use super::{Puller, Wants};
+use crate::fetch::backlog::Backlog;
 use crate::fetch::class::{ByClass, Class};
+use crate::fetch::fresh::Fresh;
 use crate::fetch::job::{Job, Key, Route, Wanted};
 use crate::fetch::message::{FileTag, Request};
-use crate::fetch::peer::Peer;
 use crate::fetch::sweep::Sweep;
 
 /// How many wants one poll looks at for each class, so that answers are not kept waiting.
@@ -19,9 +20,12 @@ const SWEEP_STEP: usize = 2048;
 /// How many interrupted files keep what they have received until their source returns.
 const MAX_SUSPENDED: usize = 64;
 
-/// How many saves wait for a fast lane, and for how long, before they join the backlog.
-const MAX_FRESH: usize = 64;
-const FRESH_FOR: Duration = Duration::from_secs(3);
+/// While there is a backlog, whose order is better, a walk looks at only so many wants, so often.
+const SHORT_STEP: usize = 32;
+const SHORT_STEP_EVERY: Duration = Duration::from_secs(1);
+
+/// How many fresh saves that nobody could supply are remembered, to pass the backlog once the primary can.
+const MAX_UNSUPPLIED: usize = 256;
 
 /// A delete is a draft for two seconds, so this spares the link a file that lives for one.
 const SETTLE_FOR: Duration = Duration::from_millis(3500);
@@ -35,8 +39,11 @@ const MAX_URGENT: usize = 4096;
 pub(super) struct Intake {
     /// Objects whose wants may have changed since the last poll.
     changed: Vec<ObjectId>,
-    /// Waiting for the fast lane of each class, newest last.
-    fresh: ByClass<VecDeque<(Duration, ObjectId)>>,
+    /// Waiting for the fast lane of each class.
+    fresh: ByClass<Fresh>,
+    unsupplied: VecDeque<ObjectId>,
+    pub backlogs: ByClass<Backlog>,
+    swept_at: ByClass<Duration>,
     /// New files that are being given a moment to turn out temporary, oldest first.
     settling: VecDeque<(Duration, ObjectId)>,
     urgent: VecDeque<ObjectId>,
@@ -51,10 +58,23 @@ impl Puller {
         self.intake.changed.push(object);
     }
 
+    /// The primary now holds what `object` is waiting for. That does not make it a fresh save.
+    pub fn handle_ashore(&mut self, object: ObjectId) {
+        if self.intake.unsupplied.contains(&object) {
+            self.handle_changed(object);
+        }
+        self.handle_news();
+    }
+
     /// Anything may have changed.
     pub fn handle_unknown_changes(&mut self) {
         Class::BY_SIZE.into_iter().for_each(|class| self.intake.sweeps[class].restart());
         self.intake.repairs.restart();
+    }
+
+    pub(super) fn handle_new_source(&mut self) {
+        Class::BY_SIZE.into_iter().for_each(|class| self.intake.sweeps[class].handle_new_source());
+        self.intake.repairs.handle_new_source();
     }
 
     /// The store has found more damage.
@@ -87,11 +107,18 @@ impl Puller {
         while let Some((_, settled)) =
             self.intake.settling.pop_front_if(|(since, _)| now >= *since + SETTLE_FOR)
         {
+            for key in self.jobs.range(Key::all_of(settled)).map(|(&key, _)| key).collect::<Vec<_>>() {
+                self.jobs.entry(key).and_modify(|job| job.settling = false);
+                self.go_on(key);
+            }
             wants.of(settled).into_iter().for_each(|wanted| self.line_up(now, wanted));
         }
         for class in Class::BY_SIZE {
             self.admit_fresh(now, class, wants);
+        }
+        for class in Class::BY_SIZE {
             self.sweep(now, class, wants);
+            self.admit_backlog(now, class, wants);
         }
         self.take_on_repairs(now);
     }
@@ -117,64 +144,97 @@ impl Puller {
             }
         }
         for wanted in wanted {
-            if self.may_be_temporary(&wanted) && self.intake.settling.len() < MAX_SETTLING {
-                self.intake.settling.push_back((now, object));
-            } else {
+            if !self.should_settle(&wanted) || self.intake.settling.len() == MAX_SETTLING {
                 self.line_up(now, wanted);
+                continue;
+            }
+            self.intake.settling.push_back((now, object));
+            // The way down a large file's lists takes several round trips, and next to no bytes.
+            let (key, is_linked) = (wanted.key(), self.peers.contains_key(&wanted.author));
+            if wanted.class() == Class::Large
+                && is_linked
+                && self.has_room(Class::Large)
+                && !self.jobs.contains_key(&key)
+            {
+                self.take_on(now, wanted, Class::Large);
+                self.jobs.entry(key).and_modify(|job| job.settling = true);
             }
         }
     }
 
-    /// Whether it is a new file that would cost a slow link dear if it were gone in a moment.
-    fn may_be_temporary(&self, wanted: &Wanted) -> bool {
-        let is_far = self.peers.get(&wanted.author).is_some_and(Peer::is_far);
-        wanted.base.is_none() && wanted.class() != Class::Small && is_far
+    /// Whether it is a new file that would cost a slow link dear if it were gone in a moment, or one
+    /// whose author will now be opening its links again, and can spare the primary sending it to all.
+    fn should_settle(&self, wanted: &Wanted) -> bool {
+        wanted.class() != Class::Small
+            && match self.peers.get(&wanted.author) {
+                Some(author) => author.is_far() && wanted.base.is_none(),
+                None => !wanted.stored && self.once_linked.contains(&wanted.author),
+            }
     }
 
     fn line_up(&mut self, now: Duration, wanted: Wanted) {
-        if wanted.class().fast_lane().is_some() {
-            self.intake.fresh[wanted.fresh_class()].push_back((now, wanted.seen.object));
-        } else {
-            self.join_backlog(now, wanted);
-        }
+        let displaced = match wanted.class().fast_lane() {
+            Some(_) => self.intake.fresh[wanted.fresh_class()].push(now, wanted),
+            None => Some(wanted),
+        };
+        displaced.into_iter().for_each(|wanted| self.join_backlog(wanted));
     }
 
-    /// Only the order of arrival tells a fresh save from the end of a backlog, so the newest goes first.
     fn admit_fresh(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
         let Some((fast, backlog)) = class.fast_lane() else { return };
-        let of_class = |object| wants.of(object).into_iter().filter(|wanted| wanted.fresh_class() == class);
         while self.has_room(fast)
-            && let Some((_, object)) = self.intake.fresh[class].pop_back()
+            && let Some(wanted) = self.intake.fresh[class].pop_freshest(now)
         {
-            of_class(object).for_each(|wanted| self.take_on(now, wanted, fast));
+            wants.still(wanted.seen).into_iter().for_each(|wanted| self.take_on(now, wanted, fast));
         }
-        while let Some(&(since, object)) = self.intake.fresh[class].front()
-            && (self.intake.fresh[class].len() > MAX_FRESH
-                || now >= since + FRESH_FOR
-                || self.active[class] < backlog)
-        {
-            self.intake.fresh[class].pop_front();
-            of_class(object).for_each(|wanted| self.join_backlog(now, wanted));
+        // With nothing to pass, there is no point in waiting for the fast lane.
+        let mut ahead = self.active[class] + self.intake.backlogs[class].len();
+        while let Some(wanted) = self.intake.fresh[class].pop_stale(now, ahead < backlog) {
+            self.join_backlog(wanted);
+            ahead += 1;
         }
     }
 
-    fn join_backlog(&mut self, now: Duration, wanted: Wanted) {
-        if self.has_room(wanted.class()) {
-            self.take_on(now, wanted, wanted.class());
-        } else {
+    fn join_backlog(&mut self, wanted: Wanted) {
+        if !self.intake.backlogs[wanted.class()].push(wanted.author, wanted.seen) {
             self.intake.sweeps[wanted.class()].restart();
         }
     }
 
+    fn admit_backlog(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
+        let primary = wants.primary();
+        // What is not ashore yet would come over its author's link, which the primary needs for the same.
+        let spares_authors = self.peers.get(&primary).is_some_and(|peer| !peer.is_silent);
+        let mut passed_over = Vec::new();
+        for _ in 0..SWEEP_STEP {
+            let has_room = self.has_room(class);
+            let backlog = &mut self.intake.backlogs[class];
+            let Some((author, seen)) = backlog.next(now, &passed_over).filter(|_| has_room) else { return };
+            let wanted = wants.still(seen);
+            if wanted.is_some_and(|wanted| !wanted.stored) && spares_authors && backlog.is_waiting(primary) {
+                passed_over.push(author);
+                continue;
+            }
+            backlog.pop(author);
+            wanted.into_iter().for_each(|wanted| self.take_on(now, wanted, class));
+        }
+        self.actions.poll_again = true;
+    }
+
     fn sweep(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
         // Waiting for some room saves opening the list for every file that finishes.
-        if self.active[class] > class.max_jobs() * 3 / 4 {
-            return;
-        }
+        let step = match self.intake.backlogs[class].len() {
+            0 if self.active[class] <= class.max_jobs() * 3 / 4 => SWEEP_STEP,
+            1.. if self.has_room(class) && now >= self.intake.swept_at[class] + SHORT_STEP_EVERY => {
+                SHORT_STEP
+            }
+            _ => return,
+        };
+        self.intake.swept_at[class] = now;
         let Some(mut cursor) = self.intake.sweeps[class].poll(now) else { return };
         let (mut count, mut stopped) = (0, false);
         wants.after(cursor, &mut |wanted| {
-            stopped = (count >= SWEEP_STEP || !self.has_room(class)) && cursor != Some(wanted.seen.object);
+            stopped = (count >= step || !self.has_room(class)) && cursor != Some(wanted.seen.object);
             if !stopped {
                 (count, cursor) = (count + 1, Some(wanted.seen.object));
                 if wanted.class() == class
@@ -202,7 +262,12 @@ impl Puller {
         let resumable = |job: &Job| job.is_for(&wanted) || self.peers.contains_key(&wanted.author);
         if let Some(job) = self.intake.suspended.remove(&key).filter(resumable) {
             let outdated = !job.is_for(&wanted);
-            return self.start(now, key, class, Job { route: Route::default(), outdated, ..job });
+            return self.start(
+                now,
+                key,
+                class,
+                Job { route: Route::default(), outdated, settling: false, ..job },
+            );
         }
         let assembly = Assembly::new(&self.store, wanted.content, Purpose::Incoming).and_then(|assembly| {
             Ok(match wanted.base {
@@ -224,8 +289,13 @@ impl Puller {
     fn hurry(&mut self, key: Key) {
         self.leave_line(key);
         if let Some(job) = self.jobs.get_mut(&key).filter(|job| job.class != Class::Urgent) {
-            self.active[std::mem::replace(&mut job.class, Class::Urgent)] -= 1;
+            let class = std::mem::replace(&mut job.class, Class::Urgent);
+            self.active[class] -= 1;
             self.active[Class::Urgent] += 1;
+            if let Some(wanted) = &job.wanted {
+                self.intake.backlogs[class].handle_ended(wanted);
+                self.intake.backlogs[Class::Urgent].handle_started(wanted);
+            }
             self.actions.requests.extend(job.source().map(|source| (source, Request::Hurry(job.file))));
         }
         self.go_on(key);
@@ -264,6 +334,10 @@ impl Puller {
         // The version that has superseded it may be of any size.
         for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {
             self.intake.sweeps[class].handle_miss(now);
+        }
+        if matches!(job.class, Class::FreshSmall | Class::FreshMedium) {
+            self.intake.unsupplied.truncate(MAX_UNSUPPLIED - 1);
+            self.intake.unsupplied.push_front(wanted.seen.object);
         }
         let author_lacks = self.peers.get(&wanted.author).is_some_and(|author| !author.is_silent);
         if job.outdated && author_lacks {

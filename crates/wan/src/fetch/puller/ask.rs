@@ -30,7 +30,7 @@ impl Puller {
         let Some(ask) = peer.answer(now, ticket) else { return };
         let (file, Ask { id, hint, approach, .. }) = (ask.file(), ask);
         if was_silent {
-            self.handle_unknown_changes();
+            self.handle_new_source();
         }
         let keys = match self.in_flight.entry(id) {
             Entry::Occupied(flight) if flight.get().0 == from => Some(flight.remove().1),
@@ -190,7 +190,10 @@ impl Puller {
             let job = self.jobs.get_mut(&key).expect("a job leaves its line when it ends");
             let (_, approach) = job.route.source.expect("a job is in line only for its source");
             let window = FILE_WINDOW_BYTES.saturating_sub(job.assembly.requested_bytes());
-            let needed = job.assembly.request(max_blobs, max_bytes.min(window).min(*disk_bytes + 1));
+            let needed = match job.settling && job.class != Class::Urgent {
+                true => job.assembly.request_way_in(),
+                false => job.assembly.request(max_blobs, max_bytes.min(window).min(*disk_bytes + 1)),
+            };
             if needed.is_empty() {
                 continue;
             }

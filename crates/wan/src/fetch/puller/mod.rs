@@ -10,11 +10,11 @@ mod admit;
 mod ask;
 mod relay;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use hawser_content::{BlobId, Error, Pin, Store};
-use hawser_model::{ObjectId, SiteId};
+use hawser_model::{ObjectId, Seen, SiteId};
 
 use super::class::{ByClass, Class};
 use super::job::{Job, Key, Wanted};
@@ -31,6 +31,11 @@ pub trait Wants {
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool);
     fn of(&self, object: ObjectId) -> Vec<Wanted>;
     fn primary(&self) -> SiteId;
+
+    /// That version, unless it has landed or been superseded.
+    fn still(&self, seen: Seen) -> Option<Wanted> {
+        self.of(seen.object).into_iter().find(|wanted| wanted.seen == seen)
+    }
 }
 
 /// A version whose bytes are all on this node. Land it, then call [`Puller::handle_landed`].
@@ -56,6 +61,7 @@ pub struct Actions {
 pub struct Puller {
     store: Store,
     peers: BTreeMap<SiteId, Peer>,
+    once_linked: BTreeSet<SiteId>,
     jobs: BTreeMap<Key, Job>,
     /// One job for each content that is being fetched.
     by_file: HashMap<FileTag, Key>,
@@ -78,6 +84,7 @@ impl Puller {
         Self {
             store,
             peers: BTreeMap::new(),
+            once_linked: BTreeSet::new(),
             jobs: BTreeMap::new(),
             by_file: HashMap::new(),
             sourceless: Vec::new(),
@@ -96,8 +103,9 @@ impl Puller {
     pub fn handle_connected(&mut self, peer: SiteId) {
         self.handle_disconnected(peer);
         self.peers.insert(peer, Peer::default());
+        self.once_linked.insert(peer);
         self.jobs.values_mut().for_each(|job| job.route.tried.retain(|&tried| tried != peer));
-        self.handle_unknown_changes();
+        self.handle_new_source();
     }
 
     pub fn handle_disconnected(&mut self, peer: SiteId) {
@@ -144,6 +152,7 @@ impl Puller {
     fn start(&mut self, now: Duration, key: Key, class: Class, job: Job) {
         self.turns += 1;
         self.active[class] += 1;
+        job.wanted.inspect(|wanted| self.intake.backlogs[class].handle_started(wanted));
         self.by_file.entry(job.file).or_insert(key);
         self.jobs.insert(key, Job { class, turn: self.turns, started_at: now, advanced_at: now, ..job });
         self.sourceless.push(key);
@@ -169,6 +178,9 @@ impl Puller {
         {
             tracing::debug!(content = ?wanted.content, ?class, source = ?route.source, took = ?advanced_at - started_at, "fetched");
             self.active[class] += 1;
+            if route.source.is_some() {
+                self.intake.backlogs[class].handle_fetched(advanced_at, &wanted);
+            }
             self.landing.insert(key, class);
             self.actions.arrivals.push(Arrival { wanted, class, _pin: assembly.finish() });
         }
@@ -178,6 +190,7 @@ impl Puller {
         self.leave_line(key);
         let job = self.jobs.remove(&key)?;
         self.active[job.class] -= 1;
+        job.wanted.inspect(|wanted| self.intake.backlogs[job.class].handle_ended(wanted));
         if self.by_file.get(&job.file) == Some(&key) {
             self.by_file.remove(&job.file);
             self.release_parked(job.file, Search::Waited);

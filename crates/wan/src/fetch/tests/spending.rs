@@ -100,15 +100,66 @@ fn a_file_that_somebody_asks_for_goes_first() {
 
 #[test]
 fn a_deleted_file_stops_coming_and_a_short_lived_one_never_starts_over_a_long_link() {
-    for (round_trip_ms, life_steps, most_bytes) in [(150, 5, 4 * MIB), (600, 3, 0)] {
+    // The way down the lists of a large one is less than any chunk.
+    for (round_trip_ms, life_steps, mib, most_bytes) in
+        [(150, 5, 17, 4 * MIB), (600, 3, 15, 0), (600, 3, 17, 8000)]
+    {
         let mut world = World::unlinked(3, None);
         world.sites[HERE].round_trip_ms = round_trip_ms;
         world.connect(HERE, AUTHOR);
-        world.save(1, &noise(1, 17 * MIB));
+        world.save(1, &noise(1, mib * MIB));
         world.run(life_steps);
         world.sites[HERE].tree.0.clear();
         world.sites[HERE].puller.handle_changed(object(1));
         world.run(20);
         assert!(world.sites[AUTHOR].sent_bytes <= most_bytes);
     }
+}
+
+#[test]
+fn a_backup_that_was_saved_with_its_drawing_repeats_nothing_however_long_the_backlog() {
+    let mut world = World::new();
+    let save = |world: &mut World| {
+        for file in 1..400 {
+            let drawing = noise(file, 30_000);
+            world.save(file, &drawing);
+            world.save(1000 + file, &drawing[100..]);
+        }
+    };
+    assert!(cost(&mut world, save) < 400 * 31_000);
+}
+
+#[test]
+fn text_costs_no_more_for_being_sent_among_noise() {
+    let [apart, together] = [1, 0].map(|apart| {
+        let mut world = World::new();
+        let mut files: Vec<_> = (1..400).flat_map(|file| [text(file, 40), noise(file, 2000)]).collect();
+        files.sort_by_key(|bytes| apart * usize::from(bytes.len() == 2000));
+        cost(&mut world, |world| (1..).zip(&files).for_each(|(file, bytes)| _ = world.save(file, bytes)))
+    });
+    assert!(together < apart + apart / 200, "{together} against {apart}");
+}
+
+#[test]
+fn a_version_deep_in_a_backlog_is_not_asked_for_until_its_turn() {
+    let mut world = World::new();
+    world.sites[AUTHOR].rate_bytes = 100_000;
+    (1..3000).for_each(|file| _ = world.save(file, &noise(file, 2000)));
+    world.run(3);
+    let superseded = world.sites[HERE].tree.0[&object(2000)];
+    world.save(2000, b"newer");
+    world.finish_within(100);
+    assert!(!world.sites[HERE].store.holds(superseded.content).unwrap());
+}
+
+#[test]
+fn a_fresh_save_is_not_crowded_out_when_the_primary_stores_a_backlog() {
+    let mut world = World::new();
+    world.sites[AUTHOR].rate_bytes = 100_000;
+    (1..3000).for_each(|file| _ = world.save(file, &noise(file, 2000)));
+    world.run(5);
+    let fresh = world.save(3000, &noise(0, 2000));
+    (1000..2000).for_each(|file| world.sites[HERE].puller.handle_ashore(object(file)));
+    world.run(2);
+    assert!(world.sites[HERE].landed.contains(&fresh));
 }
