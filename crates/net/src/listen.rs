@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
-use crate::link::Port;
+use crate::link::{Port, answer_knock};
 use crate::{Shared, Stream, join, serve, socket, violation, within};
 
 /// Connections that have not yet proved who they are. One more pushes out the oldest from the host that
@@ -115,6 +115,7 @@ async fn admit_link(shared: &Shared, port: Arc<Port>, incoming: quinn::Incoming)
 
 async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
+    let Some(tcp) = answer_knock(tcp, || shared.gateway()).await? else { return Ok(()) };
     let acceptor = TlsAcceptor::from(shared.identity.server.clone());
     let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));

@@ -15,6 +15,9 @@ use crate::log::Trader;
 use crate::mark::Marks;
 use crate::{Config, Contact, LinkError, doubt};
 
+/// Content that is worth relaying, and beside which a handshake with every site is little.
+const BUSY_FROM_BYTES: u64 = 1 << 20;
+
 pub(crate) struct Gateway {
     site: Site,
     links: Links,
@@ -83,6 +86,8 @@ impl Gateway {
         let mut before = Contact::default();
         loop {
             self.links.set_routes(&self.routes());
+            let totals = self.site.view().tree().totals();
+            self.links.set_busy(totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES);
             let now = self.contact();
             let added = |old: &[SiteId], new: &[SiteId]| -> Vec<String> {
                 new.iter().filter(|site| !old.contains(site)).map(|site| self.name(*site)).collect()

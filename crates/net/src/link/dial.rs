@@ -19,7 +19,7 @@ use crate::greeting::{self, Purpose, Refusal};
 use crate::{socket, within};
 
 /// Short, because the kernel resends a connection request ever more slowly and a fresh one is prompt.
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const GREETING_LIMIT: Duration = Duration::from_secs(8);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
@@ -42,10 +42,12 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
         let started = *last_attempt.insert(Instant::now());
         let Ok(tcp) = socket::connect(&address, CONNECT_LIMIT).await else {
             refused_since = None;
+            keeper.note_unreached(site, &address);
             continue;
         };
         // At most: the first request may have been lost.
         let round_trip = started.elapsed().min(Duration::from_millis(700));
+        let Some(tcp) = keeper.unless_spared(site, &address, tcp, round_trip).await else { continue };
         if keeper.gateway_was_elsewhere(site, &address) {
             // A handshake costs kilobytes, so give the likelier node time to finish its own.
             sleep(2 * round_trip).await;
@@ -125,14 +127,19 @@ impl Keeper {
         let peers = self.peers.lock();
         let peer = peers.get(&site).filter(|peer| peer.health() != Health::Well)?;
         let alone = peers.values().all(|peer| peer.health() != Health::Well);
-        let for_absence = if alone || peer.vital { Duration::ZERO } else { peer.last_well.elapsed() / 30 };
+        let for_absence = match peer.spared {
+            _ if alone || peer.vital => Duration::ZERO,
+            true if self.thrift.lock().wants_more() => Duration::ZERO,
+            true => LONGEST_PAUSE,
+            false => peer.last_well.elapsed() / 30,
+        };
         let for_refusals = refused_since.map_or(Duration::ZERO, |since| since.elapsed() / 4);
         let for_trouble =
             for_refusals.max(SHORTEST_PAUSE * peer.short_lives).min(LONGEST_PAUSE_AFTER_REFUSAL);
         Some(for_absence.max(for_trouble).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
-    fn gateway_was_elsewhere(&self, site: SiteId, address: &str) -> bool {
+    pub(super) fn gateway_was_elsewhere(&self, site: SiteId, address: &str) -> bool {
         let peers = self.peers.lock();
         peers.get(&site).and_then(|peer| peer.gateway_address.as_deref()).is_some_and(|last| last != address)
     }

@@ -17,6 +17,7 @@ use super::cap::{self, Demand, Throttle};
 use super::carry::{Carrier, Frame, Wire};
 use super::pace::Pace;
 use super::pulse::{self, Health};
+use super::thrift::Thrift;
 use super::{Link, Port, dial};
 use crate::Net;
 
@@ -55,6 +56,8 @@ pub(crate) struct Keeper {
     cap: Option<NonZeroU64>,
     outgoing: Arc<Mutex<Throttle>>,
     pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
+    /// Locked after `peers`.
+    pub(super) thrift: Mutex<Thrift>,
     /// Ticks, and fires when a link ends, to make diallers look again.
     pub(super) beat: watch::Sender<()>,
     opened: mpsc::Sender<Link>,
@@ -64,7 +67,9 @@ pub(crate) struct Keeper {
 pub(super) struct PeerState {
     link: Option<Held>,
     /// What was known of the path when a link was last well.
-    pace: Option<Pace>,
+    pub(super) pace: Option<Pace>,
+    /// It was last reached with a knock, and neither end needed a link.
+    pub(super) spared: bool,
     /// The last link that was dialled had to use TCP.
     pub(super) udp_blocked: bool,
     pub(super) last_well: Instant,
@@ -88,6 +93,7 @@ impl Default for PeerState {
         Self {
             link: None,
             pace: None,
+            spared: false,
             udp_blocked: false,
             last_well,
             short_lives: 0,
@@ -124,6 +130,7 @@ impl Net {
             cap,
             outgoing: Arc::new(Throttle::new(cap, Instant::now()).into()),
             peers: Mutex::default(),
+            thrift: Mutex::default(),
             beat: watch::Sender::new(()),
             opened,
             stopped: stopped.clone(),
@@ -166,10 +173,20 @@ impl Links {
         peers.get(&site).and_then(|peer| peer.link.as_ref()).is_some_and(|held| held.carrier.lags())
     }
 
-    /// The sites that have a link which answers.
+    /// Says whether there is enough to send or fetch to be worth a link to every site.
+    pub fn set_busy(&self, is_busy: bool) {
+        self.keeper.thrift.lock().is_busy = is_busy;
+    }
+
+    /// The sites that have a link which answers, or that were lately found to be there and need none.
     pub fn connected(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();
-        peers.iter().filter(|(_, peer)| peer.health() < Health::Dead).map(|(site, _)| *site).collect()
+        let is_in_touch = peers.values().any(|peer| peer.health() < Health::Dead);
+        peers
+            .iter()
+            .filter(|(_, peer)| peer.health() < Health::Dead || is_in_touch && peer.spared)
+            .map(|(site, _)| *site)
+            .collect()
     }
 }
 
@@ -195,6 +212,7 @@ impl Keeper {
         }
         let (carrier, carrying) = Carrier::new(wire, lanes, dialler != site, self.outgoing.clone());
         let since = Instant::now();
+        peer.spared = false;
         let held = peer.link.insert(Held {
             carrier: carrier.clone(),
             dialler,
@@ -263,6 +281,7 @@ impl Keeper {
             peer.link.iter().for_each(|held| held.carrier.pulse(|pulse| pulse.vital = peer.vital));
             peer.pace = peer.link.as_ref().and_then(|held| Some(held.carrier.path.as_ref()?.governor.pace()));
         }
+        self.thrift.lock().take_stock(now, peers.values().map(|peer| (peer.vital, peer.health())));
         let links: Vec<_> = peers.values().filter_map(|peer| peer.link.as_ref()).collect();
         let pulses: Vec<_> = links.iter().map(|held| held.carrier.pulse(|pulse| *pulse)).collect();
         for index in pulse::due_for_ping(&pulses, now) {

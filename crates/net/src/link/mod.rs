@@ -2,7 +2,7 @@
 //!
 //! A [`Link`] is four lanes of messages, and says nothing of how they travel.
 //!
-//! - `keeper` holds one link to each site, and `dial` opens them.
+//! - `keeper` holds one link to each site, `dial` opens them, and `thrift` says which can wait.
 //! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked.
 //! - `pace` decides how fast to send (`governor` fits it into QUIC), `cap` how fast at most, and `pulse` whether the other end is there.
 
@@ -14,6 +14,7 @@ mod keeper;
 mod pace;
 mod pulse;
 mod quic;
+mod thrift;
 
 use std::array;
 
@@ -25,6 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub(crate) use keeper::Keeper;
 pub use keeper::{Links, Route};
 pub(crate) use quic::Port;
+pub(crate) use thrift::answer_knock;
 
 /// The longest message on a lane. Sending a longer one closes the link.
 pub const MAX_MESSAGE_BYTES: usize = 6 << 20;
