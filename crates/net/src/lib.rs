@@ -25,7 +25,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
 pub use join::ask_to_join;
-pub use link::{Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot};
+pub use link::{
+    FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
+};
 
 type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 type Answer = Pin<Box<dyn Future<Output = bytes::Bytes> + Send>>;

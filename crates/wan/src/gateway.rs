@@ -55,12 +55,12 @@ impl Gateway {
     async fn serve_links(&self) {
         let mut tasks = HashMap::<SiteId, JoinSet<()>>::new();
         loop {
-            let Link { peer, control, wants, log, bulk } = self.links.next().await;
+            let Link { peer, round_trip, control, wants, log, bulk } = self.links.next().await;
             let tasks = tasks.entry(peer).or_default();
             tasks.shutdown().await;
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
             let name = self.name(peer);
-            tasks.spawn(report(name.clone(), async move { trader.link(peer, log).await }));
+            tasks.spawn(report(name.clone(), async move { trader.link(peer, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move { marks.link(peer, control).await }));
             tasks.spawn(async move {
                 if let Err(error) = fetcher.link(peer, wants, bulk).await {

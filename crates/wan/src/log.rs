@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{SiteId, codec};
-use hawser_net::{Lane, LaneReceiver, LaneSender};
+use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
 use hawser_replica::{Command, EFFORT, Exchange, Log, Message};
 use hawser_site::Site;
 use parking_lot::Mutex;
@@ -21,6 +21,10 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// While some batches are ingested, more are decoded until they pass this. They then go in together.
 const AHEAD_BYTES: usize = 512 << 10;
+
+/// A batch costs a signature and a packet, several times what an entry does. So once a distant peer has
+/// all there is, what comes within this time of the last batch goes together.
+const GATHER_FOR: Duration = Duration::from_millis(300);
 
 pub(crate) struct Trader {
     site: Site,
@@ -72,7 +76,12 @@ impl Trader {
     }
 
     /// Trades entries with `peer` until the link ends. The previous call for it must have been dropped.
-    pub(crate) async fn link(&self, peer: SiteId, Lane { tx, rx }: Lane) -> Result<(), LinkError> {
+    pub(crate) async fn link(
+        &self,
+        peer: SiteId,
+        round_trip: Duration,
+        Lane { tx, rx }: Lane,
+    ) -> Result<(), LinkError> {
         struct Connected<'a>(&'a Trader, SiteId);
         impl Drop for Connected<'_> {
             fn drop(&mut self) {
@@ -82,17 +91,29 @@ impl Trader {
         }
         self.with(|exchange, now, _| exchange.handle_connected(now, peer));
         let _connected = Connected(self, peer);
-        tokio::try_join!(self.send(peer, tx), self.receive(peer, rx)).map(drop)
+        let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
+        tokio::try_join!(self.send(peer, gather, tx), self.receive(peer, rx)).map(drop)
     }
 
-    async fn send(&self, peer: SiteId, lane: LaneSender) -> Result<(), LinkError> {
+    async fn send(&self, peer: SiteId, gather: Duration, lane: LaneSender) -> Result<(), LinkError> {
         let (mut encoder, mut stirred) = (Encoder::new()?, self.stirred.subscribe());
+        let mut next_batch_at = Instant::now();
         loop {
             let slot = lane.ready().await?;
             stirred.mark_unchanged();
             match self.with(|exchange, now, log| exchange.poll_message(now, log, peer)) {
-                Some(message) => slot.send(encoder.encode(&message)?),
-                None => drop(stirred.changed().await),
+                Some(message) => {
+                    if let Message::Batch(_) = message {
+                        next_batch_at = Instant::now() + gather;
+                    }
+                    slot.send(encoder.encode(&message)?);
+                }
+                None => {
+                    let _ = stirred.changed().await;
+                    if next_batch_at > Instant::now() {
+                        tokio::time::sleep_until(next_batch_at.into()).await;
+                    }
+                }
             }
         }
     }

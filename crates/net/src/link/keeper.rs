@@ -206,7 +206,8 @@ impl Keeper {
             old.closed.cancel();
         }
         let closed = self.stopped.child_token();
-        let (link, lanes) = Link::open(site, 1, &closed);
+        let (mut link, lanes) = Link::open(site, 1, &closed);
+        link.round_trip = wire.path.as_ref().map_or(Duration::ZERO, |path| path.round_trip());
         if let (Some(path), Some(earlier)) = (&wire.path, &peer.pace) {
             path.governor.resume(earlier);
         }

@@ -17,6 +17,7 @@ mod quic;
 mod thrift;
 
 use std::array;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::SiteId;
@@ -31,6 +32,9 @@ pub(crate) use thrift::answer_knock;
 /// The longest message on a lane. Sending a longer one closes the link.
 pub const MAX_MESSAGE_BYTES: usize = 6 << 20;
 
+/// A round trip this long means a satellite link, which is slow and metered.
+pub const FAR_AWAY: Duration = Duration::from_millis(400);
+
 const LANES: usize = 4;
 
 /// A live connection to another site's gateway. Its lanes close together, and are listed most urgent
@@ -38,6 +42,8 @@ const LANES: usize = 4;
 pub struct Link {
     /// The other site, as its certificate names it.
     pub peer: SiteId,
+    /// As the handshake found it, or zero if that is not known.
+    pub round_trip: Duration,
     /// Small questions and answers.
     pub control: Lane,
     /// Requests for content.
@@ -136,6 +142,6 @@ impl Link {
     }
 
     fn from_lanes(peer: SiteId, [control, wants, log, bulk]: [Lane; LANES]) -> Self {
-        Self { peer, control, wants, log, bulk }
+        Self { peer, round_trip: Duration::ZERO, control, wants, log, bulk }
     }
 }

@@ -14,15 +14,13 @@ use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::Keeper;
 use super::dial::CONNECT_LIMIT;
 use super::pulse::Health;
+use super::{FAR_AWAY, Keeper};
 use crate::{socket, within};
 
 /// No TLS record starts with it.
 const KNOCK: u8 = b'?';
-/// A round trip this long means a satellite link, which is slow and metered.
-const FAR_AWAY: Duration = Duration::from_millis(400);
 /// With so few peers, all links together cost little.
 const FEW_PEERS: usize = 3;
 /// Time enough for a link to open.

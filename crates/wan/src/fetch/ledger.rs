@@ -5,10 +5,11 @@
 //! as the first. A small file is sent to all who ask, which is quicker, unless this site's own link
 //! has become the bottleneck.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use hawser_model::SiteId;
+use hawser_net::FAR_AWAY;
 
 use super::class::Class;
 use super::message::{Approach, FileTag, MAX_REFERRALS};
@@ -25,9 +26,23 @@ pub struct Ledger {
     /// The same files, oldest first.
     files: VecDeque<FileTag>,
     backlog_seen_at: HashMap<SiteId, Duration>,
+    is_primary: bool,
+    near: HashSet<SiteId>,
 }
 
 impl Ledger {
+    pub fn new(is_primary: bool) -> Self {
+        Self { is_primary, ..Self::default() }
+    }
+
+    pub fn handle_round_trip(&mut self, peer: SiteId, round_trip: Duration) {
+        if round_trip < FAR_AWAY {
+            self.near.insert(peer);
+        } else {
+            self.near.remove(&peer);
+        }
+    }
+
     /// Whom to refer `asker` to, for a blob that is here. If nobody, it is to be sent.
     pub fn refer(&mut self, now: Duration, asker: SiteId, pending: &Pending) -> Vec<SiteId> {
         let has_waited = now >= pending.since + BACKLOG;
@@ -52,10 +67,13 @@ impl Ledger {
             takers.push(asker);
             takers.len() - 1
         });
-        let earlier = &takers[..place];
+        let earlier = takers[..place].to_vec();
+        // Seen from the shore, vessels that wait are held up by their own links, and are no help to each other.
+        let is_ashore = self.is_primary || !self.near.is_empty();
+        let can_help = |site: &SiteId| has_waited && others_wait && (!is_ashore || self.near.contains(site));
         match pending.class {
             Class::Urgent | Class::FreshSmall => Vec::new(),
-            Class::Small => earlier.iter().take(usize::from(has_waited && others_wait)).copied().collect(),
+            Class::Small => earlier.into_iter().filter(can_help).take(1).collect(),
             _ => earlier[place.saturating_sub(MAX_REFERRALS)..].to_vec(),
         }
     }

@@ -266,6 +266,7 @@ impl Link<'_> {
             sender.send(&Request::Ping).await?;
             self.ponged.notified().await;
             least = least.min(sent.elapsed());
+            self.shared.ledger.lock().handle_round_trip(self.id.peer, least);
             self.shared.tell(Input::RoundTrip(self.id, least));
         }
         std::future::pending().await

@@ -71,12 +71,13 @@ struct Shared {
 impl Fetcher {
     pub fn new(site: Site) -> Self {
         let (inputs, inbox) = mpsc::unbounded_channel();
+        let ledger = Ledger::new(site.view().log().is_primary());
         Self(Arc::new(Shared {
             site,
             inputs,
             inbox: inbox.into(),
             room: Semaphore::new(MAX_INPUTS).into(),
-            ledger: Arc::default(),
+            ledger: Arc::new(ledger.into()),
             landed: watch::Sender::new(()),
             began: Instant::now(),
         }))

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use hawser_content::BlobId;
+use hawser_net::FAR_AWAY;
 
 use super::class::{ByClass, Class, Order};
 use super::job::Key;
@@ -21,9 +22,6 @@ const CLASS_WINDOW_BYTES: u64 = 64 << 20;
 /// turns out only to have been slow, it gets twice as long.
 const MAX_SILENCE: Duration = Duration::from_secs(30);
 const MAX_DOUBLINGS: u32 = 5;
-
-/// A round trip this long means a satellite link.
-const FAR_AWAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Peer {

@@ -77,3 +77,17 @@ fn a_backlog_of_small_files_leaves_a_slow_site_about_once() {
     world.finish_within(60);
     assert!(world.sites[AUTHOR].sent_bytes < 2000 * 4000 * 5 / 4);
 }
+
+#[test]
+fn vessels_are_not_sent_to_each_other_for_an_offices_small_files() {
+    let mut world = World::unlinked(6, None);
+    world.sites[HERE..].iter_mut().for_each(|vessel| vessel.round_trip_ms = 600);
+    world.connect(AUTHOR, PRIMARY);
+    (HERE..6).for_each(|a| (AUTHOR..a).for_each(|b| world.connect(a, b)));
+    for file in 1..=1000 {
+        let content = world.store(AUTHOR, &noise(file, 4000));
+        (HERE..6).for_each(|vessel| _ = world.announce(vessel, file, content));
+    }
+    world.finish_within(30);
+    assert!(world.sites[HERE..].iter().all(|vessel| vessel.sent_bytes == 0));
+}

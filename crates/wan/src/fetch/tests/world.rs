@@ -111,7 +111,7 @@ impl World {
                 sent_bytes: 0,
                 received_bytes: 0,
                 asks_received: 0,
-                ledger: Mutex::default(),
+                ledger: Ledger::new(site == PRIMARY).into(),
             }
         };
         Self {
@@ -133,6 +133,7 @@ impl World {
             self.links.insert((from, to), Supply { queue: Mutex::default(), ways });
             self.sites[to].puller.handle_connected(id(from));
             self.sites[to].puller.handle_round_trip(id(from), round_trip);
+            self.sites[to].ledger.lock().handle_round_trip(id(from), round_trip);
         }
     }
 
