@@ -34,6 +34,7 @@ const CORRECTION: f64 = 2.5;
 const CLIMB_GAIN: f64 = 2.0;
 /// How long the shortest transit is trusted without being seen again.
 const BASE_LIFETIME: f64 = 30.0;
+const FASTEST_LIFETIME: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Phase {
@@ -81,6 +82,8 @@ pub(super) struct Pace {
     tally: (f64, f64, f64),
     overflow: f64,
     last_acked: f64,
+    /// A rate that fades with time, as of when.
+    fastest_sent: (f64, f64),
     /// When the queue was last not too short, and not too long.
     last_queued: f64,
     last_bearable: f64,
@@ -97,6 +100,7 @@ impl Pace {
             tally: (0.0, 0.0, 0.0),
             overflow: 0.0,
             last_acked: 0.0,
+            fastest_sent: (0.0, 0.0),
             last_queued: 0.0,
             last_bearable: 0.0,
         }
@@ -182,6 +186,8 @@ impl Pace {
         }
         let arriving =
             (report.sent - first.sent) as f64 / (report.arrived - first.arrived) * (1.0 - self.overflow);
+        let arriving = arriving
+            .min(self.most_believable(now, (report.sent - first.sent) as f64 / (report.left - first.left)));
         let queue = report.transit().min(previous.transit()) - self.base.0;
         let wanted = wanted_queue(arriving, (self.round_trip - queue).max(LEAST_ROUND_TRIP));
         self.phase = self.next_phase(now, queue, wanted);
@@ -195,6 +201,14 @@ impl Pace {
         let lulled = report.lulls != first.lulls && queue < 2.0 * wanted && self.overflow == 0.0;
         let least = if lulled { self.rate() } else { LEAST_RATE / self.round_trip };
         self.rate = Some(rate.max(least).min(MOST_RATE));
+    }
+
+    /// A receiver that was held up reports many packets as arriving at once. But bytes cannot
+    /// arrive for long much faster than they have lately been sent.
+    fn most_believable(&mut self, now: f64, sending: f64) -> f64 {
+        let (fastest, at) = self.fastest_sent;
+        self.fastest_sent = (sending.max(fastest * ((at - now) / FASTEST_LIFETIME).exp()), now);
+        1.1 * self.fastest_sent.0
     }
 
     fn note_transit(&mut self, now: f64, transit: f64) {

@@ -249,3 +249,17 @@ fn little_is_sent_into_a_link_that_has_been_cut() {
     let has_room = |after: f64| pace.has_room(network.now + after, in_flight + after * pace.rate());
     assert!(has_room(0.1) && !has_room(0.3));
 }
+
+#[test]
+fn reports_that_a_busy_receiver_bunches_up_do_not_make_the_rate_run_away() {
+    let (mut pace, mut fastest) = (Pace { phase: Phase::Cruise, ..Pace::new() }, 0.0_f64);
+    for number in 0..100 {
+        let left = f64::from(number) / 10.0;
+        // It reads nothing between 5.0 and 5.8 s.
+        let arrived = if (5.0..5.8).contains(&left) { 5.8 + left / 1e3 } else { left };
+        pace.last_queued = left;
+        pace.handle_report(left + 0.6, Report { left, arrived, sent: (left * 1e6) as u64, lulls: 0 });
+        fastest = fastest.max(pace.rate());
+    }
+    assert!(fastest < 1.25e6, "{fastest}");
+}
