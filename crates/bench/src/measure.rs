@@ -1,9 +1,10 @@
 //! Timing, and what is read from outside a node.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_lab::Lab;
 
 /// How long each of many calls took.
@@ -98,4 +99,24 @@ pub fn at_most<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
 /// Says whether a figure reaches its target.
 pub fn at_least<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
     format!("[target at least {target}: {}]", if figure >= target { "met" } else { "MISSED" })
+}
+
+/// Shares this program's processors out evenly among the nodes. It stays free to use any of them.
+pub fn set_apart(lab: &Lab) -> Result<()> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let cpus = Vec::from_iter((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
+    let nodes = Vec::from_iter(lab.sites().iter().flat_map(|site| lab.nodes(site)));
+    ensure!(
+        cpus.len() >= nodes.len(),
+        "{} nodes cannot be set apart on {} processors",
+        nodes.len(),
+        cpus.len()
+    );
+    for (node, cpus) in nodes.iter().zip(cpus.chunks(cpus.len() / nodes.len())) {
+        let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
+        let list = Vec::from_iter(cpus.iter().map(usize::to_string)).join(",");
+        let done = Command::new("taskset").args(["-acp", &list, &pid.to_string()]).output()?;
+        ensure!(done.status.success(), "taskset failed: {}", String::from_utf8_lossy(&done.stderr));
+    }
+    Ok(())
 }

@@ -56,6 +56,8 @@ struct Shared {
     holdings: locks::Holdings,
     leases: leases::Leases,
     keeper: bytes::Keeper,
+    /// Each call that is waiting for the site holds a clone.
+    waiting: Arc<()>,
     remote_turn: remote::Turn,
     ready: watch::Sender<bool>,
     leading: watch::Sender<bool>,
@@ -145,6 +147,7 @@ impl Site {
 
     async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
         let term = || self.0.log.group().borrow().term;
+        let _waiting = self.0.waiting.clone();
         let (began, first_term) = (Instant::now(), term());
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(_) = order { Handling::Unsynced } else { Handling::Ordinary };
@@ -152,6 +155,10 @@ impl Site {
         // An election says nothing of how busy the site is.
         self.wait_for_tenants(if term() == first_term { began.elapsed() } else { Duration::ZERO }).await;
         answer
+    }
+
+    fn calls_waiting(&self) -> usize {
+        Arc::strong_count(&self.0.waiting) - 1
     }
 
     /// `None` if the node cannot be reached, or is not understood.

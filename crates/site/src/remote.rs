@@ -45,7 +45,7 @@ impl Site {
         self.ready().await;
         let mut patience = self.0.remote_turn.0.lock().await;
         let queued = Instant::now();
-        while self.was_called_within(LULL) && queued.elapsed() < *patience {
+        while (self.calls_waiting() > 0 || self.was_called_within(LULL)) && queued.elapsed() < *patience {
             tokio::time::sleep(LULL / 4).await;
         }
         let (left, began) = (patience.saturating_sub(queued.elapsed()), Instant::now());

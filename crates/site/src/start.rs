@@ -95,6 +95,7 @@ impl Site {
             holdings: Default::default(),
             leases: Default::default(),
             keeper: Keeper::new(content),
+            waiting: Arc::default(),
             remote_turn: Default::default(),
             ready: watch::Sender::new(false),
             leading: watch::Sender::new(false),

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::Run;
-use crate::measure::{Latencies, at_most, stage};
+use crate::measure::{self, Latencies, at_most, stage};
 use crate::testbed::PATIENCE;
 use crate::workload::write_durably;
 
@@ -38,6 +38,9 @@ pub struct Arguments {
     /// The size of the directory that is listed.
     #[arg(long, default_value_t = 100_000)]
     entries: usize,
+    /// Gives each node processors of its own, as separate machines would have.
+    #[arg(long)]
+    apart: bool,
     #[command(flatten)]
     crowd: crowd::Arguments,
 }
@@ -63,6 +66,9 @@ struct Office {
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let lab = Lab::up(&Topology::new([Site::new(SITE).nodes(3)]), Options::new(&run.hawser))?;
     let office = Office { lab, plain: tempfile::tempdir()?, seed: run.seed };
+    if arguments.apart {
+        measure::set_apart(&office.lab)?;
+    }
     for part in &arguments.parts {
         match part {
             Part::Save => office.saves(arguments.files)?,

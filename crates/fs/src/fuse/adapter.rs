@@ -512,7 +512,7 @@ impl fuser::Filesystem for Adapter {
         reply.ok()
     }
 
-    /// Every change to a directory was durable when it returned.
+    /// Every change to a directory was durable when it returned, but for a new file, which is so with its first save.
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         reply.ok()
     }

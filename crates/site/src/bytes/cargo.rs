@@ -3,6 +3,9 @@
 //! Every node puts them in its content store as it applies the order, and syncs that store before the
 //! log drops the order. A node cannot refuse them, and a log that holds them fills sooner while it waits
 //! for a node that is away. So they ride only while every node keeps up and has room.
+//!
+//! Nor do they ride in a crowd. Saves then share their syncs anyway, and the disk is better spared
+//! writing every byte to the log as well as to a pack.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,6 +25,9 @@ use crate::{NodeStatus, Site, address_of};
 /// A larger file gains little, and would keep other calls waiting while it passes through the log.
 const MAX_FILE_BYTES: u64 = 128 << 10;
 const MAX_BLOBS: usize = 64;
+
+/// With this many calls waiting on one node, there is a crowd.
+const CROWD: usize = 3;
 
 /// How often the nodes are asked, and how long each has to answer.
 const ROLL_CALL: Duration = Duration::from_millis(250);
@@ -46,7 +52,10 @@ impl Site {
     /// The bytes of `content`, if a call can take them along instead of [securing](Self::secure) them first.
     /// It reads them from this node's store, so ask just after writing them there.
     pub fn cargo(&self, content: Content) -> Option<Cargo> {
-        if content.size > MAX_FILE_BYTES || !self.0.keeper.takes_cargo.load(Relaxed) {
+        if content.size > MAX_FILE_BYTES
+            || self.calls_waiting() >= CROWD
+            || !self.0.keeper.takes_cargo.load(Relaxed)
+        {
             return None;
         }
         let (store, blobs) = (self.content(), self.content().blobs(content, MAX_BLOBS).ok()??);

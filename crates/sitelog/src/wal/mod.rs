@@ -5,6 +5,7 @@
 
 mod frame;
 mod log;
+mod spare;
 mod writer;
 
 use std::collections::VecDeque;

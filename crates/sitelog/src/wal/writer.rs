@@ -16,10 +16,9 @@ use hawser_model::codec;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
+use super::spare::{SEGMENT_BYTES, Spare};
 use super::{Files, Head, Opening, Record, Segment, frame, path, sync_dir};
 
-/// Small, because a segment is filled with zeros while a round waits.
-const SEGMENT_BYTES: usize = 2 << 20;
 /// A round takes no more jobs once it is this large.
 const ROUND_BYTES: usize = 1 << 20;
 /// Frames that needed no sync get one after this long without another round.
@@ -125,9 +124,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
             tracing::info!("the site log can be written again");
         }
         waiting.into_iter().for_each(|done| done());
-        if let Err(error) = tail.delete_purged() {
-            tracing::warn!("cannot delete an old file of the site log: {error}");
-        }
+        tail.look_ahead();
     }
 }
 
@@ -141,11 +138,20 @@ struct Tail {
     end: usize,
     /// The frames since the last sync, which end at `end`. At most a segment.
     unsynced: Vec<u8>,
+    spare: Spare,
 }
 
 impl Tail {
     fn open(dir: &Path, head: Head, Files { segments, end, torn }: Files) -> io::Result<Self> {
-        let mut tail = Self { dir: dir.to_owned(), head, segments, file: None, end, unsynced: Vec::new() };
+        let mut tail = Self {
+            dir: dir.to_owned(),
+            head,
+            segments,
+            file: None,
+            end,
+            unsynced: Vec::new(),
+            spare: Spare::start(dir)?,
+        };
         let Some(last) = tail.segments.back() else {
             fs::create_dir_all(dir)?;
             sync_dir(&dir.join(".."))?;
@@ -202,36 +208,30 @@ impl Tail {
         Ok(())
     }
 
-    /// Real zeros, not a hole: later syncs then touch no metadata, and need no free space.
     fn add_segment(&mut self, frame_bytes: usize) -> io::Result<()> {
         const OPENING_BYTES: usize = 4096;
         let number = self.segments.back().map_or(1, |last| last.number + 1);
         let file_bytes = SEGMENT_BYTES.max((OPENING_BYTES + frame_bytes).next_multiple_of(OPENING_BYTES));
         let opening = Opening { file_bytes, previous_end: self.end, head: self.head.clone() };
-        let mut bytes = frame::encode(number, 0, &codec::encode(&opening), false);
-        let end = bytes.len();
-        bytes.resize(file_bytes, 0);
+        let opening = frame::encode(number, 0, &codec::encode(&opening), false);
+        let end = opening.len();
 
-        let draft = self.dir.join("next");
-        let file = File::create(&draft)?;
-        if let Err(error) = file.write_all_at(&bytes, 0).and_then(|()| file.sync_all()) {
-            fs::remove_file(&draft).ok();
-            return Err(error);
-        }
-        fs::rename(&draft, path(&self.dir, number))?;
+        let file = self.spare.take(file_bytes)?;
+        file.write_all_at(&opening, 0)?;
+        file.sync_data()?;
+        fs::rename(&self.spare.path, path(&self.dir, number))?;
         sync_dir(&self.dir)?;
         self.segments.push_back(Segment { number, last_index: None });
         (self.file, self.end) = (Some((file, file_bytes)), end);
         Ok(())
     }
 
-    /// Oldest first, and one at a time, so that a crash leaves no gap.
-    fn delete_purged(&mut self) -> io::Result<()> {
+    fn look_ahead(&mut self) {
         while self.segments.len() > 1 && self.segments[0].last_index <= self.head.purged.index() {
-            fs::remove_file(path(&self.dir, self.segments[0].number))?;
-            self.segments.pop_front();
-            sync_dir(&self.dir)?;
+            self.segments.pop_front().into_iter().for_each(|segment| self.spare.discard(segment.number));
         }
-        Ok(())
+        if self.end > SEGMENT_BYTES / 8 {
+            self.spare.prepare();
+        }
     }
 }

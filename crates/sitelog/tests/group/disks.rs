@@ -37,6 +37,15 @@ fn forgetting_while_the_leader_is_down(forget: impl FnOnce(&mut Site, u64, &Back
     site.check();
 }
 
+/// The numbers of a node's log files, newest first.
+fn segments(site: &Site, id: u64) -> Vec<u64> {
+    let names =
+        fs::read_dir(site.dir(id)).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let mut numbers: Vec<u64> = names.filter_map(|name| name.strip_suffix(".log")?.parse().ok()).collect();
+    numbers.sort_by_key(|&number| std::cmp::Reverse(number));
+    numbers
+}
+
 #[test]
 fn an_old_disk_does_not_vote() {
     forgetting_while_the_leader_is_down(Site::restore);
@@ -158,7 +167,7 @@ fn one_current_disk_among_old_ones_is_enough() {
 fn a_lost_machine_is_refilled_from_a_snapshot() {
     let mut site = Site::retaining(3, 100_000);
     site.fill(1, 100, 100_000);
-    let files = |site: &Site| fs::read_dir(site.dir(1)).unwrap().count();
+    let files = |site: &Site| segments(site, 1).len();
     until("old files are deleted", || files(&site) <= 2);
     site.kill(1);
     *site.disks[&1].lock() = Disk::default();
@@ -254,7 +263,8 @@ fn a_log_that_cannot_grow_stops_only_its_node_and_only_for_a_time() {
     for place in [0, 1] {
         let nodes = site.settle();
         // With this in the way no new file can be made, just as on a full disk.
-        let obstacle = site.dir(nodes[place]).join("next");
+        let obstacle =
+            site.dir(nodes[place]).join(format!("{:012}.log", segments(&site, nodes[place])[0] + 1));
         fs::create_dir(&obstacle).unwrap();
         site.fill(nodes[2], 30, 100_000);
         until("it no longer serves", || site.roles(nodes[2])[&nodes[place]] == Role::CatchingUp);
