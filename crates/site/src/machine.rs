@@ -102,7 +102,10 @@ impl StateMachine for Machine {
             matches!(call, Call::Save(save) if tree.stat(save.ino).is_ok_and(|item| item.body == Body::File(save.content)))
         };
         match cargo.unload(&self.content, Purpose::Incoming) {
-            Err(_) if order.call().is_some_and(is_shown) => {
+            Err(_)
+                if hawser_replica::is_started(self.store.snapshot())
+                    && order.call().is_some_and(is_shown) =>
+            {
                 cargo.unload(&self.content, Purpose::Logged).map(drop).map_err(io::Error::other)
             }
             _ => Ok(()),

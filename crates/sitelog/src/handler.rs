@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteRequest};
-use openraft::{ReadPolicy, Snapshot};
+use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
 use tokio::time::timeout;
 
 use crate::admission::Standing;
@@ -151,6 +151,10 @@ impl Node {
             }
             SnapshotPart::Install { bytes, vote, meta } => {
                 if let Some(snapshot) = spool.take(id, bytes) {
+                    // This node may have been one of their majority, and the snapshot has only rows.
+                    let next = self.machine.progress.borrow().applied.next_index();
+                    let unapplied = self.store.log().commands(next..);
+                    self.machine.recall(unapplied).await.ok()?;
                     let response =
                         raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?;
                     *spool = Spool::Installed { transfer: id, follows: response.vote };

@@ -49,6 +49,7 @@ pub trait StateMachine: Send + 'static {
 
     /// At start, shows the machine each command in the log that its notes already cover, in case a
     /// crash kept the notes and lost what only [`finish_sync`](Self::finish_sync) makes durable.
+    /// Before a snapshot is installed, shows it those that it will now never execute.
     fn recall(&mut self, _command: &[u8]) -> io::Result<()> {
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::{NodeId, codec};
-use openraft::{BasicNode, EntryPayload};
+use openraft::BasicNode;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -144,11 +144,7 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
         }
     };
     if let Some(applied) = progress.applied {
-        let batches = log.entries.range(..=applied.index).filter_map(|(_, entry)| match &entry.payload {
-            EntryPayload::Normal(batch) => Some(batch),
-            _ => None,
-        });
-        machine.recall(batches.flat_map(|batch| batch.commands.iter().cloned()).collect()).await?;
+        machine.recall(log.commands(..=applied.index)).await?;
     }
     Ok(Store::start(dir, log, files)?)
 }

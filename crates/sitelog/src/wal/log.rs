@@ -1,7 +1,9 @@
 //! The log in memory, and the records that change it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
+use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +102,15 @@ impl Log {
 
     pub fn last(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.head.purged)
+    }
+
+    /// The commands of the entries at `indexes`.
+    pub fn commands(&self, indexes: impl RangeBounds<u64>) -> Vec<Bytes> {
+        let batches = self.entries.range(indexes).filter_map(|(_, entry)| match &entry.payload {
+            EntryPayload::Normal(batch) => Some(batch),
+            _ => None,
+        });
+        batches.flat_map(|batch| batch.commands.iter().cloned()).collect()
     }
 
     pub fn bytes(&self) -> usize {

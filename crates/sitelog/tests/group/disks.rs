@@ -274,3 +274,23 @@ fn a_log_that_cannot_grow_stops_only_its_node_and_only_for_a_time() {
     }
     site.check();
 }
+
+/// The node was one of the majority for that command, and a snapshot has only rows.
+#[test]
+fn a_snapshot_drops_no_command_that_the_machine_has_not_seen() {
+    let mut site = Site::retaining(3, 1_000);
+    let [leader, laggard, other] = site.settle()[..] else { panic!() };
+    site.isolate(other);
+    site.disks[&laggard].lock().full = true;
+    site.write(leader).wait();
+    site.kill(laggard);
+    site.disks[&laggard].lock().full = false;
+    site.heal();
+    site.fill(leader, 200, 1_000);
+    // A new leader does not know what the laggard has, and so cannot tell it to apply that.
+    [leader, other].into_iter().for_each(|id| site.kill(id));
+    (1..=3).for_each(|id| site.start(id));
+    site.check();
+    let disk = site.disks[&laggard].lock();
+    assert!(disk.imports > 0 && disk.recalled_unapplied > 0);
+}

@@ -20,6 +20,8 @@ pub struct Disk {
     pub full: bool,
     pub forgets_on_open: bool,
     pub imports: usize,
+    /// How many commands it has been shown that it had not committed.
+    pub recalled_unapplied: usize,
 }
 
 impl Disk {
@@ -51,6 +53,12 @@ impl StateMachine for Ledger {
 
     fn begin(&mut self, era: Era) -> io::Result<()> {
         self.pending.push(format!("era {} {}", if era.cold { "cold" } else { "warm" }, era.nonce).into());
+        Ok(())
+    }
+
+    fn recall(&mut self, command: &[u8]) -> io::Result<()> {
+        let mut disk = self.disk.lock();
+        disk.recalled_unapplied += usize::from(!disk.committed.rows.iter().any(|row| row == command));
         Ok(())
     }
 
