@@ -11,7 +11,7 @@ use hawser_model::{Action, Content, Op, Seen, SiteId};
 
 use crate::object::{Branch, Doubt, Version};
 use crate::record::Record;
-use crate::storage::Table;
+use crate::storage::{Key, Table};
 use crate::{Tree, View};
 
 /// What a site that lacks a version's bytes has still to do about it.
@@ -70,6 +70,20 @@ impl Record {
 }
 
 impl Tree<'_> {
+    /// For rows that were another site's: what is in doubt depends on who asks.
+    pub(crate) fn index_doubts_anew(&mut self) {
+        let view = self.view();
+        let is_doubted = |object| view.record(object).doubted(view.site()).next().is_some();
+        let incoming: Vec<_> =
+            view.scan_after(Table::Incoming, None).map(|(object, _)| (object, is_doubted(object))).collect();
+        for (object, is_doubted) in incoming {
+            match is_doubted {
+                true => self.txn.put(Table::Doubted, Key::of(object), &()),
+                false => self.txn.delete(Table::Doubted, Key::of(object)),
+            }
+        }
+    }
+
     /// The operations that follow from this site's lacking a version. Any that they make is here.
     pub fn lack(&mut self, seen: Seen) -> Vec<Op> {
         let view = self.view();

@@ -8,5 +8,6 @@ mod logs;
 mod refusals;
 mod saves;
 mod scale;
+mod seeding;
 mod seeds;
 mod story;

@@ -181,7 +181,9 @@ impl Tree<'_> {
     /// These rows may be an old copy, whose drafts were sealed in a future that it has forgotten.
     /// So their new objects and versions take new ids.
     pub fn change_origin(&mut self, origin: Origin) {
-        self.header.origin = origin;
+        if std::mem::replace(&mut self.header.origin, origin).site != origin.site {
+            self.index_doubts_anew();
+        }
         for (id, _) in self.view().all_drafts() {
             let mut draft = self.take_draft(id);
             for object in &mut draft.objects {
