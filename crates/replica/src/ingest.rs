@@ -44,14 +44,17 @@ fn read_noticed<'b>(
     reader: &mut Reader,
     runs: impl Iterator<Item = &'b CommitRun>,
 ) -> VecDeque<(Held, Entry)> {
-    let (mut noticed, mut bytes) = (VecDeque::new(), 0);
+    let (mut noticed, mut bytes, mut nexts) = (VecDeque::new(), 0, HashMap::default());
     for CommitRun { first, held, .. } in runs.filter(|run| run.held > 0) {
         let origin = OriginRow::load(tree.rows(), first.origin);
-        for seq in first.seq.max(origin.committed + 1)..first.seq.saturating_add(*held).min(origin.held + 1) {
+        // Nothing has been verified yet, and each jump in an origin's log would read whole segments again.
+        let next = nexts.entry(first.origin).or_insert(origin.committed + 1);
+        while (first.seq..first.seq.saturating_add(*held).min(origin.held + 1)).contains(next) {
             if bytes > MAX_MESSAGE_BYTES {
                 return noticed;
             }
-            let held = reader.read(tree.rows(), EntryId { seq, ..*first });
+            let held = reader.read(tree.rows(), EntryId { seq: *next, ..*first });
+            *next += 1;
             bytes += held.encoded.len();
             let entry = held.entry();
             noticed.push_back((held, entry));

@@ -1,7 +1,7 @@
 //! The work for a call or a batch does not grow with the tree, or with the tentative log.
 
-use hawser_model::{Attrs, Body, Name, Time};
-use hawser_replica::{Command, Message, execute};
+use hawser_model::{Attrs, Body, EntryId, Name, Time};
+use hawser_replica::{Batch, Command, CommitRun, Commits, Log, Message, Signature, execute};
 use hawser_sim::Metered;
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, Replica, VICTIM};
@@ -53,4 +53,29 @@ fn reads(files: usize) -> Vec<u64> {
 #[test]
 fn commands_read_as_many_rows_among_five_thousand_files_as_among_ten() {
     assert_eq!(reads(5_000), reads(10));
+}
+
+#[test]
+fn notices_that_repeat_or_skip_cost_no_more_reads_than_one() {
+    let mut site = Replica::new(VICTIM);
+    for dir in 0..400 {
+        let (at, body, attrs) = (at(Ino::ROOT, &format!("dir {dir}")), Body::Directory, Attrs::default());
+        let call = Call::Create { at, body, attrs, held_by: None, basis: None };
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    }
+    let log = Log::new(&site.rows);
+    let (origin, first) = (log.origin(), log.csn().next());
+    let next = log.committed().heads().find(|id| id.origin == origin).map_or(1, |id| id.seq + 1);
+    let reads = |count: u64, stride: u64| {
+        let notice =
+            |n| CommitRun { first: EntryId { origin, seq: next + n * stride }, held: 1, entries: vec![] };
+        let mut runs: Vec<_> = (0..count).map(notice).collect();
+        runs.push(CommitRun { first: EntryId { origin, seq: u64::MAX / 2 }, ..notice(0) });
+        let commits = Some(Commits { first, runs, signature: Signature([[0; 32]; 2]) });
+        let rows = Metered::new(&site.rows);
+        execute(&rows, Time(0), &Command::ingest(Batch { commits, tentative: vec![] })).reply.unwrap_err();
+        rows.reads()
+    };
+    assert_eq!([reads(200, 0), reads(200, 2)], [reads(2, 0), reads(2, 2)]);
 }
