@@ -32,11 +32,13 @@ impl Past {
         self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
     }
 
-    /// Notes a call that succeeded, and turned `before` into `after`.
-    pub fn record(&mut self, call: &Call, before: &Tree, after: &Tree, own_copy: Option<Ino>) {
+    /// Notes a call that succeeded on `before`. There is no `after` if other sites' changes are mixed into it.
+    pub fn record(&mut self, call: &Call, before: &Tree, after: Option<&Tree>, own_copy: Option<Ino>) {
         self.abandoned.extend(own_copy);
-        let gone = before.nodes().map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none());
-        self.abandoned.extend(gone.filter(|_| matches!(call, Call::Save(_))));
+        if let (Call::Save(_), Some(after)) = (call, after) {
+            self.abandoned
+                .extend(before.nodes().map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
+        }
         let (source, target) = match call {
             Call::Unlink(at) => (before.holder(at), before.holder(at)),
             Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),

@@ -142,7 +142,7 @@ impl World {
         self.ledger.record(index, &called);
         self.overwrites.record(&called);
         let (stale, own_copy) = (called.is_stale(), called.own_copy().map(|node| node.item.ino));
-        site.disk.past.record(call, before, after, own_copy);
+        site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
         self.tally.count_if(stale, "call: stale editor");
         self.concurrent |= stale || self.writer.replace(index).is_some_and(|writer| writer != index);
         Ok(())
