@@ -84,6 +84,11 @@ impl Tree<'_> {
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));
         }
+        if new.draft().is_some() || new.object.is_none() {
+            self.touched.files.remove(&id);
+        } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
+            self.touched.files.entry(id).or_insert(was);
+        }
 
         if new.object.is_none() && new.sketch.is_none() {
             self.txn.delete(Table::Objects, Key::of(id));
