@@ -75,6 +75,7 @@ pub(crate) struct Keeper {
     windows: ahead::Windows,
     direct_reads: Semaphore,
     takes_cargo: AtomicBool,
+    convoy: secure::Convoy,
     /// How many pulls of each content are under way.
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
@@ -90,6 +91,7 @@ impl Keeper {
             room: Default::default(),
             windows: Default::default(),
             direct_reads: Semaphore::new(MAX_DIRECT_READS),
+            convoy: Default::default(),
             takes_cargo: false.into(),
             pulling: Mutex::default(),
             missed: Mutex::default(),

@@ -1,6 +1,6 @@
 //! Making bytes durable on a majority.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,8 @@ use futures_util::stream::FuturesUnordered;
 use hawser_content::{Blob, Purpose, Saved};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::pull::Goal;
 use super::serve::{self, Keep};
@@ -22,6 +24,16 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 const CONTENTS_PER_REQUEST: usize = 4096;
 
+const CONVOY_FILE_BYTES: u64 = 128 << 10;
+const CONVOY_FILES: usize = 64;
+
+/// Small files that wait to be secured: one for each call that is saving.
+#[derive(Default)]
+pub(super) struct Convoy {
+    waiting: Mutex<VecDeque<(Saved, oneshot::Sender<()>)>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
 impl Site {
     /// Makes what was just written to [`Self::content`] durable on a majority of the site's nodes.
     /// Only then may a call name it.
@@ -29,7 +41,33 @@ impl Site {
         if saved.content == Content::EMPTY {
             return Ok(());
         }
-        let fresh = saved.fresh.clone();
+        if saved.content.size <= CONVOY_FILE_BYTES && self.join_convoy(saved).await {
+            return Ok(());
+        }
+        self.secure_together(std::slice::from_ref(saved)).await
+    }
+
+    /// Secures a small file in one round with all that gathered during the round before. If that
+    /// fails, each must try alone, so that none is refused for the others' sake.
+    async fn join_convoy(&self, saved: &Saved) -> bool {
+        let (Convoy { waiting, turn }, (secured, mut outcome)) = (&self.0.keeper.convoy, oneshot::channel());
+        waiting.lock().push_back((saved.clone(), secured));
+        loop {
+            let _turn = tokio::select! {
+                biased;
+                outcome = &mut outcome => return outcome.is_ok(),
+                turn = turn.lock() => turn,
+            };
+            let next = std::iter::from_fn(|| waiting.lock().pop_front()).take(CONVOY_FILES);
+            let (files, callers): (Vec<_>, Vec<_>) = next.unzip();
+            if !files.is_empty() && self.secure_together(&files).await.is_ok() {
+                callers.into_iter().for_each(|caller| _ = caller.send(()));
+            }
+        }
+    }
+
+    async fn secure_together(&self, files: &[Saved]) -> Result<(), BytesError> {
+        let fresh = Vec::from_iter(files.iter().flat_map(|file| &file.fresh).copied());
         let offered = match self.0.log.group().borrow().nodes.len() {
             1 => None,
             _ => Some(self.with_store(move |store| serve::load(store, &fresh, OFFERED_BYTES))),
@@ -38,7 +76,7 @@ impl Site {
             Some(loading) => loading.await,
             None => Vec::new(),
         };
-        self.on_majority(&[saved.content], Purpose::Save, offered).await
+        self.on_majority(&Vec::from_iter(files.iter().map(|file| file.content)), Purpose::Save, offered).await
     }
 
     /// Like [`Self::secure`] for many contents that this node holds and has pinned, in few rounds.
