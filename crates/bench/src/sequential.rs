@@ -14,7 +14,7 @@ use rustix::fs::Advice;
 
 use crate::Run;
 use crate::files::{MB, noise};
-use crate::measure::{Latencies, at_least, at_most, peak_memory_mb};
+use crate::measure::{Latencies, at_least, at_most, each_at_once, peak_memory_mb};
 
 const SITE: &str = "office";
 const BLOCK: usize = 1 << 20;
@@ -57,9 +57,19 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     empty_caches()?;
     let (plain_cold, plain_warm) = (read(&plain, &bytes)?, read(&plain, &bytes)?);
     fs::remove_file(&plain)?;
+    let copies: Vec<_> = lab.nodes(SITE).iter().map(|node| lab.disk_dir(node).join("plain")).collect();
+    let mut plain_copies = None;
+    if copies.len() > 1 {
+        plain_copies = each_at_once(&copies, |path| write(path, &bytes))?.into_iter().max();
+        copies.iter().try_for_each(fs::remove_file)?;
+    }
     rustix::fs::syncfs(File::open(lab.disk_dir(SITE))?)?;
 
-    compare("write and fsync", write(&ours, &bytes)?, plain_write);
+    let our_write = write(&ours, &bytes)?;
+    compare("write and fsync", our_write, plain_write);
+    plain_copies
+        .into_iter()
+        .for_each(|time| compare("the same, against a copy for each node", our_write, time));
     println!("peak memory after writing: {} MB", peak_memory_mb(&lab, SITE)?);
     // The last node may still be writing its copy.
     std::thread::sleep(Duration::from_secs(if arguments.nodes > 1 { 5 } else { 0 }));
@@ -68,17 +78,21 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     compare("read from the disk", read(&ours, &bytes)?, plain_cold);
     compare("read again", read(&ours, &bytes)?, plain_warm);
 
-    let (mut rng, mut saves) = (ChaCha8Rng::seed_from_u64(!run.seed), Latencies::default());
-    for _ in 0..200 {
-        let offsets = [(); 5].map(|()| rng.random_range(0..bytes.len() - PAGE));
-        offsets.iter().for_each(|&at| rng.fill(&mut bytes[at..at + PAGE]));
-        saves.time(|| {
-            let file = File::options().write(true).open(&ours)?;
-            offsets.iter().try_for_each(|&at| file.write_all_at(&bytes[at..at + PAGE], at as u64))?;
-            file.sync_all()
-        })?;
+    let mut rng = ChaCha8Rng::seed_from_u64(!run.seed);
+    // The kernel drops all its pages of a file whose time of change has moved.
+    for (state, count) in [("after reading it all", 3), ("after that", 200)] {
+        let mut saves = Latencies::default();
+        for _ in 0..count {
+            let offsets = [(); 5].map(|()| rng.random_range(0..bytes.len() - PAGE));
+            offsets.iter().for_each(|&at| rng.fill(&mut bytes[at..at + PAGE]));
+            saves.time(|| {
+                let file = File::options().write(true).open(&ours)?;
+                offsets.iter().try_for_each(|&at| file.write_all_at(&bytes[at..at + PAGE], at as u64))?;
+                file.sync_all()
+            })?;
+        }
+        println!("saving 5 ranges in place, {state}: {saves} {}", at_most(saves.quantile_ms(1.0), 100.0));
     }
-    println!("a save of 5 ranges in place: {saves} {}", at_most(saves.quantile_ms(1.0), 100.0));
     compare("rewrite with the same bytes", write(&ours, &bytes)?, plain_write);
     for node in lab.nodes(SITE) {
         let path = lab.mount(&node).join("hull.3dm");

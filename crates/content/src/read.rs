@@ -9,6 +9,9 @@ use crate::blob::Node;
 use crate::list::{self, Child};
 use crate::{BlobId, Error, Result, Store};
 
+/// A read of this much is taken for part of a pass over the whole file.
+const BULK_READ_BYTES: usize = 512 << 10;
+
 /// A subtree at its place in a file.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Placed {
@@ -20,6 +23,14 @@ pub(crate) struct Placed {
 impl Placed {
     pub fn end(&self) -> u64 {
         self.offset + self.child.size
+    }
+
+    /// The rest of a chunk, from an offset in the file.
+    fn bytes_from(&self, node: Node, offset: u64) -> Result<bytes::Bytes> {
+        match node {
+            Node::Chunk(bytes) => Ok(bytes.slice((offset - self.offset) as usize..)),
+            Node::List(_) => Err(wrong_level(self.child.id)),
+        }
     }
 
     pub fn is_hole(&self) -> bool {
@@ -46,20 +57,26 @@ impl Store {
         let length = content.size.saturating_sub(offset).min(length as u64) as usize;
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
-            let more = self.bytes_from(content, offset + bytes.len() as u64)?;
-            bytes.extend_from_slice(&more[..more.len().min(length - bytes.len())]);
+            let (next, wanted) = (offset + bytes.len() as u64, length - bytes.len());
+            let leaf = self.leaf(content, next)?;
+            // The next read needs only the chunks at this one's ends, and a long file would flush the cache.
+            let is_passing =
+                length >= BULK_READ_BYTES && leaf.offset == next && leaf.child.size <= wanted as u64;
+            let node = if is_passing { self.node_once(leaf.child)? } else { self.node(leaf.child)? };
+            let more = leaf.bytes_from(node, next)?;
+            bytes.extend_from_slice(&more[..more.len().min(wanted)]);
         }
         Ok(bytes)
     }
 
     /// The bytes from `offset`, which is inside the file, to the end of their chunk.
     pub(crate) fn bytes_from(&self, content: Content, offset: u64) -> Result<bytes::Bytes> {
-        let path = self.path(content, offset)?;
-        let leaf = path[path.len() - 1];
-        match self.node(leaf.child)? {
-            Node::Chunk(bytes) => Ok(bytes.slice((offset - leaf.offset) as usize..)),
-            Node::List(_) => Err(wrong_level(leaf.child.id)),
-        }
+        let leaf = self.leaf(content, offset)?;
+        leaf.bytes_from(self.node(leaf.child)?, offset)
+    }
+
+    fn leaf(&self, content: Content, offset: u64) -> Result<Placed> {
+        Ok(self.path(content, offset)?.pop().expect("a path has at least its root"))
     }
 
     /// The subtrees that hold the byte at `offset`, from the whole file down to its chunk.

@@ -36,7 +36,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 64 << 20, reserve_bytes: None }
+        Self { cache_bytes: 32 << 20, reserve_bytes: None }
     }
 }
 
@@ -166,10 +166,16 @@ impl Store {
 
     /// The blob, checked against its hash and against the size that its parent gives it.
     pub(crate) fn node(&self, child: Child) -> Result<Node> {
-        let node = match list::zeros(child.id).map(|zeros| zeros.node.clone()) {
-            Some(node) => node,
-            None => self.0.cache.get_or_insert_with(&child.id, || self.load(child.id))?,
-        };
+        Self::fitting(child, || self.0.cache.get_or_insert_with(&child.id, || self.load(child.id)))
+    }
+
+    /// Like [`Self::node`], but leaves it out of the cache.
+    pub(crate) fn node_once(&self, child: Child) -> Result<Node> {
+        Self::fitting(child, || self.load(child.id))
+    }
+
+    fn fitting(child: Child, load: impl FnOnce() -> Result<Node>) -> Result<Node> {
+        let node = list::zeros(child.id).map_or_else(load, |zeros| Ok(zeros.node.clone()))?;
         if node.size() != child.size {
             return Err(Error::Invalid { blob: child.id, reason: "it is not of the size claimed for it" });
         }
