@@ -4,9 +4,9 @@ use fastcdc::v2020::FastCDC;
 
 use crate::BlobId;
 
-const MIN_CHUNK_BYTES: usize = 4 << 10;
-const AVERAGE_CHUNK_BYTES: usize = 16 << 10;
-pub const MAX_CHUNK_BYTES: usize = 64 << 10;
+const MIN_CHUNK_BYTES: usize = 16 << 10;
+const AVERAGE_CHUNK_BYTES: usize = 64 << 10;
+pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// How many bytes past a cut can decide it: FastCDC hashes the first byte of the next chunk, and
 /// takes bytes in pairs. An old cut is still a cut only if these are unchanged too.
