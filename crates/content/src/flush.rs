@@ -4,8 +4,9 @@
 //! waits for the disk, and a start after a crash has little to read again.
 
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use crate::packs::Backlog;
 use crate::store::Shared;
@@ -13,6 +14,9 @@ use crate::{Error, Result, Store};
 
 /// The thread sets to work at this. A small save shares its flush with whatever else was written.
 const DUE: Backlog = Backlog { bytes: 4 << 20, blobs: 4096 };
+
+/// Only what is in the index is missed if it is damaged while the node is down.
+const AT_THE_LATEST: Duration = Duration::from_secs(30);
 
 /// Whoever writes in bulk waits at this.
 const MOST: Backlog = Backlog { bytes: 48 << 20, blobs: 1 << 16 };
@@ -30,9 +34,11 @@ impl Flusher {
     pub fn start(shared: Arc<Shared>) -> Result<Self> {
         let (store, (wake, woken)) = (Store(shared, None), sync_channel(1));
         // A failure is no reason to stop: the next save meets it too, and the packs are the truth.
-        let work = move || {
-            for () in woken.iter().filter(|()| store.0.packs.backlog().reaches(DUE)) {
-                drop(store.sync_index());
+        let work = move || loop {
+            match woken.recv_timeout(AT_THE_LATEST) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                Ok(()) if !store.0.packs.backlog().reaches(DUE) => {}
+                _ => drop(store.sync_index()),
             }
         };
         let thread = thread::Builder::new().name("content-flush".into()).spawn(work)?;

@@ -102,8 +102,6 @@ impl Sweep<'_> {
             let _no_new_pins = shared.pins.lock();
             kept.extend(dead.extract_if(.., |entry| is_marked(entry)));
             shared.index.as_of(self.generation, |index| index.remove(dead.iter().map(|&(id, _)| id)))?;
-            let mut damaged = shared.damaged.lock();
-            dead.iter().for_each(|(id, _)| _ = damaged.remove(id));
             self.removed += dead.len() as u64;
         }
         Ok(kept)
@@ -177,6 +175,7 @@ impl Store {
         while let Some(level) = next {
             next = sweep.level(level)?;
         }
+        self.0.damaged.lock().retain(|&id| marks.keeps(id, 0));
         Ok(sweep)
     }
 

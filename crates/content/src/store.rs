@@ -195,6 +195,14 @@ impl Store {
         Error::Damaged(id)
     }
 
+    /// Counts a blob that should be here as damaged, if it is not here. Recovery leaves out a record that
+    /// it cannot read, and cannot tell whether that was damaged or never finished.
+    pub fn note_loss(&self, id: BlobId) {
+        if self.is_stored(id).is_ok_and(|stored| !stored) {
+            self.note_damage(id);
+        }
+    }
+
     /// The blobs that have been found damaged and not yet replaced.
     pub fn damaged(&self) -> Vec<BlobId> {
         self.0.damaged.lock().iter().copied().collect()

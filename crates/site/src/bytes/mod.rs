@@ -116,11 +116,16 @@ impl Site {
         }
         let mut mended = Vec::new();
         loop {
+            let mut missing = None;
             let outcome = match self.with_store(move |store| store.read(content, offset, length)).await {
                 Ok(bytes) => return Ok(bytes.into()),
                 // Blob by blob, since each node may have damage of its own in the range.
                 Err(content::Error::Damaged(blob)) if !mended.contains(&blob) => {
                     self.pull(vec![Goal::Repair(blob)], Vec::new(), None).await.map(|_| mended.push(blob))
+                }
+                Err(content::Error::Missing(blob)) => {
+                    missing = Some(blob);
+                    Err(Trouble::Unreachable)
                 }
                 Err(_) => Err(Trouble::Unreachable),
             };
@@ -131,7 +136,10 @@ impl Site {
             self.suspect(content);
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
-                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
+                Err(trouble) if let Some(error) = trouble.verdict() => {
+                    missing.into_iter().for_each(|blob| self.content().note_loss(blob));
+                    return Err(error);
+                }
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
@@ -143,6 +151,10 @@ impl Site {
         loop {
             match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
                 Ok(_) => return Ok(()),
+                Err(Trouble::Nowhere) => {
+                    self.content().note_loss(content.into());
+                    return Err(BytesError::Lost);
+                }
                 Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
