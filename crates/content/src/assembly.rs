@@ -22,6 +22,13 @@ use crate::{Blob, BlobId, Error, Hint, Pin, Purpose, Result, Store};
 /// What a list counts as against a limit of bytes: more than it weighs, since each brings wants.
 const LIST_COST_BYTES: u64 = 8 << 10;
 
+/// How far each level is asked for ahead of the one below, so that the link does not idle while a list comes.
+const LEAD_BYTES: i128 = 48 << 20;
+
+fn turn(offset: u64, level: u8) -> i128 {
+    i128::from(offset) - i128::from(level) * LEAD_BYTES
+}
+
 /// One file on its way in. The caller moves the blobs; this says which, and stores them.
 pub struct Assembly {
     store: Store,
@@ -29,8 +36,8 @@ pub struct Assembly {
     pin: Pin,
     /// Every blob that is known to be needed and is not yet stored.
     needs: HashMap<BlobId, Need>,
-    /// What to ask for, by offset. It may name blobs that have come since.
-    wanted: BinaryHeap<Reverse<(u64, BlobId)>>,
+    /// What to ask for, by [`turn`]. It may name blobs that have come since.
+    wanted: BinaryHeap<Reverse<(i128, BlobId)>>,
     base: Option<Base>,
 }
 
@@ -169,7 +176,7 @@ impl Assembly {
         ids
     }
 
-    /// Like [`Self::request`], but only the lists that lead to the first chunk, and one at a time.
+    /// Like [`Self::request`], but only the lists that come before the first chunk, and one at a time.
     pub fn request_way_in(&mut self) -> Vec<BlobId> {
         let next = self.wanted.peek().and_then(|Reverse((_, id))| self.needs.get(id));
         let is_list = next.is_some_and(|need| need.size > Some(MAX_CHUNK_BYTES as u64));
@@ -197,7 +204,7 @@ impl Assembly {
         for (&id, need) in &mut self.needs {
             if let State::Requested = need.state {
                 need.state = State::Wanted;
-                self.wanted.push(Reverse((need.offset, id)));
+                self.wanted.push(Reverse((turn(need.offset, need.level.unwrap_or(0)), id)));
             }
         }
     }
@@ -234,7 +241,7 @@ impl Assembly {
                 continue;
             }
             let need = self.needs.entry(child.id).or_insert_with(|| {
-                self.wanted.push(Reverse((offset, child.id)));
+                self.wanted.push(Reverse((turn(offset, list.level() - 1), child.id)));
                 let (size, level) = (Some(child.size), Some(list.level() - 1));
                 let bearing = bearings.as_ref().map_or(Bearing::default(), |bearings| bearings[number]);
                 Need { size, level, offset, bearing, parents: Vec::new(), state: State::Wanted }

@@ -222,3 +222,17 @@ fn a_file_that_shrinks_is_fetched_elsewhere_when_its_author_leaves_half_way() {
     world.cut(HERE, AUTHOR);
     world.finish_within(60);
 }
+
+#[test]
+fn a_long_link_does_not_idle_while_a_new_file_has_its_lists_sent() {
+    let mut world = World::unlinked(3, None);
+    (world.sites[HERE].round_trip_ms, world.sites[AUTHOR].rate_bytes) = (600, 10 * MIB);
+    world.connect(HERE, AUTHOR);
+    world.save(1, &noise(1, 100 * MIB));
+    world.run(6);
+    for _ in 0..7 {
+        let before = world.sites[AUTHOR].sent_bytes;
+        world.step();
+        assert!(world.sites[AUTHOR].sent_bytes - before >= 10 * MIB);
+    }
+}
