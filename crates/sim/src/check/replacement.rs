@@ -20,7 +20,9 @@ impl Vacated {
 
     /// No other site's file comes between the steps. A conflict name is derived, so it can come anywhere.
     pub fn check_still_vacant(&self, tree: &Tree) -> Checked {
-        let holder = self.0.as_ref().and_then(|(_, at, ..)| tree.holder(at));
+        // The file itself is back if its directory has merged with the one that it was moved to.
+        let holder =
+            self.0.as_ref().and_then(|(_, at, ino, _)| tree.holder(at).filter(|node| node.item.ino != *ino));
         let intruder = holder.filter(|node| !node.item.body.is_directory() && !node.item.is_copy);
         intruder.map_or(Ok(()), |node| {
             Err(SameFile.broken(format!("{} was refilled by another site", node.path)))
