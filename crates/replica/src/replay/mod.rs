@@ -18,6 +18,7 @@ mod base;
 mod fold;
 mod moves;
 mod queue;
+mod whole;
 
 use foldhash::HashMap;
 use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen, VersionId};
