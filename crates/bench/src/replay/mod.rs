@@ -1,5 +1,6 @@
 //! How fast logs are traded and replayed when neither the link nor content is in the way.
 
+mod fleet;
 mod replica;
 mod trade;
 mod work;
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// The most batches taken in by one command.
     #[arg(long, default_value_t = hawser_replica::MAX_BATCHES)]
     batches: usize,
+    /// Runs on real nodes, so many at each site, over an unshaped link and with someone saving at each end.
+    #[arg(long, conflicts_with_all = ["primary_away", "batches"])]
+    nodes: Option<usize>,
     /// Waits for a line of input before the timed part, so that a profiler can be attached.
     #[arg(long)]
     pause: bool,
@@ -54,6 +58,9 @@ enum Pattern {
 }
 
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
+    if let Some(nodes) = arguments.nodes {
+        return fleet::run(run, arguments, nodes);
+    }
     let [mut primary, mut office, mut vessel] = Replica::fleet()?;
     let meet = |a: &mut Replica, b: &mut Replica| trade([a, b], arguments.batches);
     stage("making the tree", || Desk::populate(&mut primary, arguments.files, run.seed))?;
@@ -62,27 +69,16 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         stage("copying it", || meet(&mut primary, site).and_then(|_| land(site)))?;
     }
     let shore = if arguments.primary_away { &mut office } else { &mut primary };
-    stage("working apart", || {
-        let work = |replica: &mut Replica, seed, operations| {
-            Desk::survey(replica, seed)?.work(replica, arguments.pattern, operations)
-        };
-        let (a, b) = rayon::join(
-            || work(shore, run.seed.wrapping_add(1), arguments.shore),
-            || work(&mut vessel, run.seed.wrapping_add(2), arguments.vessel),
-        );
-        a.and(b)
-    })?;
+    arguments.work_apart(run, shore, &mut vessel)?;
+    arguments.pause()?;
 
-    if arguments.pause {
-        std::io::stdin().read_line(&mut String::new())?;
-    }
     let mut time = |other: &mut Replica| {
         // Resets the peak of resident memory.
         std::fs::write("/proc/self/clear_refs", "5")?;
         let start = Instant::now();
         let intakes = meet(other, &mut vessel)?;
         let seconds = start.elapsed().as_secs_f64();
-        println!("{}: {}\nvessel: {}", other.member.name, intakes[0], intakes[1]);
+        println!("{}: {}\nvessel: {}", other.member().name, intakes[0], intakes[1]);
         println!(
             "exchange and replay {seconds:.2} s; peak memory of all sites together {} MB",
             peak_memory_mb()?
@@ -98,6 +94,26 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let digest = |replica: &Replica| View::new(replica.rows()).totals().digest;
     ensure!(digest(&primary) == digest(&vessel), "the trees differ");
     Ok(())
+}
+
+impl Arguments {
+    fn work_apart(&self, run: &Run, shore: &mut Replica, vessel: &mut Replica) -> Result<()> {
+        let work = |replica: &mut Replica, side: u64, operations| {
+            Desk::survey(replica, run.seed.wrapping_add(side))?.work(replica, self.pattern, operations)
+        };
+        stage("working apart", || {
+            let (a, b) = rayon::join(|| work(shore, 1, self.shore), || work(vessel, 2, self.vessel));
+            a.and(b)
+        })
+    }
+
+    fn pause(&self) -> Result<()> {
+        if self.pause {
+            println!("press return to begin");
+            std::io::stdin().read_line(&mut String::new())?;
+        }
+        Ok(())
+    }
 }
 
 fn peak_memory_mb() -> Result<u64> {

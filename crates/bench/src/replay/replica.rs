@@ -1,66 +1,67 @@
 //! One replica on a real store, driven directly.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, bail};
 use ed25519_dalek::SigningKey;
 use hawser_model::{FleetChange, FleetId, Genesis, Member, NameRules, SiteKey};
 use hawser_replica::{Command, Log, Reply, execute};
 use hawser_store::{Snapshot, Store};
 use hawser_tree::storage::{Changes, Txn};
-use hawser_tree::{Call, Item};
+use hawser_tree::{Call, Item, View};
+use rayon::prelude::*;
 
 /// Commands are committed in groups, as a busy site's log does.
 const GROUP: usize = 500;
 
 pub struct Replica {
-    pub member: Member,
-    pub key: SigningKey,
-    store: Store,
+    /// One for each node of the site.
+    stores: Vec<Store>,
     pending: Changes,
     ungrouped: usize,
-    _dir: tempfile::TempDir,
+    _dir: Option<tempfile::TempDir>,
 }
 
 impl Replica {
     /// The primary, and an office and a vessel that it has admitted.
     pub fn fleet() -> Result<[Self; 3]> {
-        let [mut shore, mut office, mut vessel] =
-            [Self::new("shore", 1)?, Self::new("office", 3)?, Self::new("vessel", 2)?];
         let genesis = Genesis {
             fleet: FleetId([0; 16]),
             names: NameRules::Exact,
-            primary: shore.member.clone(),
+            primary: member("shore")?,
             root_owner: (0, 0),
         };
-        for replica in [&mut shore, &mut office, &mut vessel] {
+        let start = |name| {
+            let dir = tempfile::tempdir()?;
+            let mut replica = Self::open([dir.path().to_owned()])?;
             replica.run(&Command::Start {
                 genesis: genesis.clone(),
-                site: replica.member.clone(),
+                site: member(name)?,
                 nonce: rand::random(),
             })?;
             replica.commit()?;
+            anyhow::Ok(Self { _dir: Some(dir), ..replica })
+        };
+        let mut shore = start("shore")?;
+        for name in ["office", "vessel"] {
+            shore.run(&Command::Fleet(FleetChange::Admit(member(name)?)))?;
         }
-        for site in [&office, &vessel] {
-            shore.run(&Command::Fleet(FleetChange::Admit(site.member.clone())))?;
-        }
-        Ok([shore, office, vessel])
+        Ok([shore, start("office")?, start("vessel")?])
     }
 
-    fn new(name: &str, secret: u8) -> Result<Self> {
-        let (key, dir) = (SigningKey::from_bytes(&[secret; 32]), tempfile::tempdir()?);
-        let public = SiteKey(key.verifying_key().to_bytes());
-        let member = Member { id: public.site_id(), name: name.parse()?, key: public, addresses: Vec::new() };
-        Ok(Self {
-            member,
-            key,
-            store: Store::open(dir.path())?,
-            pending: Changes::default(),
-            ungrouped: 0,
-            _dir: dir,
-        })
+    /// The stores of a site whose nodes are stopped.
+    pub fn open(dirs: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
+        let stores = dirs.into_iter().map(|dir| Store::open(&dir)).collect::<Result<_, _>>()?;
+        Ok(Self { stores, pending: Changes::default(), ungrouped: 0, _dir: None })
+    }
+
+    pub fn member(&self) -> Member {
+        let view = View::new(self.rows());
+        view.member(view.site()).expect("a site knows itself")
     }
 
     pub fn run(&mut self, command: &Command) -> Result<Reply> {
-        let mut txn = Txn::resume(self.store.snapshot(), std::mem::take(&mut self.pending));
+        let mut txn = Txn::resume(self.stores[0].snapshot(), std::mem::take(&mut self.pending));
         let executed = execute(&txn, std::time::SystemTime::now().into(), command);
         txn.absorb(executed.changes);
         self.pending = txn.into_changes();
@@ -81,7 +82,9 @@ impl Replica {
 
     pub fn commit(&mut self) -> Result<()> {
         self.ungrouped = 0;
-        Ok(self.store.commit(std::mem::take(&mut self.pending), &[])?)
+        let (first, others) = self.stores.split_first_mut().expect("a site has a node");
+        others.par_iter_mut().try_for_each(|store| store.commit(self.pending.clone(), &[]))?;
+        Ok(first.commit(std::mem::take(&mut self.pending), &[])?)
     }
 
     /// Seals all drafts, and commits.
@@ -92,10 +95,20 @@ impl Replica {
 
     /// As of the last commit.
     pub fn rows(&self) -> &Snapshot {
-        self.store.snapshot()
+        self.stores[0].snapshot()
     }
 
     pub fn log(&self) -> Log<'_> {
         Log::new(self.rows())
     }
+}
+
+/// The key of a site of [`Replica::fleet`].
+pub fn key(name: &str) -> SigningKey {
+    SigningKey::from_bytes(&[name.as_bytes()[0]; 32])
+}
+
+fn member(name: &str) -> Result<Member> {
+    let key = SiteKey(key(name).verifying_key().to_bytes());
+    Ok(Member { id: key.site_id(), name: name.parse()?, key, addresses: Vec::new() })
 }

@@ -13,7 +13,7 @@ use hawser_replica::{Batch, Command, EFFORT, Exchange, Log, MAX_BATCHES, Message
 use hawser_store::Snapshot;
 use hawser_wan::wire::{Decoder, Encoder};
 
-use super::replica::Replica;
+use super::replica::{Replica, key};
 use crate::measure::Latencies;
 
 /// How long a thread with nothing to do waits before it looks again.
@@ -77,9 +77,9 @@ fn decode(wire: Receiver<Vec<u8>>, decoded: SyncSender<Message>) -> Result<usize
 
 impl End {
     fn new(replica: &Replica, peer: &Replica) -> Self {
-        let mut exchange = Exchange::new(replica.key.clone(), Duration::ZERO);
-        exchange.handle_connected(Duration::ZERO, peer.member.id);
-        Self { peer: peer.member.id, state: Mutex::new((exchange, replica.rows().clone())) }
+        let mut exchange = Exchange::new(key(replica.member().name.as_str()), Duration::ZERO);
+        exchange.handle_connected(Duration::ZERO, peer.member().id);
+        Self { peer: peer.member().id, state: Mutex::new((exchange, replica.rows().clone())) }
     }
 
     fn with<T>(&self, step: impl FnOnce(&mut Exchange, &Log) -> T) -> T {

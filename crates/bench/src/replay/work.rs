@@ -1,9 +1,10 @@
-//! Operations made straight on a replica. Contents are only names, since no bytes are sent.
+//! Operations made straight on a replica. No bytes are made for them.
 
 use anyhow::Result;
 use hawser_model::{Attrs, Body, Content, ContentId, Name};
 use hawser_replica::Command;
 use hawser_tree::{At, Call, Ino, RenameMode, Save, View};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
@@ -11,6 +12,9 @@ use rand_distr::{Distribution, Zipf};
 use super::Pattern;
 use super::replica::Replica;
 use crate::workload::Writer;
+
+/// The directory whose files have the contents that all others share, on real nodes.
+pub const POOL: &str = "pool";
 
 const FILES_PER_FOLDER: usize = 24;
 const FOLDERS_PER_AREA: usize = 200;
@@ -23,12 +27,14 @@ pub struct Desk {
     folders: Vec<At>,
     files: Vec<At>,
     made: u64,
+    /// The contents to choose from. If there are none, they are made up.
+    pool: Vec<Content>,
 }
 
 impl Desk {
     /// Makes a tree.
     pub fn populate(replica: &mut Replica, files: usize, seed: u64) -> Result<()> {
-        let mut desk = Self::empty(seed);
+        let mut desk = Self::empty(replica, seed)?;
         let (mut area, mut folder) = (Ino::ROOT, Ino::ROOT);
         for n in 0..files {
             if n % (FILES_PER_FOLDER * FOLDERS_PER_AREA) == 0 {
@@ -45,9 +51,9 @@ impl Desk {
 
     /// Lists the tree, in the same order at every site.
     pub fn survey(replica: &Replica, seed: u64) -> Result<Self> {
-        let (mut desk, view) = (Self::empty(seed), View::new(replica.rows()));
+        let (mut desk, view) = (Self::empty(replica, seed)?, View::new(replica.rows()));
         let list = |dir| view.list(dir, None, usize::MAX).map(|page| page.names);
-        for area in list(Ino::ROOT)? {
+        for area in list(Ino::ROOT)?.into_iter().filter(|area| area.name.as_bytes() != POOL.as_bytes()) {
             desk.areas.push(area.ino);
             for folder in list(area.ino)? {
                 desk.files.extend(
@@ -59,9 +65,15 @@ impl Desk {
         Ok(desk)
     }
 
-    fn empty(seed: u64) -> Self {
+    fn empty(replica: &Replica, seed: u64) -> Result<Self> {
+        let (view, mut pool) = (View::new(replica.rows()), Vec::new());
+        if let Ok(dir) = view.lookup(Ino::ROOT, &Name::new(POOL)?) {
+            for file in view.list(dir.ino, None, usize::MAX)?.names {
+                pool.extend(view.stat(file.ino)?.body.bytes_apart());
+            }
+        }
         let (rng, words) = (ChaCha8Rng::seed_from_u64(seed), Writer::new(seed));
-        Self { rng, words, areas: Vec::new(), folders: Vec::new(), files: Vec::new(), made: 0 }
+        Ok(Self { rng, words, areas: Vec::new(), folders: Vec::new(), files: Vec::new(), made: 0, pool })
     }
 
     /// Makes `operations` user actions.
@@ -108,7 +120,11 @@ impl Desk {
     }
 
     fn content(&mut self) -> Content {
-        Content { id: ContentId(self.rng.random()), size: self.rng.random_range(1..20_000) }
+        let shared = self.pool.choose(&mut self.rng).copied();
+        shared.unwrap_or_else(|| Content {
+            id: ContentId(self.rng.random()),
+            size: self.rng.random_range(1..20_000),
+        })
     }
 
     fn create(&mut self, replica: &mut Replica, dir: Ino, body: Body) -> Result<(At, Ino)> {
