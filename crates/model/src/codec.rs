@@ -63,8 +63,9 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            [byte] => self.0.push(*byte),
+        // Most are numbers of a few bytes, for which a call to `memcpy` is the slow way.
+        match bytes.len() {
+            ..=10 => bytes.iter().for_each(|byte| self.0.push(*byte)),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

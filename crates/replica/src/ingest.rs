@@ -1,6 +1,6 @@
 //! Taking in a batch from a peer. Nothing in it is trusted, and an error undoes all of it.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet};
 
 use foldhash::HashMap;
 use hawser_model::{
@@ -14,7 +14,7 @@ use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRI
 use crate::chain::Statement;
 use crate::log::OriginRow;
 use crate::log::segment::{Held, Reader};
-use crate::replay::Replay;
+use crate::replay::{Ahead, Replay};
 use crate::writer::Writer;
 
 /// Adds batches to the logs. The tree shows them once replay has folded what they disturb.
@@ -24,13 +24,14 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     }
     let runs = || batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
     let mut reader = Reader::up_to(runs().map(CommitRun::last));
-    let noticed = read_noticed(tree, &mut reader, runs());
-    let (sent, held) = (batches.iter().flat_map(Batch::entries), noticed.iter().map(|(_, entry)| entry));
-    writer.replay.read_ahead(tree, sent.flat_map(|entry| &entry.ops), held.flat_map(|entry| &entry.ops));
+    let noticed = &read_noticed(tree, &mut reader, runs());
+    let mut unlisted = noticed.iter().map(|(id, (_, entry))| (*id, entry)).collect();
+    let mut ahead = Ahead::new(batches.iter().map(|batch| operations(batch, &mut unlisted)).collect());
 
     let (genesis, members, arrived) = (tree.view().genesis().clone(), BTreeSet::new(), Arrived::default());
     let mut intake = Intake { tree, writer, genesis, members, reader, noticed, arrived };
-    for batch in batches {
+    for (index, batch) in batches.iter().enumerate() {
+        ahead.prepare(intake.tree, &mut intake.writer.replay, index);
         batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
         batch.tentative.iter().try_for_each(|run| intake.run(run))?;
         intake.writer.tail.flush(intake.tree.txn());
@@ -38,13 +39,21 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     Ok(intake.arrived)
 }
 
+/// Held entries that have been read before their notices' turn.
+type Noticed = HashMap<EntryId, (Held, Entry)>;
+
+/// Those of a batch, each with whether it is held already. A notice that is repeated finds nothing.
+fn operations<'b>(batch: &'b Batch, noticed: &mut HashMap<EntryId, &'b Entry>) -> Vec<(&'b Op, bool)> {
+    let runs = batch.commits.iter().flat_map(|commits| &commits.runs);
+    let ids = runs
+        .flat_map(|run| (0..run.held).map(|n| EntryId { seq: run.first.seq.saturating_add(n), ..run.first }));
+    let held = ids.filter_map(|id| noticed.remove(&id)).flat_map(|entry| &entry.ops).map(|op| (op, true));
+    held.chain(batch.entries().flat_map(|entry| &entry.ops).map(|op| (op, false))).collect()
+}
+
 /// The tentative entries that `runs` commit by name alone, or as many of them as a message could hold.
-fn read_noticed<'b>(
-    tree: &Tree,
-    reader: &mut Reader,
-    runs: impl Iterator<Item = &'b CommitRun>,
-) -> VecDeque<(Held, Entry)> {
-    let (mut noticed, mut bytes, mut nexts) = (VecDeque::new(), 0, HashMap::default());
+fn read_noticed<'b>(tree: &Tree, reader: &mut Reader, runs: impl Iterator<Item = &'b CommitRun>) -> Noticed {
+    let (mut noticed, mut bytes, mut nexts) = (Noticed::default(), 0, HashMap::default());
     for CommitRun { first, held, .. } in runs.filter(|run| run.held > 0) {
         let origin = OriginRow::load(tree.rows(), first.origin);
         // Nothing has been verified yet, and each jump in an origin's log would read whole segments again.
@@ -57,7 +66,7 @@ fn read_noticed<'b>(
             *next += 1;
             bytes += held.encoded.len();
             let entry = held.entry();
-            noticed.push_back((held, entry));
+            noticed.insert(held.id, (held, entry));
         }
     }
     noticed
@@ -97,8 +106,7 @@ struct Intake<'t, 'a> {
     /// The sites that have been found to be members.
     members: BTreeSet<SiteId>,
     reader: Reader,
-    /// Entries that have been read ahead, in the order of their notices.
-    noticed: VecDeque<(Held, Entry)>,
+    noticed: &'t Noticed,
     arrived: Arrived,
 }
 
@@ -130,14 +138,12 @@ impl Intake<'_, '_> {
             let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
             match sent {
                 _ if id.seq != origin.committed + 1 => return Err(BatchError::OutOfOrder(id)),
+                _ if let Some((held, entry)) = self.noticed.get(&id) => {
+                    self.writer.commit(self.tree, entry, held)?
+                }
                 _ if id.seq <= origin.held => {
-                    let (held, entry) =
-                        self.noticed.pop_front_if(|(held, _)| held.id == id).unwrap_or_else(|| {
-                            let held = self.reader.read(self.tree.rows(), id);
-                            let entry = held.entry();
-                            (held, entry)
-                        });
-                    self.writer.commit(self.tree, &entry, &held)?;
+                    let held = self.reader.read(self.tree.rows(), id);
+                    self.writer.commit(self.tree, &held.entry(), &held)?;
                 }
                 Some(entry) if entry.id == id => {
                     self.admit(entry)?;

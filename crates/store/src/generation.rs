@@ -104,6 +104,18 @@ impl Generation {
         Ok(Self { number, rows, database, home })
     }
 
+    /// Atomically puts and deletes rows.
+    pub fn write(&self, rows: &[(Vec<u8>, Option<Vec<u8>>)]) -> fjall::Result<()> {
+        let mut batch = self.database.batch();
+        for (key, value) in rows {
+            match value {
+                Some(value) => batch.insert(&self.rows, &key[..], &value[..]),
+                None => batch.remove(&self.rows, &key[..]),
+            }
+        }
+        batch.commit()
+    }
+
     /// The disk space that the journals take.
     pub fn journal_bytes(&self) -> io::Result<u64> {
         let files = fs::read_dir(&self.home.path)?.map(|entry| entry?.metadata());

@@ -16,14 +16,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use fjall::PersistMode;
 use hawser_tree::storage::Changes;
 
 use generation::Generation;
-use snapshot::Resident;
 pub use snapshot::{Export, Snapshot};
+use snapshot::{Resident, Writes};
 
 /// Every key starts with its table's number. Notes take one that no table has, after them all.
 const NOTES: u8 = u8::MAX;
@@ -33,6 +34,9 @@ const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// If a write fails with this much room, the cause may be damage that a compaction has met.
 const AMPLE_FREE_BYTES: u64 = 256 << 20;
+
+/// A commit of this many rows is written on another thread, while the next is worked out.
+const WRITE_BEHIND_ROWS: usize = 1_000;
 
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +74,8 @@ pub struct Store {
     latest: Snapshot,
     /// The room that there was when a write failed, until the store has recovered.
     failed_with_free_bytes: Option<u64>,
+    /// The last commit, if it was left to another thread.
+    writing: Option<JoinHandle<fjall::Result<()>>>,
 }
 
 impl Store {
@@ -81,12 +87,14 @@ impl Store {
         let generation = Arc::new(Generation::open(dir, number)?);
         let resident = Resident::load(&generation).map_err(|error| generation::explain(dir, error))?;
         generation::remove_all_but(dir, number);
-        Ok(Self { latest: Snapshot::take(generation, resident), ..Self::blank(dir) })
+        let mut store = Self::blank(dir);
+        store.latest = Snapshot::take(generation, resident);
+        Ok(store)
     }
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), latest: Snapshot::default(), failed_with_free_bytes: None }
+        Self { dir: dir.to_owned(), latest: Snapshot::default(), failed_with_free_bytes: None, writing: None }
     }
 
     /// The rows as of the last commit.
@@ -102,7 +110,8 @@ impl Store {
 
     /// Atomically makes `changes`, and writes `notes`; `None` deletes one.
     ///
-    /// After any error, which is as a rule a full disk, call [`Self::recover`].
+    /// After any error, which is as a rule a full disk, call [`Self::recover`]. The error of a large commit
+    /// may be returned by the next call instead, and the store then goes back to the commit before.
     pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
         let notes = notes.iter().map(|(number, note)| {
@@ -118,6 +127,7 @@ impl Store {
 
     /// Makes every commit so far durable.
     pub fn sync(&mut self) -> io::Result<()> {
+        self.finish_writing()?;
         let Some((generation, _)) = self.latest.parts() else { return Ok(()) };
         generation.database.persist(PersistMode::SyncAll).map_err(|error| self.fail(error))
     }
@@ -140,6 +150,7 @@ impl Store {
 
     /// Atomically and durably removes all rows and notes. Older snapshots keep reading the old ones.
     pub fn clear(&mut self) -> io::Result<()> {
+        _ = self.finish_writing();
         self.switch_to(Generation::create(&self.dir)?, Resident::default())
     }
 
@@ -159,35 +170,50 @@ impl Store {
         io::Error::other(format!("cannot write the metadata in {}: {error:?}", self.dir.display()))
     }
 
-    fn require_room(&self, bytes: u64) -> io::Result<()> {
-        if free_bytes(&self.dir)? < MIN_FREE_BYTES + bytes {
+    /// Returns how much there is.
+    fn require_room(&self, bytes: u64) -> io::Result<u64> {
+        let free_bytes = free_bytes(&self.dir)?;
+        if free_bytes < MIN_FREE_BYTES + bytes {
             Err(io::ErrorKind::StorageFull.into())
         } else {
-            Ok(())
+            Ok(free_bytes)
         }
     }
 
-    fn write(&mut self, rows: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> io::Result<()> {
+    fn write(&mut self, mut rows: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> io::Result<()> {
         if self.latest.parts().is_none() {
             self.clear()?;
         }
         let bytes: usize =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum();
-        self.require_room(2 * bytes as u64)?;
+        let has_room = self.require_room(2 * bytes as u64)? >= AMPLE_FREE_BYTES;
 
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
-        let mut batch = generation.database.batch();
-        for (key, value) in rows {
-            resident.apply(&key, value.as_deref());
-            match value {
-                Some(value) => batch.insert(&generation.rows, key, value),
-                None => batch.remove(&generation.rows, key),
-            }
+        rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
+        self.finish_writing()?;
+        if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {
+            rows.sort_by(|(a, _), (b, _)| a.cmp(b));
+            let rows = Writes::from(rows);
+            let latest = Snapshot::take_ahead(generation.clone(), resident, rows.clone());
+            self.writing = Some(thread::Builder::new().spawn(move || generation.write(&rows))?);
+            self.latest = latest;
+        } else {
+            generation.write(&rows).map_err(|error| self.fail(error))?;
+            self.latest = Snapshot::take(generation, resident);
         }
-        batch.commit().map_err(|error| self.fail(error))?;
-        self.latest = Snapshot::take(generation, resident);
         Ok(())
+    }
+
+    fn finish_writing(&mut self) -> io::Result<()> {
+        let Some(writing) = self.writing.take() else { return Ok(()) };
+        writing.join().expect("writing does not panic").map_err(|error| self.fail(error))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        _ = self.finish_writing();
     }
 }
 

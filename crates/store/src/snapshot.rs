@@ -1,13 +1,13 @@
 //! Consistent reads, and copying all rows to another node.
 
 use std::io;
-use std::ops::Bound::{Excluded, Included};
+use std::ops::Bound::{self, Excluded, Included};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::Readable;
+use fjall::{Readable, Slice};
 use hawser_model::codec;
-use hawser_tree::storage::{Rows, Scan, Table};
+use hawser_tree::storage::{Reads, Rows, Scan, Table};
 
 use crate::generation::Generation;
 use crate::{NOTES, full_key, readers};
@@ -17,12 +17,17 @@ const PIECE_BYTES: usize = 1 << 20;
 
 type Row = (Vec<u8>, Vec<u8>);
 
+/// Rows to put and to delete, under their full keys and in the order of those.
+pub(crate) type Writes = Arc<[(Vec<u8>, Option<Vec<u8>>)]>;
+
 /// The rows as of one commit. Cheap to clone. While it lives, overwritten rows keep their space.
 #[derive(Clone, Default)]
 pub struct Snapshot(Option<Arc<Taken>>);
 
 struct Taken {
     disk: fjall::Snapshot,
+    /// A commit that `disk` lacks, because it was still being written.
+    unwritten: Writes,
     resident: Resident,
     generation: Arc<Generation>,
 }
@@ -58,7 +63,18 @@ impl Resident {
 
 impl Snapshot {
     pub(crate) fn take(generation: Arc<Generation>, resident: Resident) -> Self {
-        Self(Some(Arc::new(Taken { disk: generation.database.snapshot(), resident, generation })))
+        Self::take_ahead(generation, resident, Writes::default())
+    }
+
+    /// As the rows will be once `unwritten` has been written.
+    pub(crate) fn take_ahead(generation: Arc<Generation>, resident: Resident, unwritten: Writes) -> Self {
+        Self(Some(Arc::new(Taken { disk: generation.database.snapshot(), unwritten, resident, generation })))
+    }
+
+    /// Gives this again, for as long as something else holds it.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + use<> {
+        let taken = self.0.as_ref().map(Arc::downgrade);
+        move || Some(Self(Some(taken.as_ref()?.upgrade()?)))
     }
 
     pub(crate) fn parts(&self) -> Option<(&Arc<Generation>, &Resident)> {
@@ -68,11 +84,9 @@ impl Snapshot {
     pub(crate) fn scan_disk(&self, table: u8, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         let Some(taken) = &self.0 else { return Box::new(std::iter::empty()) };
         let (_, end) = fjall::util::prefix_to_range(&full_key(table, prefix));
-        let rows = taken.disk.range(&taken.generation.rows, (Included(full_key(table, from).into()), end));
-        Box::new(rows.map(|row| {
-            let (key, value) = row.into_inner().unwrap_or_else(|error| taken.generation.stop(error));
-            (key[1..].to_vec(), value.to_vec())
-        }))
+        Box::new(
+            taken.range(full_key(table, from), end).map(|(key, value)| (key[1..].to_vec(), value.to_vec())),
+        )
     }
 
     /// All rows, without the notes, in pieces for [`crate::Store::import`].
@@ -81,20 +95,46 @@ impl Snapshot {
     }
 }
 
+impl Taken {
+    fn range(&self, from: Vec<u8>, end: Bound<Slice>) -> impl Iterator<Item = (Slice, Slice)> {
+        let unwritten = &self.unwritten[self.unwritten.partition_point(|(key, _)| *key < from)..];
+        let within =
+            unwritten.partition_point(|(key, _)| !matches!(&end, Excluded(end) if key[..] >= end[..]));
+        let mut unwritten = unwritten[..within].iter().peekable();
+        let disk = self.disk.range(&self.generation.rows, (Included(from.into()), end));
+        let mut disk =
+            disk.map(|row| row.into_inner().unwrap_or_else(|error| self.generation.stop(error))).peekable();
+        std::iter::from_fn(move || {
+            while let Some((key, value)) =
+                unwritten.next_if(|(key, _)| disk.peek().is_none_or(|(written, _)| key[..] <= written[..]))
+            {
+                disk.next_if(|(replaced, _)| replaced[..] == key[..]);
+                if let Some(value) = value {
+                    return Some((key[..].into(), value[..].into()));
+                }
+            }
+            disk.next()
+        })
+    }
+}
+
 impl Rows for Snapshot {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        let Taken { disk, resident, generation } = self.0.as_deref()?;
+        let Taken { disk, unwritten, resident, generation } = self.0.as_deref()?;
         let key = full_key(table as u8, key);
         if Resident::TABLES.contains(&table) {
             return resident.0.get(&key[..]).map(|value| value.to_vec());
+        }
+        if let Ok(at) = unwritten.binary_search_by(|(changed, _)| changed.cmp(&key)) {
+            return unwritten[at].1.clone();
         }
         disk.get(&generation.rows, key)
             .unwrap_or_else(|error| generation.stop(error))
             .map(|value| value.to_vec())
     }
 
-    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
-        readers::get_all(self, keys)
+    fn begin(&self, reads: &Arc<Reads>) {
+        readers::begin(self, reads);
     }
 
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
@@ -118,12 +158,8 @@ impl Iterator for Export {
     type Item = Bytes;
 
     fn next(&mut self) -> Option<Bytes> {
-        let Taken { disk, generation, .. } = self.snapshot.0.as_deref()?;
         let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
-        for row in
-            disk.range::<&[u8], _>(&generation.rows, (Included(&self.from[..]), Excluded(&[NOTES][..])))
-        {
-            let (key, value) = row.into_inner().unwrap_or_else(|error| generation.stop(error));
+        for (key, value) in self.snapshot.0.as_deref()?.range(self.from.clone(), Excluded([NOTES].into())) {
             rows.push((key.to_vec(), value.to_vec()));
             bytes += key.len() + value.len();
             if bytes >= PIECE_BYTES {

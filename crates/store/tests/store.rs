@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use hawser_store::{OpenError, Store};
-use hawser_tree::storage::{Changes, MemoryRows, Rows, Table, Txn};
+use hawser_tree::storage::{Changes, MemoryRows, Remembered, Rows, Table, Txn};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::mount::{MountFlags, UnmountFlags};
@@ -59,6 +59,28 @@ fn reads_equal_those_of_rows_in_memory_across_reopening() {
             assert!(store.snapshot().scan(table, &prefix, &from).eq(model.scan(table, &prefix, &from)));
         }
     }
+}
+
+#[test]
+fn a_large_commit_is_read_and_exported_whole_while_it_is_still_being_written() {
+    let (dirs, mut rng) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), ChaCha8Rng::seed_from_u64(7));
+    let (mut store, mut model) = (Store::open(dirs[0].path()).unwrap(), MemoryRows::default());
+    for round in 0..6 {
+        let changes = random_changes(&mut rng, if round == 2 { 10 } else { 20_000 }, 20);
+        model.apply(changes.clone());
+        store.commit(changes.clone(), &note(round)).unwrap();
+        assert_eq!(all_rows(store.snapshot()), all_rows(&model));
+        assert_eq!(store.notes().into_values().next(), note(round)[0].1);
+
+        let (rows, keys): (_, Vec<_>) = (Remembered::new(store.snapshot()), changes.into_rows().collect());
+        rows.expect(keys.iter().map(|(table, key, _)| (*table, key[..].into())).collect());
+        assert!(keys.iter().all(|(table, key, value)| rows.get(*table, key) == *value));
+    }
+    let mut copy = Store::open(dirs[1].path()).unwrap();
+    store.snapshot().export().for_each(|piece| copy.import(&piece).unwrap());
+    assert_eq!(all_rows(copy.snapshot()), all_rows(&model));
+    drop(store);
+    assert_eq!(all_rows(Store::open(dirs[0].path()).unwrap().snapshot()), all_rows(&model));
 }
 
 #[test]

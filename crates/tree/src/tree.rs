@@ -88,26 +88,32 @@ impl<'a> Tree<'a> {
         self.txn.put(Table::Members, member_key(member.id), member);
     }
 
-    /// Reads at once most of the rows that showing `ops` will need, which is faster than one by one.
-    /// Each comes with whether it is held already, and is now being committed.
-    pub fn read_ahead<'o>(&self, ops: impl Iterator<Item = (&'o Op, bool)>) {
-        let mut keys = Vec::new();
-        for (Op { seen, action }, is_held) in ops {
+    /// Asks for most of the rows that showing `ops` will need. Each comes with whether it is held already,
+    /// and is now being committed.
+    pub fn read_ahead(&self, ops: &[(&Op, bool)]) {
+        let (mut keys, mut later) = (Vec::new(), Vec::new());
+        for &(Op { seen, action }, is_held) in ops {
             keys.push((Table::Objects, Key::of(seen.object)));
             let places = match action {
                 Action::Create { place, .. } | Action::Delete { from: place } => [Some(place), None],
                 Action::Move { from, to, .. } => [Some(from), Some(to)],
                 _ => continue,
             };
-            for Place { parent, name } in places.into_iter().flatten() {
-                keys.push((Table::Objects, Key::of(*parent)));
+            for place in places.into_iter().flatten() {
+                later.push((Table::Objects, Key::of(place.parent)));
                 // A new file takes its name only when its bytes land.
                 if is_held || !matches!(action, Action::Create { body, .. } if body.bytes_apart().is_some()) {
-                    keys.push((Table::Names, name_key(*parent, &self.header.names.key(name.as_bytes()))));
+                    later.push(self.name_row(place));
                 }
             }
         }
-        self.txn.expect(&keys);
+        keys.append(&mut later);
+        self.txn.expect(keys);
+    }
+
+    /// The row that lists what wants a place, for [`Rows::expect`].
+    pub fn name_row(&self, place: &Place) -> (Table, Key) {
+        (Table::Names, name_key(place.parent, &self.header.names.key(place.name.as_bytes())))
     }
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.

@@ -3,13 +3,12 @@
 //! A million saves through a mount would take most of the run, so they are made straight on the stores
 //! of the stopped nodes. Their contents are ones that both sites have, which leaves the link to the log.
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
 use hawser_model::{Attrs, Body, Name};
 use hawser_tree::{At, Call, Ino};
@@ -47,34 +46,43 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     let (at, attrs) = (At { dir: Ino::ROOT, name: Name::new(LAST)? }, Attrs::new(0o755, 0, 0));
     vessel.call(Call::Create { at, body: Body::Directory, attrs, held_by: None, basis: None })?;
     vessel.rest()?;
+    let before_epoch = shore.log().csn().0;
     drop((shore, vessel));
     each_at_once([SHORE, VESSEL], |site| Ok(lab.start(site)?))?;
-    fs::create_dir(bed.root(SHORE).join("committing"))?;
-    poll(PATIENCE, || Ok(lab.path_status(SHORE, "committing")?.state == "committed"))?;
+    poll(PATIENCE, || Ok(lab.status(SHORE)?.committed_csn > before_epoch))?;
     arguments.pause()?;
 
-    let (csn, over) = (lab.status(VESSEL)?.committed_csn, &AtomicBool::new(false));
-    lab.heal_all()?;
-    let linking = poll(PATIENCE, || Ok(lab.status(VESSEL)?.committed_csn > csn))?.unwrap_or_default();
-    let start = Instant::now();
-    let (seconds, saves) = thread::scope(|scope| {
-        let people =
-            [SHORE, VESSEL].map(|site| scope.spawn(move || keep_saving(&lab.mount(site).join(site), over)));
-        let waited = poll(PATIENCE, || {
-            thread::sleep(SAVE_EVERY);
-            Ok(lab.path_status(VESSEL, LAST)?.state == "committed")
-        });
+    let over = &AtomicBool::new(false);
+    let (times, saves) = thread::scope(|scope| {
+        let person = |site| scope.spawn(move || keep_saving(&lab.mount(site).join(site), over));
+        let people = [SHORE, VESSEL].map(|site| arguments.saving.then(|| person(site)));
+        let times = catch_up(lab);
         over.store(true, Relaxed);
-        (waited.map(|_| start.elapsed().as_secs_f64()), people.map(|person| person.join().expect("no panic")))
+        (times, people.map(|person| person.map(|person| person.join().expect("no panic"))))
     });
     for (site, saves) in [SHORE, VESSEL].into_iter().zip(saves) {
-        let (saves, memory) = (saves?, peak_memory_mb(lab, site)?);
-        println!("{site}: saves {saves} {}; peak memory {memory} MB", at_most(saves.quantile_ms(1.0), 250.0));
+        println!("{site}: peak memory {} MB", peak_memory_mb(lab, site)?);
+        if let Some(saves) = saves.transpose()? {
+            println!("{site}: saves {saves} {}", at_most(saves.quantile_ms(1.0), 250.0));
+        }
     }
-    println!("exchange and replay {:.2} s, from the first commit {linking:.1?} after link-up", seconds?);
+    let (linking, trading) = times?;
+    println!(
+        "exchange and replay {:.2} s, from the first commit {linking:.1?} after link-up",
+        trading.as_secs_f64()
+    );
     stage("landing the versions", || bed.deliver_all())?;
     ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
     Ok(())
+}
+
+/// Returns how long it took until the vessel had its first commit, and from then until it had its last.
+fn catch_up(lab: &Lab) -> Result<(Duration, Duration)> {
+    let csn = lab.status(VESSEL)?.committed_csn;
+    lab.heal_all()?;
+    let linking = poll(PATIENCE, || Ok(lab.status(VESSEL)?.committed_csn > csn))?;
+    let trading = poll(PATIENCE, || Ok(lab.path_status(VESSEL, LAST)?.state == "committed"))?;
+    linking.zip(trading).context("the vessel never caught up")
 }
 
 fn stop(lab: &Lab, site: &str) -> Result<Replica> {

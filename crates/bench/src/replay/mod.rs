@@ -37,9 +37,12 @@ pub struct Arguments {
     /// The most batches taken in by one command.
     #[arg(long, default_value_t = hawser_replica::MAX_BATCHES)]
     batches: usize,
-    /// Runs on real nodes, so many at each site, over an unshaped link and with someone saving at each end.
+    /// Runs on real nodes, so many at each site, over an unshaped link.
     #[arg(long, conflicts_with_all = ["primary_away", "batches"])]
     nodes: Option<usize>,
+    /// Someone saves ten times a second at each site meanwhile.
+    #[arg(long, requires = "nodes")]
+    saving: bool,
     /// Waits for a line of input before the timed part, so that a profiler can be attached.
     #[arg(long)]
     pause: bool,

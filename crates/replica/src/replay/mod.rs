@@ -26,6 +26,7 @@ use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, Version, View};
 
+pub(crate) use ahead::Ahead;
 use base::Base;
 use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};

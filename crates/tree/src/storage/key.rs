@@ -16,28 +16,34 @@ impl Key {
     }
 
     /// The key of an object, and the prefix of what belongs to it.
+    #[inline]
     pub fn of(object: ObjectId) -> Self {
         Self::new().version(object.0)
     }
 
     /// Appends a number, as its length and then its significant bytes.
+    #[inline]
     pub fn number(mut self, number: u64) -> Self {
         let zeros = number.leading_zeros() as usize / 8;
         self.0.push((8 - zeros) as u8);
-        self.bytes(&number.to_be_bytes()[zeros..])
+        number.to_be_bytes()[zeros..].iter().for_each(|digit| self.0.push(*digit));
+        self
     }
 
     /// Appends an origin.
+    #[inline]
     pub fn origin(self, origin: Origin) -> Self {
-        self.bytes(&origin.site.0.to_be_bytes()).bytes(&origin.nonce.to_be_bytes())
+        self.bytes(&(u64::from(origin.site.0) << 32 | u64::from(origin.nonce)).to_be_bytes())
     }
 
     /// Appends a version.
+    #[inline]
     pub fn version(self, version: VersionId) -> Self {
         self.origin(version.origin).number(version.serial)
     }
 
     /// Appends raw bytes.
+    #[inline]
     pub fn bytes(mut self, bytes: &[u8]) -> Self {
         self.0.extend_from_slice(bytes);
         self

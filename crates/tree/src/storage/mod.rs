@@ -5,14 +5,18 @@
 
 mod key;
 mod memory;
+mod reads;
 mod remembered;
 mod txn;
+
+use std::sync::Arc;
 
 use hawser_model::codec;
 use serde::de::DeserializeOwned;
 
 pub use key::Key;
 pub use memory::MemoryRows;
+pub use reads::Reads;
 pub use remembered::Remembered;
 pub use txn::{Changes, Txn};
 
@@ -100,13 +104,11 @@ pub trait Rows {
     /// The value of one row.
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
 
-    /// The values of many rows, which a store may read side by side.
-    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
-        keys.iter().map(|(table, key)| self.get(*table, key)).collect()
-    }
+    /// Says that these rows will be wanted soon. Only [`Remembered`] acts on it.
+    fn expect(&self, _keys: Vec<(Table, Key)>) {}
 
-    /// Says that these rows are about to be read, to whatever can gain by knowing.
-    fn expect(&self, _keys: &[(Table, Key)]) {}
+    /// Has other threads start on `reads`, if these rows have any to spare.
+    fn begin(&self, _reads: &Arc<Reads>) {}
 
     /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
     /// `from` itself starts with `prefix`.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use hawser_model::codec;
 use serde::Serialize;
 
-use super::{Key, Rows, Scan, Table};
+use super::{Key, Reads, Rows, Scan, Table};
 
 /// Rows to put and to delete, atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -84,16 +85,13 @@ impl Rows for Txn<'_> {
         self.changes.0[table as usize].get(key).cloned().unwrap_or_else(|| self.below.get(table, key))
     }
 
-    fn get_all(&self, keys: &[(Table, &[u8])]) -> Vec<Option<Vec<u8>>> {
-        let unchanged: Vec<_> =
-            keys.iter().copied().filter(|(table, key)| !self.changes(*table, key)).collect();
-        let mut below = self.below.get_all(&unchanged).into_iter();
-        let changed = keys.iter().map(|(table, key)| self.changes.0[*table as usize].get(*key).cloned());
-        changed.map(|value| value.or_else(|| below.next()).expect("each key has an answer")).collect()
+    fn expect(&self, keys: Vec<(Table, Key)>) {
+        self.below.expect(keys);
     }
 
-    fn expect(&self, keys: &[(Table, Key)]) {
-        self.below.expect(keys);
+    fn begin(&self, reads: &Arc<Reads>) {
+        reads.answer(|table, key| self.changes.0[table as usize].get(key).cloned());
+        self.below.begin(reads);
     }
 
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
