@@ -1,6 +1,7 @@
 //! Hawser's benchmarks. Each starts a real fleet in the lab, drives it only through its mounts and
 //! its command line, counts bytes outside it, and checks every answer.
 
+mod big_move;
 mod blobs;
 mod catch_up;
 mod failover;
@@ -55,6 +56,8 @@ enum Benchmark {
     Failover(failover::Arguments),
     /// The log alone: two replicas on real stores trade a long separation's entries, with no link or content.
     Replay(replay::Arguments),
+    /// Moves a directory of half a million files, while a vessel that is cut off works inside it.
+    BigMove(big_move::Arguments),
     /// A large file written and read through a mount, against the bare disk, and the memory that takes.
     Sequential(sequential::Arguments),
     /// The content store alone, with millions of blobs: opening after a kill, lookups and reclaiming.
@@ -89,6 +92,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
         Benchmark::Local(arguments) => local::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
+        Benchmark::BigMove(arguments) => big_move::run(&run, &arguments),
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
