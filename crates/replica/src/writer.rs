@@ -102,7 +102,7 @@ impl Writer {
     /// Like [`Self::write_all`], where any new version is made of bytes that are here.
     pub fn write_from_here(&mut self, tree: &mut Tree, ops: &[Op]) {
         self.write_all(tree, ops);
-        ops.iter().filter_map(Op::made).for_each(|version| drop(tree.land(version)));
+        ops.iter().filter_map(Op::made).for_each(|version| tree.land_again(version));
     }
 
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.

@@ -140,10 +140,29 @@ impl<'a> Tree<'a> {
 
     /// Notes that the bytes of a version are here. Returns the version, unless it is unknown.
     pub fn land(&mut self, seen: Seen) -> Option<OldVersion> {
+        self.land_as(seen, None)
+    }
+
+    /// Like [`Self::land`], for a version that puts back what is shown. That keeps its inode number.
+    pub fn land_again(&mut self, seen: Seen) {
+        let record = self.view().record(seen.object);
+        let ino = record.object.as_ref().and_then(|object| {
+            let new = self.view().find(object, seen)?;
+            let is_put_back = |old: &OldVersion| {
+                old.version.body == new.version.body
+                    && object.descends(new.position(), old.position())
+                    && !object.is_dismissed(old.position())
+            };
+            record.landed_versions().find(|(old, _)| is_put_back(old)).map(|(_, ino)| ino)
+        });
+        self.land_as(seen, ino);
+    }
+
+    fn land_as(&mut self, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
         let mut record = self.view().record(seen.object);
         let found = self.view().find(record.object.as_ref()?, seen)?;
         let shown = if record.object.as_ref()?.has_forked() { record.faces(seen.object) } else { Vec::new() };
-        record.land(found.clone(), self.header.next_ino());
+        record.land(found.clone(), ino.unwrap_or_else(|| self.header.next_ino()));
         record.hold_back(shown);
         self.store(seen.object, record);
         Some(found)

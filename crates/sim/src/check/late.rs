@@ -3,14 +3,16 @@
 use hawser_tree::View;
 
 use super::{Checked, Promise::LateBytes, ensure};
-use crate::shown::Tree;
+use crate::shown::{Node, Tree};
 
 /// Checks a command that was not a call: a file that has left its name, when a version of the same
 /// file is on its way to that name, has left too early. A conflict name is not its file's own, and may go.
 pub fn names_stay(before: &Tree, after: &Tree, view: &View) -> Checked {
     for node in before.nodes().filter(|node| !node.item.is_copy) {
         let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
-        let Some(dir) = after.node(at.dir) else { continue };
+        // A number can pass to another member of a merged directory, while the file stays in its own.
+        let is_its_own = |dir: &&Node| dir.members.iter().any(|seen| seen.object == node.item.place.parent);
+        let Some(dir) = after.node(at.dir).filter(is_its_own) else { continue };
         let mut places = view.wants_of(node.item.seen.object).into_iter().map(|want| want.place);
         let awaited = places.any(|place| place.parent == dir.item.seen.object && place.name == at.name);
         // Somebody who deletes a file need not wait for an edit that revives it.

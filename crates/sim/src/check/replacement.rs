@@ -6,7 +6,7 @@ use hawser_tree::{At, Call, Ino, Item, RenameMode, View};
 use super::called::Called;
 use super::{Checked, Promise::SameFile, ensure};
 use crate::history::User;
-use crate::shown::Tree;
+use crate::shown::{Node, Tree};
 
 /// The name that the last call at a site took from a file which other sites know by that name.
 #[derive(Clone, Default)]
@@ -19,10 +19,11 @@ impl Vacated {
     }
 
     /// No other site's file comes between the steps. A conflict name is derived, so it can come anywhere.
-    pub fn check_still_vacant(&self, tree: &Tree) -> Checked {
-        // The file itself is back if its directory has merged with the one that it was moved to.
-        let holder =
-            self.0.as_ref().and_then(|(_, at, ino, _)| tree.holder(at).filter(|node| node.item.ino != *ino));
+    pub fn check_still_vacant(&self, before: &Tree, tree: &Tree) -> Checked {
+        // A file that has not moved can be there, if its directory has merged with the name's.
+        let has_come =
+            |node: &&Node| before.node(node.item.ino).is_none_or(|was| was.item.place != node.item.place);
+        let holder = self.0.as_ref().and_then(|(_, at, ..)| tree.holder(at)).filter(has_come);
         let intruder = holder.filter(|node| !node.item.body.is_directory() && !node.item.is_copy);
         intruder.map_or(Ok(()), |node| {
             Err(SameFile.broken(format!("{} was refilled by another site", node.path)))

@@ -108,7 +108,7 @@ impl World {
             );
         }
         if !matches!(command, Command::Call { .. } | Command::NodeGone(_)) {
-            self.sites[index].disk.vacated.check_still_vacant(self.shown(index))?;
+            self.sites[index].disk.vacated.check_still_vacant(&before, self.shown(index))?;
             late::names_stay(&before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
