@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::base::{Base, Marks};
 use super::queue::{Line, Rank};
-use super::whole::{METHOD, Method};
 use super::{Layer, Replay, Work};
 
 /// The row of `Table::Folds` that has the [`Joint`] fold. No object's key is so short.
@@ -35,7 +34,7 @@ pub(crate) struct Effort {
 /// The effort was not enough. Of what the command has changed, only a rehearsal's rows may be kept.
 pub(crate) struct Unfinished;
 
-pub(super) enum Halt {
+enum Halt {
     Unfinished,
     /// A directory that was folded alone has read one that has moves of its own.
     Entangled,
@@ -63,9 +62,7 @@ struct Progress {
 
 /// The fold of all directories with tentative moves, in the order of those moves.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Joint {
-    /// The last object that [`Replay::fold_all`] has passed.
-    pub swept: Option<ObjectId>,
+struct Joint {
     /// The last move redone.
     last: Option<Rank>,
     /// The directories that have come out otherwise than they are shown, or may yet.
@@ -75,10 +72,6 @@ pub(super) struct Joint {
 impl Replay {
     /// Folds the stale objects again, and the directories that depend on them.
     pub fn fold(&mut self, tree: &mut Tree, mut effort: Effort) -> Result<(), Unfinished> {
-        let all = METHOD != Method::Changed && self.work.values().any(|work| work.changed);
-        if METHOD == Method::Naive {
-            effort.operations = u64::MAX;
-        }
         let stale = self.work.iter().filter(|(_, work)| work.stale).map(|(id, _)| *id);
         let (moved, unmoved): (Vec<_>, Vec<_>) =
             sorted(stale).into_iter().partition(|id| self.work[id].has_moves());
@@ -87,17 +80,12 @@ impl Replay {
         let mut outcome = self.fold_alone(tree, &unmoved, &mut effort);
         if outcome.is_ok() {
             // Most moved directories have nothing to do with each other, which shows as they are folded.
-            let apart = !all && joint.is_none() && !self.moves.disturbs_others(tree);
+            let apart = joint.is_none() && !self.moves.disturbs_others(tree);
             outcome = if apart { self.fold_alone(tree, &moved, &mut effort) } else { Err(Halt::Entangled) };
         }
         if let Err(Halt::Entangled) = outcome {
             self.work.values_mut().filter(|work| work.has_moves()).for_each(|work| work.fold = None);
-            let joint = joint.get_or_insert_default();
-            outcome = if all {
-                self.fold_all(tree, joint, &mut effort)
-            } else {
-                self.fold_jointly(tree, joint, &mut effort)
-            };
+            outcome = self.fold_jointly(tree, joint.get_or_insert_default(), &mut effort);
         }
 
         if outcome.is_err() {
@@ -120,12 +108,7 @@ impl Replay {
         objects.iter().try_for_each(|id| self.advance(tree, *id, Layer::Alone, None, effort))
     }
 
-    pub(super) fn fold_jointly(
-        &mut self,
-        tree: &mut Tree,
-        joint: &mut Joint,
-        effort: &mut Effort,
-    ) -> Result<(), Halt> {
+    fn fold_jointly(&mut self, tree: &mut Tree, joint: &mut Joint, effort: &mut Effort) -> Result<(), Halt> {
         let mut last = joint.last;
         loop {
             let moves = self.moves.after(tree, last, READ_AHEAD);
@@ -151,7 +134,7 @@ impl Replay {
     }
 
     /// Takes an object's fold as far as the operation at `end`, or to the end of its queue.
-    pub(super) fn advance(
+    fn advance(
         &mut self,
         tree: &mut Tree,
         id: ObjectId,

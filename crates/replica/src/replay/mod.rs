@@ -18,7 +18,6 @@ mod base;
 mod fold;
 mod moves;
 mod queue;
-mod whole;
 
 use foldhash::HashMap;
 use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen, VersionId};
