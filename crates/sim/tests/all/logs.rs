@@ -59,3 +59,23 @@ fn a_move_is_not_redone_through_directories_that_are_half_way_through_replay() {
     let story = story.at(LUNDE, &[mv("x", "a/b/x")]).meet(LUNDE, SKARV);
     story.shows(SKARV, &["c/", "c/a/", "c/a/b/", "c/a/b/x/"]).settle();
 }
+
+#[test]
+fn a_long_replay_goes_in_slices_and_shows_nothing_until_it_is_whole() {
+    let saves: Vec<_> = (0..60).map(|save| write("f", &format!("save {save}"))).collect();
+    let story = Story::after(&[write("f", "old")]).at(SKARV, &saves).at(BERGEN, &[write("f", "bergen")]);
+    let mut story = story.meet(BERGEN, TERNE).step(Step::Throttle(SKARV, 5));
+    story = story.step(Step::Connect(SKARV, TERNE)).step(Step::Wait(SKARV, 5_000));
+    while story.0.replaying().is_none() {
+        story = story.step(Step::Deliver(SKARV, TERNE, 1)).step(Step::Deliver(TERNE, SKARV, 1));
+    }
+    let (before, mut slices) = (Log::new(story.0.rows(SKARV)).csn(), 0);
+    while Log::new(story.0.rows(SKARV)).csn() == before {
+        slices += 1;
+        let text = format!("meanwhile {slices}");
+        story = story.at(SKARV, &[write("f", &text)]).step(Step::Deliver(TERNE, SKARV, 1));
+        story = story.shows(SKARV, &[&format!("f={text}")]);
+    }
+    assert_eq!(slices, 15, "each slice redoes five saves, and one more is made");
+    story.settle().ends_with(&["f=bergen", "f (conflict from Skarv)=meanwhile 15"], &["edit-edit f: Skarv"]);
+}
