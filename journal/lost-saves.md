@@ -29,8 +29,19 @@ The first idea was to let the primary put the last stored version back. That wou
 - A new file of which no site has any version is deleted. No other site ever showed it, and it has no record but a line in the nodes' logs.
 - Each site logs one small operation for each such version, also when some other site turns out to have it.
 
-## What a restore still gets wrong
+## A backup of a busy site
 
-A backup of a busy site holds drafts, which were sealed in the future that the site forgets. It seals them again, so those files can be doubled,
-or return after a delete: nine cases from one backup in the checker. Nothing is lost. We could match the two sealings by their ids, but that
-cannot mend a backup taken between a save's two renames, so we left it and [say so](../docs/site.md).
+A backup holds drafts, which were sealed in the future that the site forgets. It cannot tell a restore from a crash, so it seals them again.
+The checker found nine doubled or returning files from one backup. We first wrote that down as a limit, since nothing was lost. That was too
+easy: in four of eight further trials the backup fell between a save's two renames, and the *committed* drawing ended as `plan.dwg~`
+at every site, where the next save would overwrite it.
+
+| Option | Why not |
+|---|---|
+| Keep those drafts unsealed until a peer has been heard | Any call on them seals them, and the first peer need not have the forgotten entries |
+| Seal them under their old ids | The forgotten future may have used those ids for other bytes |
+| Let the rules skip such a rename | The outcome would depend on the commit order |
+| **Withdraw afterwards** (`tree/src/local/life.rs`) | Chosen. When one of its own entries comes back, the site deletes its unchanged twin of that version, and undoes a rename that the entry shows to have been the first step of a save. |
+
+A temporary file that never reached the log has no counterpart, and remains, as it would after a crash. A second cold start before
+the entries return forgets the renames.

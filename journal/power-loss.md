@@ -12,6 +12,7 @@ then all nine at once. That is 20 restarts, each with nothing but `hawser serve`
 |---|---|---|---|
 | 91d5930 | 8,750 | 90,825 | No save lost. It broke `WholeVersions`, `SameOrder` and `NoNeedlessConflict`, as that build did with no faults at all ([claims.md](claims.md)) |
 | 0a6a551 | 8,240 | 87,961 | Every promise kept |
+| 7d35a55, after small saves had moved into the site log | 8,102 | 86,046 | Every promise kept |
 
 Run this way, the checker has no record of the faults, so it does not judge how long calls waited. No 4 KiB block was ever half
 written here, so torn blocks are tested only by the site log's and the content store's own tests.

@@ -197,6 +197,9 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
             tree.change_origin(origin);
             writer.head.committing &= !cold;
+            if *cold {
+                tree.start_cold(writer);
+            }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
         }

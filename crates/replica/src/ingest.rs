@@ -78,15 +78,17 @@ pub(crate) struct Arrived {
     made: HashMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
+    /// This site's own operations, which it can have lacked only by being restored or rebuilt.
+    pub returned: Vec<Op>,
 }
 
 impl Arrived {
     /// Those that need no fetching. A rename over another file, or a backup, gives old bytes a new version.
     /// Waiting for those to be fetched would hide them for a while, though they may be this site's own save.
-    pub fn already_here(self, view: &View) -> Vec<Seen> {
+    pub fn already_here(&self, view: &View) -> Vec<Seen> {
         let mut here = HashSet::new();
         if self.made.values().any(|made| made.body.bytes_apart().is_some()) {
-            let retained = self.reused.into_iter().flat_map(|object| view.retained_of(object));
+            let retained = self.reused.iter().flat_map(|object| view.retained_of(*object));
             here.extend(
                 retained
                     .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable))
@@ -94,7 +96,7 @@ impl Arrived {
             );
         }
         let is_here = |body: &Body| body.bytes_apart().is_none_or(|content| here.contains(&content));
-        let here = self.made.into_iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| seen);
+        let here = self.made.iter().filter(|(_, made)| is_here(&made.body)).map(|(seen, _)| *seen);
         here.collect::<BTreeSet<_>>().into_iter().collect()
     }
 }
@@ -232,6 +234,9 @@ impl Intake<'_, '_> {
             );
             let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
             self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
+        }
+        if id.origin.site == view.site() {
+            self.arrived.returned.extend_from_slice(&entry.ops);
         }
         Ok(())
     }

@@ -118,8 +118,14 @@ fn attempt(
         tree.end_rehearsal();
     }
     writer.replay.show(tree);
-    let here = arrived.map(|arrived| arrived.already_here(&tree.view())).unwrap_or_default();
-    writer.land(tree, &here);
+    if let Some(arrived) = arrived {
+        let here = arrived.already_here(&tree.view());
+        writer.land(tree, &here);
+        for returned in &arrived.returned {
+            let withdrawal = tree.withdraw(returned);
+            writer.write_all(tree, &withdrawal);
+        }
+    }
     Ok(Ok(writer.finish(tree)))
 }
 

@@ -286,3 +286,33 @@ fn a_later_backup_does_not_replace_a_version_that_once_passed_through_the_backup
     let shown = story.0.shown(BERGEN).listing();
     assert!(shown.contains(&"f (conflict from Terne).dwg=terne".into()), "{shown:?}");
 }
+
+#[test]
+fn a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing_under_its_own_name() {
+    for_each_program(|save, _| {
+        for step in 0..=save.len() {
+            let story = Story::after(&[write("f.dwg", "old")])
+                .begin(SKARV, &save[..step])
+                .step(Step::Backup(SKARV))
+                .at(SKARV, &save[step..])
+                .settle()
+                .step(Step::Restore(SKARV))
+                .settle();
+            let shown = story.0.shown(BERGEN).listing();
+            let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();
+            assert_eq!(drawings, ["f.dwg=new"], "after {step} steps: {shown:?}");
+        }
+    });
+}
+
+#[test]
+fn a_new_file_that_was_a_draft_on_a_backup_does_not_return_after_it_is_deleted() {
+    Story::after(&[])
+        .begin(SKARV, &[write("f", "new")])
+        .step(Step::Backup(SKARV))
+        .settle()
+        .at(BERGEN, &[rm("f")])
+        .step(Step::Restore(SKARV))
+        .settle()
+        .ends_with(&[], &[]);
+}

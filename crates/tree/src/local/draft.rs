@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Name, NodeId, ObjectId, Origin, Seen};
+use hawser_model::{Name, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -40,18 +40,6 @@ pub(crate) struct Timer {
 }
 
 impl View<'_> {
-    /// What a caller means by `basis`, which it may have been told while the draft had other ids.
-    pub(super) fn reissued(&self, mut basis: Seen) -> Seen {
-        let is_sealed =
-            |seen: Seen| self.object(seen.object).is_some_and(|object| self.find(&object, seen).is_some());
-        while let Some(new) = load(self.rows, Table::Reissued, Key::of(basis.object).version(basis.version))
-            && !is_sealed(basis)
-        {
-            basis = new;
-        }
-        basis
-    }
-
     /// The objects whose drafts have vacated a name.
     pub(super) fn left_name(&self, dir: &Directory, name: &Name) -> Vec<ObjectId> {
         let row = |member: &ObjectId| {
@@ -173,48 +161,6 @@ impl Tree<'_> {
             for object in self.take_draft(id).objects {
                 self.store(object, Record { sketch: None, ..self.view().record(object) });
             }
-        }
-    }
-
-    /// Begins a new life of this site.
-    ///
-    /// These rows may be an old copy, whose drafts were sealed in a future that it has forgotten.
-    /// So their new objects and versions take new ids.
-    pub fn change_origin(&mut self, origin: Origin) {
-        if std::mem::replace(&mut self.header.origin, origin).site != origin.site {
-            self.index_doubts_anew();
-        }
-        for (id, _) in self.view().all_drafts() {
-            let mut draft = self.take_draft(id);
-            for object in &mut draft.objects {
-                let mut record = self.view().record(*object);
-                let before = record.faces(*object);
-                if record.object.is_none() {
-                    self.store(*object, Record::default());
-                    *object = ObjectId(self.header.next_version());
-                    let slots = record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots);
-                    for face in slots.flat_map(|slot| &mut slot.now) {
-                        (face.seen, face.line) = (Seen { object: *object, version: object.0 }, object.0);
-                    }
-                } else {
-                    for slot in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
-                        let sealed = slot.shown_before().map(|before| before.seen);
-                        let unsealed = slot.now.iter_mut().filter(|now| Some(now.seen) != sealed);
-                        unsealed.for_each(|now| now.seen.version = self.header.next_version());
-                    }
-                }
-                for (old, new) in
-                    before.iter().zip(record.faces(*object)).filter(|(old, new)| old.seen != new.seen)
-                {
-                    self.txn.put(
-                        Table::Reissued,
-                        Key::of(old.seen.object).version(old.seen.version),
-                        &new.seen,
-                    );
-                }
-                self.store(*object, record);
-            }
-            self.put_draft(id, &draft);
         }
     }
 

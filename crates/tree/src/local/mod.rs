@@ -8,6 +8,7 @@ mod defer;
 mod draft;
 mod edit;
 mod import;
+mod life;
 mod namespace;
 mod replace;
 mod save;

@@ -82,16 +82,45 @@ pub enum Table {
     Folds = 27,
     /// Like `Versions`, as a long replay will leave them.
     Rehearsed = 28,
+    /// (Object, version) → the places before and after a rename that was still a draft at the last cold start.
+    Interrupted = 29,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 29] = {
+    pub const ALL: [Self; 30] = {
         use Table::*;
         [
-            Meta, Members, Objects, Versions, Names, Inodes, Listed, Unlinked, Drafts, Due, Vacancies,
-            Incoming, Unstored, Noted, Contested, Bases, Pending, Moves, Log, Origins, Commits, Runs, Host,
-            Crossed, Reissued, Hiding, Doubted, Folds, Rehearsed,
+            Meta,
+            Members,
+            Objects,
+            Versions,
+            Names,
+            Inodes,
+            Listed,
+            Unlinked,
+            Drafts,
+            Due,
+            Vacancies,
+            Incoming,
+            Unstored,
+            Noted,
+            Contested,
+            Bases,
+            Pending,
+            Moves,
+            Log,
+            Origins,
+            Commits,
+            Runs,
+            Host,
+            Crossed,
+            Reissued,
+            Hiding,
+            Doubted,
+            Folds,
+            Rehearsed,
+            Interrupted,
         ]
     };
 }
