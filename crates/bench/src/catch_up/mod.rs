@@ -5,6 +5,7 @@ mod seeding;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -70,7 +71,7 @@ struct Counts {
 impl Size {
     fn counts(self) -> Counts {
         let (projects, files, shore_operations, vessel_operations, quiet_seconds) = match self {
-            Self::Quick => (64, 15_000, 7_500, 1_500, 10),
+            Self::Quick => (64, 15_000, 7_500, 1_500, 20),
             Self::Standard => (64, 100_000, 50_000, 10_000, 40),
             Self::Full => (1_280, 400_000, 1_000_000, 200_000, 40),
         };
@@ -128,12 +129,16 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         each_at_once(sites, |site| size::report(lab, site, archive.files() + counts.files))?;
     }
 
-    // The floors are found meanwhile, and at full size they can take longer than all the rest.
+    // At full size the floors can take longer than all the rest. They wait only for what is timed.
     let floor =
         |side| arguments.floors.get(side).map_or_else(|| workload.floor_bytes(side), |known| Ok(*known));
     let (floors, measured) = thread::scope(|scope| {
-        let floors = scope.spawn(|| each_at_once(0..sites.len(), floor));
-        let measured = measure(&fleet, &workload, archive.as_ref(), &old, &counts);
+        let (timing, timed) = mpsc::channel::<()>();
+        let floors = scope.spawn(move || {
+            timed.recv().ok();
+            each_at_once(0..sites.len(), floor)
+        });
+        let measured = measure(&fleet, &workload, archive.as_ref(), &old, &counts, timing);
         (floors.join().expect("no panic"), measured)
     });
     let (elapsed, wire) = measured?;
@@ -148,21 +153,26 @@ fn measure(
     archive: Option<&Archive>,
     old: &[(PathBuf, Vec<u8>)],
     counts: &Counts,
+    timing: mpsc::Sender<()>,
 ) -> Result<(Duration, Vec<Wire>)> {
     let Fleet { bed: Testbed { lab, .. }, sites } = fleet;
+    // Quiet comes first and has files of its own, so that neither finds what it opens in a cache.
+    let [quiet_files, busy_files] =
+        [0, 1].map(|half| Vec::from_iter(old.iter().skip(half).step_by(2).cloned()));
+    thread::sleep(counts.quiet / 4);
+    let ((), quiet) = fleet.with_people("quiet", &quiet_files, || {
+        thread::sleep(counts.quiet);
+        Ok(())
+    })?;
     let ((elapsed, wire), busy) =
-        fleet.with_people("busy", old, || stage("catching up", || fleet.catch_up()))?;
+        fleet.with_people("busy", &busy_files, || stage("catching up", || fleet.catch_up()))?;
+    drop(timing);
 
     // The links are cut again, so nothing that arrives from here on can hide a wait that ended too soon.
     let copies = stage("checking every byte", || {
         fleet.mounts().map(|mount| workload.check(&mount)).try_fold(0, |_, n| n)
     })?;
     lab.heal_all()?;
-    lab.settle(PATIENCE)?;
-    let ((), quiet) = fleet.with_people("quiet", old, || {
-        thread::sleep(counts.quiet);
-        Ok(())
-    })?;
     lab.settle(PATIENCE)?;
     fleet
         .mounts()
