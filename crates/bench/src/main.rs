@@ -66,6 +66,8 @@ enum Benchmark {
     Intake(intake::Arguments),
     /// Imports a large tree, and measures a node's disk, memory and restart with it.
     Size(size::Arguments),
+    /// Opens and saves all over trees of several sizes, side by side.
+    Sizes(size::Stocks),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -97,6 +99,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
         Benchmark::Intake(arguments) => intake::run(&run, &arguments),
+        Benchmark::Sizes(stocks) => size::compare(&run, &stocks),
         Benchmark::Size(arguments) => size::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }

@@ -9,12 +9,15 @@ use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
 
 use crate::Run;
+use crate::files::noise;
 use crate::measure::{Latencies, at_most, peak_memory_mb, stage};
 use crate::testbed::Testbed;
 use crate::workload::{self, Archive};
 
 /// In a stock: the archive's seed, and its number of files.
 const RECIPE: &str = "recipe";
+
+const SAMPLES: usize = 5_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +27,13 @@ pub struct Arguments {
     /// Keeps the tree in this new directory, for `catch-up --stock`. On TMPDIR's disk, its copies share its space.
     #[arg(long, value_name = "DIR")]
     stock: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Stocks {
+    /// Trees that were kept by `size --stock`.
+    #[arg(required = true)]
+    stocks: Vec<PathBuf>,
 }
 
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
@@ -40,6 +50,32 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         return Ok(());
     }
     stage("checking every byte", || archive.check_stored(&data))
+}
+
+/// Opens and saves in each stock's tree in turn, so that all meet the same load on the machine.
+pub fn compare(run: &Run, Stocks { stocks }: &Stocks) -> Result<()> {
+    let mut trees = Vec::new();
+    for stock in stocks {
+        let bed = Testbed::start(run, vec![Site::new("shore")])?;
+        let archive = restock(&bed.lab, "shore", stock)?;
+        trees.push((bed, archive.sample(SAMPLES), archive.files(), [(); 3].map(|()| Latencies::default())));
+    }
+    for n in 0..SAMPLES {
+        for (bed, sample, _, [first, again, saves]) in &mut trees {
+            let (path, bytes) = (bed.root("shore").join(&sample[n].0), &sample[n].1);
+            for opens in [first, again] {
+                ensure!(opens.time(|| fs::read(&path))? == *bytes, "{path:?} has wrong bytes");
+            }
+            let (beside, new) = (path.with_file_name(format!("new-{n}")), noise(n as u64, 16 << 10));
+            saves.time(|| workload::write_durably(&beside, &new))?;
+        }
+    }
+    for (_, _, files, [first, again, saves]) in &trees {
+        println!(
+            "{files} files\n  any file, opened and read: {first}\n  the same again: {again}\n  a save beside it: {saves}"
+        );
+    }
+    Ok(())
 }
 
 /// Prints what a site with so many `files` costs, and kills and restarts it.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
 
+use crate::hot::Hot;
 use crate::{OpenError, marker};
 
 /// Holds data blocks, and the indexes and filters of all but the top levels.
@@ -33,6 +34,7 @@ pub(crate) struct Generation {
     pub number: u64,
     pub rows: Keyspace,
     pub database: Database,
+    pub hot: Hot,
     /// Declared last, so that the database has closed when it is dropped.
     home: Home,
 }
@@ -101,7 +103,7 @@ impl Generation {
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
         let home = Home { dir: dir.to_owned(), path, retired: AtomicBool::new(false) };
-        Ok(Self { number, rows, database, home })
+        Ok(Self { number, rows, database, hot: Hot::new(), home })
     }
 
     /// Atomically puts and deletes rows.

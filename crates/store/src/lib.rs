@@ -8,6 +8,7 @@
 //! [`Store::open`] reports it, so that the rows are fetched again from a neighbour.
 
 mod generation;
+mod hot;
 mod marker;
 mod readers;
 mod snapshot;
@@ -192,6 +193,7 @@ impl Store {
         let (generation, mut resident) = (generation.clone(), resident.clone());
         rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
         self.finish_writing()?;
+        generation.hot.announce(rows.iter().map(|(key, _)| &key[..]));
         if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {
             rows.sort_by(|(a, _), (b, _)| a.cmp(b));
             let rows = Writes::from(rows);

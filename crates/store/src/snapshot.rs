@@ -10,6 +10,7 @@ use hawser_model::codec;
 use hawser_tree::storage::{Reads, Rows, Scan, Table};
 
 use crate::generation::Generation;
+use crate::hot::Commit;
 use crate::{NOTES, full_key, readers};
 
 /// A piece of an export ends with the row that takes it past this.
@@ -26,6 +27,7 @@ pub struct Snapshot(Option<Arc<Taken>>);
 
 struct Taken {
     disk: fjall::Snapshot,
+    commit: Commit,
     /// A commit that `disk` lacks, because it was still being written.
     unwritten: Writes,
     resident: Resident,
@@ -68,7 +70,8 @@ impl Snapshot {
 
     /// As the rows will be once `unwritten` has been written.
     pub(crate) fn take_ahead(generation: Arc<Generation>, resident: Resident, unwritten: Writes) -> Self {
-        Self(Some(Arc::new(Taken { disk: generation.database.snapshot(), unwritten, resident, generation })))
+        let (disk, commit) = (generation.database.snapshot(), generation.hot.last());
+        Self(Some(Arc::new(Taken { disk, commit, unwritten, resident, generation })))
     }
 
     /// Gives this again, for as long as something else holds it.
@@ -120,7 +123,7 @@ impl Taken {
 
 impl Rows for Snapshot {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        let Taken { disk, unwritten, resident, generation } = self.0.as_deref()?;
+        let Taken { disk, commit, unwritten, resident, generation } = self.0.as_deref()?;
         let key = full_key(table as u8, key);
         if Resident::TABLES.contains(&table) {
             return resident.0.get(&key[..]).map(|value| value.to_vec());
@@ -128,9 +131,10 @@ impl Rows for Snapshot {
         if let Ok(at) = unwritten.binary_search_by(|(changed, _)| changed.cmp(&key)) {
             return unwritten[at].1.clone();
         }
-        disk.get(&generation.rows, key)
-            .unwrap_or_else(|error| generation.stop(error))
-            .map(|value| value.to_vec())
+        generation.hot.get(&key, *commit, || {
+            let value = disk.get(&generation.rows, &key).unwrap_or_else(|error| generation.stop(error));
+            value.map(|value| value.to_vec())
+        })
     }
 
     fn begin(&self, reads: &Arc<Reads>) {
