@@ -42,6 +42,10 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let (lab, data, start) = (&bed.lab, bed.lab.data_dir("shore"), Instant::now());
     stage("importing", || workload::import(&run.hawser, &data, |tar| archive.write(tar)))?;
     println!("{:.0} files a second", archive.files() as f64 / start.elapsed().as_secs_f64());
+    let io = fs::read_to_string(format!("/proc/{}/io", lab.pid("shore").context("the node has stopped")?))?;
+    let written: usize =
+        io.lines().find_map(|line| line.strip_prefix("wchar: ")).context("no wchar")?.parse()?;
+    println!("{} bytes written for each", written / archive.files());
     report(lab, "shore", archive.files())?;
     lab.stop("shore")?;
     if let Some(stock) = &arguments.stock {

@@ -94,8 +94,9 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
         Some(page)
     });
     pages.par_bridge().try_for_each(|page| {
-        let is_shown = |(_, need): &(Content, Need)| *need == Need::Shown;
-        page.into_iter().flat_map(|(_, needs)| needs).filter(is_shown).try_for_each(|(bytes, _)| {
+        // A deleted file's bytes may have been given up everywhere.
+        let is_due = |(_, need): &(Content, Need)| matches!(need, Need::Shown | Need::Fallback);
+        page.into_iter().flat_map(|(_, needs)| needs).filter(is_due).try_for_each(|(bytes, _)| {
             content.holds(bytes)?.then_some(()).ok_or(Error::Behind("it lacks the bytes of some files"))
         })
     })
