@@ -41,6 +41,16 @@ The tail of the backlog does not drain in seconds: it held the lane for 50, and 
 backlog. The shorter stalls went with the last change, so we put them down to the bound against starvation, which made a
 trickle of saves wait for a slow content lane. Only the benchmark shows that part; no test does.
 
+## A backlog of small files looked fresh
+
+Behind 800 MB of 16 KB files, p95 at the vessel was over 120 s. Each time the primary stored some of the backlog, those files counted as just
+announced, and pushed real saves out of the fast lane. Being stored is now an event of its own. And each site's saves wait apart, so that one's flood
+does not push out another's; during a flood that site has no fast lane at all. The same benchmark then gave 3.5 s.
+
+We considered the author's clock, and its Lamport timestamps. A clock may be days wrong. And the tree is read later than it is
+announced, so the highest timestamp seen can be ahead of a save that is still to be looked at. A person who saves during their own site's flood
+is still taken for part of it.
+
 ## Relaying by referral
 
 A fixed tree of sites would need rates that nobody has configured, and repair when a site leaves. Instead the sender remembers
@@ -69,5 +79,6 @@ What went wrong on the way:
   A test with one site at 0.5 Mbit/s timed out, we believe for that reason. Fleets of three now form a chain only over a
   satellite link; larger ones still have the weakness. The cure is to order the chain by measured rate.
 - Round trips are measured when a link opens, and not again.
+- After a cut or a change of gateway, what is left of a backlog goes by id, not in the order of saving, and compresses a little worse.
 - A new file has no base. A temporary file that is fetched before it is renamed over its original comes as whole chunks.
 - Every site asks the author once for each small file, about 70 bytes, even when it is then referred elsewhere.

@@ -53,7 +53,18 @@ machine with real-time priority. One run each.
 - The first idle figure for 19 peers was 94 MB a day. The benchmark had given each peer a link to the vessel only, so each
   used that for its fast ping. A fleet in which many sites can reach only one vessel would really cost that.
 
+## Reconnecting to a whole fleet
+
+A vessel that returned to 19 sites spent 242 kB on handshakes, against a target of 50. Cheaper handshakes cannot do it: that leaves
+2.6 kB each, and QUIC pads the first packet in each direction to 1,200 bytes. So most links have to wait.
+
+While little happens, the primary's link carries everything. A vessel now reopens that one and one standby, which covers the seconds
+after the primary is lost. It opens the rest once it has been 5 s without the primary, or has a megabyte to send or fetch, which is when
+relaying starts to matter. Links with a short round trip, and those of a fleet of up to four, are always opened.
+
+An end that needs a link may be unable to dial. So the other still connects every two minutes, and asks with one byte. That took
+`hawser-bench idle` from 242 kB to 45.
+
 ## Left open
 
-Connecting costs a handshake for each peer, so a vessel that returns to a fleet of 20 spends more than the 50 kB that we
-aim for. Meeting that means opening links to other sites than the primary only when they are needed.
+A gateway that has just started knows no round trips, and opens every link. A busy vessel still pays the 242 kB.

@@ -48,6 +48,38 @@ fn both_ends_notice_a_link_that_dies_in_either_direction() {
 }
 
 #[test]
+fn a_vessel_opens_few_links_when_it_returns_and_any_other_once_it_needs_it() {
+    if !privileged() {
+        return;
+    }
+    let offices = ["bergen", "oslo", "gdansk", "busan", "santos", "houston", "perth"];
+    let vessel = Site::new("vessel").link(Link::new(2.0, 600, 0.0));
+    let lab = fleet(Topology::new(offices.into_iter().map(Site::new).chain([vessel]).collect::<Vec<_>>()));
+    let connected = || lab.status("vessel").unwrap().peers.iter().filter(|peer| peer.connected).count();
+    eventually("every link", || connected() == offices.len());
+    sleep(Duration::from_secs(2));
+    lab.cut("vessel").unwrap();
+    eventually("the cut to show", || connected() == 0);
+    let before = lab.wire("vessel");
+    lab.heal("vessel").unwrap();
+    eventually("every site to be reached", || connected() == offices.len());
+    let wire = lab.wire("vessel") - before;
+    // A handshake with each would take 50,000 at the least.
+    assert!(wire.sent_bytes + wire.received_bytes < 48_000, "{wire:?}");
+
+    // At most one of these has the link that the vessel keeps on standby.
+    for only in ["perth", "houston"] {
+        lab.heal_all().unwrap();
+        offices
+            .iter()
+            .filter(|office| **office != only)
+            .for_each(|office| lab.cut_between("vessel", office).unwrap());
+        fs::write(lab.mount("vessel").join(only), only).unwrap();
+        eventually("the vessel's save", || fs::read(lab.mount("bergen").join(only)).is_ok());
+    }
+}
+
+#[test]
 fn a_transfer_resumes_after_a_cut_and_after_either_end_is_killed() {
     const SIZE: u64 = 24 << 20;
     let Some(lab) = shore_and_vessel(Link::new(20.0, 50, 0.0)) else { return };
