@@ -77,6 +77,8 @@ pub struct Store {
     failed_with_free_bytes: Option<u64>,
     /// The last commit, if it was left to another thread.
     writing: Option<JoinHandle<fjall::Result<()>>>,
+    /// That commit, until it is known to have been written. Readers have seen it, so a recovery must keep it.
+    unwritten: Writes,
 }
 
 impl Store {
@@ -95,7 +97,8 @@ impl Store {
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), latest: Snapshot::default(), failed_with_free_bytes: None, writing: None }
+        let (latest, failed_with_free_bytes, writing, unwritten) = Default::default();
+        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten }
     }
 
     /// The rows as of the last commit.
@@ -112,7 +115,7 @@ impl Store {
     /// Atomically makes `changes`, and writes `notes`; `None` deletes one.
     ///
     /// After any error, which is as a rule a full disk, call [`Self::recover`]. The error of a large commit
-    /// may be returned by the next call instead, and the store then goes back to the commit before.
+    /// may be returned by the next call instead; recovering then writes that commit again.
     pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
         let notes = notes.iter().map(|(number, note)| {
@@ -142,6 +145,7 @@ impl Store {
         // Room for a copy of the journals, and as much again for the tables that they become.
         self.require_room(2 * old.journal_bytes()?)?;
         let generation = old.successor()?;
+        generation.write(&self.unwritten).map_err(io::Error::other).inspect_err(|_| generation.retire())?;
         if free_bytes >= AMPLE_FREE_BYTES {
             generation.rows.len().unwrap_or_else(|error| generation.stop(error));
         }
@@ -162,7 +166,7 @@ impl Store {
             None => generation::remove_all_but(&self.dir, generation.number),
         }
         self.latest = Snapshot::take(Arc::new(generation), resident);
-        self.failed_with_free_bytes = None;
+        (self.failed_with_free_bytes, self.unwritten) = Default::default();
         Ok(())
     }
 
@@ -198,8 +202,9 @@ impl Store {
             rows.sort_by(|(a, _), (b, _)| a.cmp(b));
             let rows = Writes::from(rows);
             let latest = Snapshot::take_ahead(generation.clone(), resident, rows.clone());
+            let unwritten = rows.clone();
             self.writing = Some(thread::Builder::new().spawn(move || generation.write(&rows))?);
-            self.latest = latest;
+            (self.latest, self.unwritten) = (latest, unwritten);
         } else {
             generation.write(&rows).map_err(|error| self.fail(error))?;
             self.latest = Snapshot::take(generation, resident);
@@ -209,7 +214,9 @@ impl Store {
 
     fn finish_writing(&mut self) -> io::Result<()> {
         let Some(writing) = self.writing.take() else { return Ok(()) };
-        writing.join().expect("writing does not panic").map_err(|error| self.fail(error))
+        writing.join().expect("writing does not panic").map_err(|error| self.fail(error))?;
+        self.unwritten = Writes::default();
+        Ok(())
     }
 }
 

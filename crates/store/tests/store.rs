@@ -261,6 +261,37 @@ fn a_flush_that_meets_a_full_disk_costs_neither_reads_nor_rows_nor_a_restart() {
     assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == all_rows(&model));
 }
 
+#[test]
+fn a_large_commit_that_has_been_shown_is_not_taken_back_when_its_write_fails() {
+    let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(8)) else { return };
+    let dir = disk.0.path().join("rows");
+    let mut store = Store::open(&dir).unwrap();
+    let mut commit = |store: &mut Store, keys: std::ops::Range<u64>, bytes: usize| {
+        let (empty, last) = (MemoryRows::default(), keys.end);
+        let mut txn = Txn::new(&empty);
+        for key in keys {
+            txn.put(Table::Host, key.to_be_bytes(), &Vec::from_iter((0..bytes).map(|_| rng.random::<u8>())));
+        }
+        store.commit(txn.into_changes(), &note(last)).unwrap();
+    };
+
+    // A flush fails in the background, which the store learns only from its next write.
+    (0..31).for_each(|key| commit(&mut store, key..key + 1, 1 << 20));
+    let filler = disk.fill(12 << 20);
+    commit(&mut store, 31..33, 1 << 20);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(filler);
+
+    commit(&mut store, 100..2100, 10);
+    let shown = (all_rows(store.snapshot()), store.notes());
+    while store.sync().is_err() {
+        store.recover().unwrap();
+    }
+    assert!((all_rows(store.snapshot()), store.notes()) == shown);
+    drop(store);
+    assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == shown.0);
+}
+
 /// Runs itself again as a child, which is the process that gets stopped.
 #[test]
 fn a_read_that_meets_damage_stops_the_process_and_the_next_start_knows() {
