@@ -60,12 +60,14 @@ impl Site {
         );
     }
 
-    /// Has `content` fetched soon.
-    pub(super) fn suspect(&self, content: Content) {
+    /// Has `content` fetched soon. False if too many are waiting for that.
+    pub(super) fn suspect(&self, content: Content) -> bool {
         let mut missed = self.0.keeper.missed.lock();
-        if missed.len() < MAX_SUSPECTS && missed.last() != Some(&content) {
+        let has_room = missed.len() < MAX_SUSPECTS;
+        if has_room && missed.last() != Some(&content) {
             missed.push(content);
         }
+        has_room
     }
 
     /// Replaces the blobs that have been found damaged, if a neighbour has them.
@@ -170,9 +172,14 @@ impl Site {
     }
 
     async fn fill(&self, mut contents: Vec<Content>) -> Filled {
-        let lacking = contents.len();
-        contents.retain(|content| !self.0.keeper.pulling.lock().contains_key(content));
-        let mut filled = if contents.len() == lacking { Filled::Whole } else { Filled::Enough };
+        // What is on its way is looked at again by itself: a sweep of a large tree takes minutes.
+        let is_coming = |content: &mut Content| self.0.keeper.pulling.lock().contains_key(content);
+        let coming: Vec<_> = contents.extract_if(.., is_coming).collect();
+        let mut filled = if coming.into_iter().all(|content| self.suspect(content)) {
+            Filled::Whole
+        } else {
+            Filled::Enough
+        };
         for contents in contents.chunks(OBJECTS_PER_PAGE) {
             // A voter leaves the last of the disk to new saves, as other sites' work does. A newcomer
             // needs as much of it as its neighbours have used, or it would never vote.

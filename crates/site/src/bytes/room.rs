@@ -140,8 +140,10 @@ impl Site {
             })
         };
         let cannot = |error: &_| tracing::warn!(%error, "cannot reclaim disk space just now");
+        let sweeping_since = Instant::now();
         let mut waste = self.with_store(sweep).await.inspect_err(cannot).unwrap_or_default();
-        room.rounds.report(round, waste.bytes());
+        let took = sweeping_since.elapsed();
+        room.rounds.report(round, took, waste.bytes());
 
         // Calls that keep asking for sweeps must leave some time for compacting.
         let (at_least_until, mut freed_bytes) = (Instant::now() + started.elapsed() / 4, 0);
@@ -152,7 +154,7 @@ impl Site {
                 Ok(freed) => freed_bytes += freed.unwrap_or(0),
                 Err(_) => waste = Waste::default(),
             }
-            room.rounds.report(round, waste.bytes());
+            room.rounds.report(round, took, waste.bytes());
         }
         if freed_bytes > 0 {
             tracing::info!(bytes = freed_bytes, "reclaimed disk space");

@@ -42,6 +42,8 @@ pub(super) struct Rounds {
 struct Outlook {
     round: u64,
     reclaimable_bytes: u64,
+    /// How long the sweep worked.
+    took: Duration,
 }
 
 impl Rounds {
@@ -58,8 +60,8 @@ impl Rounds {
         self.begun.fetch_add(1, Relaxed) + 1
     }
 
-    pub fn report(&self, round: u64, reclaimable_bytes: u64) {
-        self.outlook.send_replace(Outlook { round, reclaimable_bytes });
+    pub fn report(&self, round: u64, took: Duration, reclaimable_bytes: u64) {
+        self.outlook.send_replace(Outlook { round, reclaimable_bytes, took });
     }
 
     fn next(&self) -> u64 {
@@ -84,6 +86,11 @@ enum Advice {
 }
 
 impl Outlook {
+    /// Whether the store is so large that no call could outwait a sweep.
+    fn is_too_slow(self) -> bool {
+        self.took > MAX_WAIT
+    }
+
     /// For a call that wants `bytes`, and may be refused on the word of `round` or a later one.
     fn advice(self, space: &Space, bytes: u64, round: u64) -> Advice {
         let to_be_had = (space.free_bytes + self.reclaimable_bytes).saturating_sub(space.deficit_bytes);
@@ -183,7 +190,12 @@ impl RoomSearch<'_> {
                     return true;
                 }
                 Advice::Wait => {}
-                Advice::Sweep => rounds.want(waiting.round),
+                Advice::Sweep => {
+                    rounds.want(waiting.round);
+                    if outlook.is_too_slow() {
+                        break;
+                    }
+                }
                 Advice::GiveUp => {
                     let hope = std::mem::take(&mut waiting.deleted_bytes);
                     if hope < LEAST_BYTES
@@ -220,7 +232,8 @@ mod tests {
             reserve_bytes: 64 * MIB,
             headroom_bytes: 100 * MIB,
         };
-        Outlook { round, reclaimable_bytes: reclaimable_mib * MIB }.advice(&space, MIB, 2)
+        Outlook { round, reclaimable_bytes: reclaimable_mib * MIB, took: Duration::ZERO }
+            .advice(&space, MIB, 2)
     }
 
     #[test]
