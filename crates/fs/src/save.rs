@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hawser_content::{Purpose, Saved};
 use hawser_model::{Body, Content};
-use hawser_site::{Cargo, Family, Lock, LockLost, Mode};
+use hawser_site::{BytesError, Cargo, Family, Lock, LockLost, Mode};
 use hawser_tree::{Call, CallError, Ino, Item, LastShown, Save};
 use tokio::sync::MutexGuard;
 
@@ -153,7 +153,11 @@ impl FileSystem {
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
-            site.hold(base).await.map_err(Cause::errno)?;
+            let held = site.hold(base).await;
+            if held == Err(BytesError::Lost) {
+                site.content().note_loss(base.into());
+            }
+            held.map_err(Cause::errno)?;
             built = attempt().await;
         }
         let mut room = site.search_for_room(stage.room_needed());

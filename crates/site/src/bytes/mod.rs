@@ -151,10 +151,6 @@ impl Site {
         loop {
             match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
                 Ok(_) => return Ok(()),
-                Err(Trouble::Nowhere) => {
-                    self.content().note_loss(content.into());
-                    return Err(BytesError::Lost);
-                }
                 Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
