@@ -42,6 +42,17 @@ pub struct Access {
     pub drop_set_id: bool,
 }
 
+impl Access {
+    /// Whether writes go past the kernel's cache of pages.
+    ///
+    /// Appends must: through it, the kernel would put them where it last saw the file end, and would split
+    /// one at a page boundary, where another node's record could then get in. For a handle that only
+    /// writes it saves a copy, which the kernel would drop anyway on seeing that the file has changed.
+    pub(crate) fn bypasses_cache(self) -> bool {
+        self.write && (self.append || !self.read)
+    }
+}
+
 /// A file that has just been opened.
 #[derive(Clone, Copy, Debug)]
 pub struct Opened {
@@ -290,7 +301,7 @@ impl FileSystem {
         // A process that only appends has not seen what is before its own lines.
         let blind = matches!(edit, Edit::Append(_)) && !handle.access.read && !handle.access.truncate;
         unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
-        if handle.access.append || matches!(edit, Edit::Append(_)) {
+        if handle.access.bypasses_cache() || matches!(edit, Edit::Append(_)) {
             state.pages.changes += 1;
         }
         Ok(())

@@ -145,6 +145,19 @@ fn an_append_replaces_nothing_unseen_and_with_o_sync_is_a_save() {
 }
 
 #[test]
+fn a_write_with_o_sync_is_a_save_whether_or_not_it_goes_through_the_kernels_cache() {
+    let Some(lab) = two_sites() else { return };
+    for (name, read) in [("written", false), ("updated", true)] {
+        let mut options = File::options();
+        options.read(read).write(true).create(true).custom_flags(libc::O_SYNC);
+        let mut file = options.open(lab.mount("vessel").join(name)).unwrap();
+        file.write_all(b"mine").unwrap();
+        let arrived = || fs::read(lab.mount("shore").join(name)).is_ok_and(|bytes| bytes == b"mine");
+        eventually("the open file's bytes arrive", arrived);
+    }
+}
+
+#[test]
 fn two_editors_that_keep_saving_make_one_copy_between_them() {
     let Some(lab) = two_sites() else { return };
     let drawing = |site| lab.mount(site).join("hull.dwg");

@@ -415,7 +415,8 @@ impl fuser::Filesystem for Adapter {
         let edit = if append { Edit::Append(data) } else { Edit::Write { offset, data } };
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         // For `O_SYNC` the kernel follows a write with an `fsync`, but only one that it has cached.
-        let sync = append && flags.0 & libc::O_DSYNC != 0;
+        let is_uncached = append || flags.0 & libc::O_ACCMODE == libc::O_WRONLY;
+        let sync = is_uncached && flags.0 & libc::O_DSYNC != 0;
         let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
         let work = async move {
             fs.edit(handle, edit, drop_set_id).await?;

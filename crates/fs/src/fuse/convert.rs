@@ -37,14 +37,11 @@ pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
     }
 }
 
-/// Appends bypass the page cache. Through it, the kernel would put them where it last saw the file
-/// end, and would split one at a page boundary, where another node's record could then get in.
 pub(super) fn open_flags(opened: &Opened, access: Access) -> FopenFlags {
-    match (access.append && access.write, opened.unchanged) {
-        (true, _) => FopenFlags::FOPEN_DIRECT_IO,
-        (false, true) => FopenFlags::FOPEN_KEEP_CACHE,
-        (false, false) => FopenFlags::empty(),
-    }
+    let mut flags = FopenFlags::empty();
+    flags.set(FopenFlags::FOPEN_DIRECT_IO, access.bypasses_cache());
+    flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.unchanged && !(access.append && access.write));
+    flags
 }
 
 pub(super) fn changes(changes: &fuser::SetAttr, drop_set_id: bool) -> SetMetadata {
