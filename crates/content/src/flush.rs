@@ -91,10 +91,19 @@ impl Store {
 
     /// Holds back a writer that is faster than the disk.
     pub(crate) fn keep_pace(&self) -> Result<()> {
-        if self.0.packs.backlog().reaches(MOST) {
+        self.keep_within(MOST)
+    }
+
+    /// Holds back a writer of small files that is faster than the index, and not for another's large one.
+    pub(crate) fn keep_pace_with_index(&self) -> Result<()> {
+        self.keep_within(Backlog { bytes: u64::MAX, ..MOST })
+    }
+
+    fn keep_within(&self, limit: Backlog) -> Result<()> {
+        if self.0.packs.backlog().reaches(limit) {
             // Most often the round that is under way is enough.
             drop(self.0.indexed.lock());
-            if self.0.packs.backlog().reaches(MOST) && self.sync_index().is_err() {
+            if self.0.packs.backlog().reaches(limit) && self.sync_index().is_err() {
                 return self.sync();
             }
         }

@@ -133,6 +133,7 @@ impl Writer {
 
     /// Ends the file.
     pub fn finish(mut self) -> Result<Saved> {
+        self.store.keep_pace_with_index()?;
         self.settle_zeros()?;
         while self.cut()? {}
         if !self.buffer.is_empty() {
