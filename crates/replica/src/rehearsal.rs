@@ -122,7 +122,7 @@ fn attempt(
         let here = arrived.already_here(&tree.view());
         writer.land(tree, &here);
         for returned in &arrived.returned {
-            let withdrawal = tree.withdraw(returned);
+            let withdrawal = tree.withdraw(returned, &mut writer);
             writer.write_all(tree, &withdrawal);
         }
     }

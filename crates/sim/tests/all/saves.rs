@@ -290,13 +290,16 @@ fn a_later_backup_does_not_replace_a_version_that_once_passed_through_the_backup
 #[test]
 fn a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing_under_its_own_name() {
     for_each_program(|save, _| {
-        for step in 0..=save.len() {
+        // The forgotten entries come back before the site has sealed its drafts again, or after.
+        for (step, pause_ms) in (0..=save.len()).flat_map(|step| [(step, 0), (step, 5_000)]) {
             let story = Story::after(&[write("f.dwg", "old")])
                 .begin(SKARV, &save[..step])
                 .step(Step::Backup(SKARV))
                 .at(SKARV, &save[step..])
                 .settle()
                 .step(Step::Restore(SKARV))
+                .step(Step::Wait(SKARV, pause_ms))
+                .meet(SKARV, BERGEN)
                 .settle();
             let shown = story.0.shown(BERGEN).listing();
             let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();

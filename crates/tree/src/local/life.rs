@@ -64,8 +64,9 @@ impl Tree<'_> {
         }
     }
 
-    /// Seals the drafts of programs that died with the site, and remembers the names that they had left.
-    pub fn start_cold(&mut self, journal: &mut dyn Journal) {
+    /// Remembers the renames that are still drafts. They keep their time: a program on a node that
+    /// outlived the others may yet finish its save.
+    pub fn start_cold(&mut self) {
         let earlier: Vec<_> = self.rows().scan(Table::Interrupted, &[], &[]).map(|(key, _)| key).collect();
         earlier.into_iter().for_each(|key| self.txn.delete(Table::Interrupted, key));
         for object in self.view().all_drafts().into_iter().flat_map(|(_, draft)| draft.objects) {
@@ -76,13 +77,13 @@ impl Tree<'_> {
                 }
             }
         }
-        self.seal_all(journal);
     }
 
     /// The operations that take back what was sealed twice, now that `returned`, which this site made in a
     /// life that it had forgotten, is shown.
-    pub fn withdraw(&mut self, returned: &Op) -> Vec<Op> {
-        let mut ops = Vec::from_iter(returned.made().and_then(|version| self.withdraw_twin(version)));
+    pub fn withdraw(&mut self, returned: &Op, journal: &mut dyn Journal) -> Vec<Op> {
+        let mut ops =
+            Vec::from_iter(returned.made().and_then(|version| self.withdraw_twin(version, journal)));
         let key = key_of(returned.seen);
         let Some((to, from)) = load::<(Place, Place)>(self.rows(), Table::Interrupted, &key) else {
             return ops;
@@ -90,6 +91,7 @@ impl Tree<'_> {
         match returned.action {
             // The rename was only the first step of a save, and has taken the drawing to its backup's name.
             Action::Write { .. } => {
+                self.seal_object(returned.seen.object, journal);
                 let record = self.view().record(returned.seen.object);
                 ops.extend(record.living().filter(|branch| branch.place == from).map(|branch| Op {
                     seen: Seen { version: branch.head.id, ..returned.seen },
@@ -103,10 +105,15 @@ impl Tree<'_> {
         ops
     }
 
+    fn seal_object(&mut self, id: ObjectId, journal: &mut dyn Journal) {
+        self.view().record(id).draft().into_iter().for_each(|draft| self.seal(draft, journal));
+    }
+
     /// Removes this life's copy of a version that has come back, unless it holds anything of its own.
-    fn withdraw_twin(&mut self, returned: Seen) -> Option<Op> {
+    fn withdraw_twin(&mut self, returned: Seen, journal: &mut dyn Journal) -> Option<Op> {
+        let twin = self.view().reissued(load(self.rows(), Table::Reissued, key_of(returned))?);
+        self.seal_object(twin.object, journal);
         let view = self.view();
-        let twin = view.reissued(load(view.rows, Table::Reissued, key_of(returned))?);
         let body = view.find(&view.object(returned.object)?, returned)?.version.body;
         let record = view.record(twin.object);
         let branch = record.living().find(|branch| branch.head.id == twin.version)?;
