@@ -14,7 +14,7 @@ use std::collections::{BinaryHeap, HashMap};
 use hawser_model::Content;
 
 use crate::blob::Node;
-use crate::cut::MAX_CHUNK_BYTES;
+use crate::cut::{MAX_CHUNK_BYTES, MIN_CHILDREN, MIN_CHUNK_BYTES};
 use crate::hint::{Base, Bearing};
 use crate::list::Child;
 use crate::{Blob, BlobId, Error, Hint, Pin, Purpose, Result, Store};
@@ -25,8 +25,12 @@ const LIST_COST_BYTES: u64 = 8 << 10;
 /// How far each level is asked for ahead of the one below, so that the link does not idle while a list comes.
 const LEAD_BYTES: i128 = 48 << 20;
 
-fn turn(offset: u64, level: u8) -> i128 {
-    i128::from(offset) - i128::from(level) * LEAD_BYTES
+/// Only a list that stands for as much as an honest one must gets a lead. Otherwise millions of tiny ones
+/// could come before the first chunk, and wait in memory.
+fn turn(offset: u64, level: u8, size: u64) -> i128 {
+    let least_size =
+        (MIN_CHILDREN as u64).saturating_pow(level.into()).saturating_mul(MIN_CHUNK_BYTES as u64);
+    i128::from(offset) - if size >= least_size { i128::from(level) * LEAD_BYTES } else { 0 }
 }
 
 /// One file on its way in. The caller moves the blobs; this says which, and stores them.
@@ -204,7 +208,8 @@ impl Assembly {
         for (&id, need) in &mut self.needs {
             if let State::Requested = need.state {
                 need.state = State::Wanted;
-                self.wanted.push(Reverse((turn(need.offset, need.level.unwrap_or(0)), id)));
+                self.wanted
+                    .push(Reverse((turn(need.offset, need.level.unwrap_or(0), need.size.unwrap_or(0)), id)));
             }
         }
     }
@@ -241,7 +246,7 @@ impl Assembly {
                 continue;
             }
             let need = self.needs.entry(child.id).or_insert_with(|| {
-                self.wanted.push(Reverse((turn(offset, list.level() - 1), child.id)));
+                self.wanted.push(Reverse((turn(offset, list.level() - 1, child.size), child.id)));
                 let (size, level) = (Some(child.size), Some(list.level() - 1));
                 let bearing = bearings.as_ref().map_or(Bearing::default(), |bearings| bearings[number]);
                 Need { size, level, offset, bearing, parents: Vec::new(), state: State::Wanted }
@@ -282,5 +287,17 @@ impl Assembly {
     /// The pin to keep until the tree names the content. The blobs still need [`Store::sync`].
     pub fn finish(self) -> Pin {
         self.pin
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_list_of_honest_size_passes_the_chunks_before_it() {
+        let first_chunk = turn(0, 0, 1);
+        assert!(turn(1 << 20, 1, 4 << 20) < first_chunk);
+        assert!(turn(256, 1, 256) > first_chunk && turn(1 << 20, 200, 1 << 20) > first_chunk);
     }
 }
