@@ -73,7 +73,7 @@ another name. When both directions are equally heavy they cost about 4%, and the
 ## What is left
 
 Content is still 1.4 MB over the floor. We believe that part is versions which were asked for before the log had all arrived, and part the
-3,000 saves made meanwhile, which the floor leaves out. We did not split it. The link idles for 3.5 s: connecting, and the last answer.
+1,500 saves made meanwhile, which the floor leaves out. We did not split it. The link idles for 3.5 s: connecting, and the last answer.
 
 Level 17 takes 15% of a core for each 2 Mbit/s. At 20 Mbit/s one thread cannot keep up, and sends part of the text at level 9, which costs up
 to 0.9 MB in 45.
