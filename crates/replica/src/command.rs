@@ -215,7 +215,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
-        Command::Land(versions) => writer.land(tree, versions),
+        Command::Land(versions) => {
+            tree.read_ahead_of_landing(versions);
+            writer.land(tree, versions);
+        }
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);

@@ -4,7 +4,7 @@ use hawser_model::{Action, Genesis, Member, ObjectId, Op, Origin, Place, Seen, S
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::index::{Touched, name_key};
-use crate::object::{Object, OldVersion};
+use crate::object::{Branch, Object, OldVersion};
 use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Changes, Key, Rows, Table, Txn};
@@ -109,6 +109,18 @@ impl<'a> Tree<'a> {
         }
         keys.append(&mut later);
         self.txn.expect(keys);
+    }
+
+    /// Asks for most of the rows that landing `versions` will need.
+    pub fn read_ahead_of_landing(&self, versions: &[Seen]) {
+        self.txn.expect(versions.iter().map(|seen| (Table::Objects, Key::of(seen.object))).collect());
+        let view = self.view();
+        let branches =
+            versions.iter().filter_map(|seen| view.object(seen.object)).flat_map(|object| object.branches);
+        let rows = branches.flat_map(|Branch { place, .. }| {
+            [self.name_row(&place), (Table::Objects, Key::of(place.parent))]
+        });
+        self.txn.expect(rows.collect());
     }
 
     /// The row that lists what wants a place, for [`Rows::expect`].
