@@ -22,6 +22,45 @@ Measured with `cargo run -p hawser-content --example measure`, test profile, one
 | write 100,000 files of 1 KB, one flush | 1.1 s |
 | peak memory of the whole run, with a 64 MiB cache | 165 MB |
 
+## Chunk size, built three ways
+
+Small chunks make an edit cheap to write, and large ones make the index small. The average was 64 KiB by argument until we built
+256 KiB (ac25001) and 16 KiB (7d37140), each with its least and most scaled alike. One run of each, on a very busy machine:
+`hawser-bench --seed 7 large-file --megabytes 1000 --ways in-place`, `--seed 7 edits`, and `sequential` on cores of its own.
+
+| | 16 KiB | **64 KiB** | 256 KiB |
+|---|---|---|---|
+| Wire KB: 1,000 scattered overwrites (target 4,979) | 4,519 | 4,470 | **5,371** |
+| 1 MB inserted; appended (target 1,264) | 1,080; 1,068 | 1,063; 1,057 | 1,061; **1,580** |
+| Three lines of each of ten meshes | 25.1 | 9.1 | 9.6 |
+| Those meshes, new | 5,594 | 5,609 | 6,262 |
+| Five ranges of 3 GB saved in place: median, worst of 200, ms | 11, 56 | 11, 29 | 18, 65 |
+| 1,000 ranges saved in place, s | 1.0 | 1.4 | 10.3 |
+| 3 GB written; written again unchanged, MB/s | 686; 483 | 622; 680 | 603; 707 |
+| *Inferred for 40 TB:* chunks, millions | 2,400 | 610 | 150 |
+| The index, at the measured 47 bytes a blob, GB | 115 | 29 | 7 |
+| Dead chunks that a sweep's 256 MiB of marks keep by mistake | 96% | 21% | 0.4% |
+
+I expected small chunks to win on the wire. They gain nothing, because a changed chunk travels as a delta anyway, and their longer
+lists cost a little. Large chunks missed two wire targets. I did not find out why; a delta that is searched for in a larger chunk,
+and a last request that is sent twice, are guesses. So 64 KiB stays: it is the largest that met every target, and its index is 0.07% of the data.
+
+## An index of hundreds of millions
+
+`hawser-bench blobs` fills a store with tiny blobs, kills it, and opens it again. [The figures](../docs/performance.md#the-content-store-at-scale)
+go to 30 million; nothing was run at 610 million.
+
+- **The index collapsed at about a million blobs**, and no test had that many. The first run did not reach 8 million in 170 s; it had
+  about 2 million. Three quarters of its time went into reading and checksumming a table's 2 MB Bloom filter, which was too large to be
+  cached, again for every lookup. With filters and indexes in small parts, 8 million took 48 s.
+- **Marks were a hash set**, an estimated 5 to 10 GB at 40 TB. They are now two Bloom filters of at most 320 MiB together. A false mark
+  is harmless on a chunk, but a list that is kept must keep its children. So the sweep goes level by level from the top, and whatever it
+  keeps, rightly or not, marks its children. That also did away with the set of visited lists and with the queue of new pins. The price is
+  one pass over the index for each level. Sorting marks on disk would be exact, but needs gigabytes just when the disk is full.
+- **Indexing left the path of a save.** A thread does it every 4 MiB, 4,096 blobs or 30 s. That broke repair: a record that was damaged
+  before it was indexed is skipped at the next start, and its file was then *missing*, which nothing asked another site for. A fleet test
+  caught it. The hole was there before, for an index made again from damaged packs. A read that no node can answer now counts as damage.
+
 ## Choices made by argument, not by measurement
 
 - **A list is stored only after its children.** The other way is to store lists as they arrive, with a flag for "complete".
@@ -31,8 +70,7 @@ Measured with `cargo run -p hawser-content --example measure`, test profile, one
   which the packs are indexed. After a crash the rest is read from the packs. So a save costs one flush, and a damaged index
   is simply made again.
 - **Mark and sweep, not reference counts.** Counts would have to change atomically with the tree, which is in another
-  database. One missed increment loses a file for good. Marking starts afresh each time. It needs memory for each
-  live chunk: 8 bytes and a hash set's overhead, so 5 to 10 GB at 40 TB. That is untested, and is the first thing to change there.
+  database. One missed increment loses a file for good. Marking starts afresh each time.
 - **Holes are not a separate kind of node.** Then a hole and written zeros would have different ids. Instead the subtrees
   that zeros make are computed once, known to every node, and never stored.
 
