@@ -1,6 +1,7 @@
 # Bytes inside a site
 
 File bytes stay out of the site log, so something else must put them on a majority before the entry that names them.
+(A [small file](small-saves.md) now goes in the log after all, when the site is calm.)
 
 **One mechanism: pull.** A node that should hold a file asks its neighbours for the blobs that it lacks, top down. A save, a node
 that was away, a new node, a repair and the landing of another site's work all use it. A save sends up to 1 MiB of its new blobs

@@ -36,7 +36,7 @@ temporary file that came and went leaves no operation at all.
 | content of a file that is still open | never: that part stays behind, and the rest goes within 2 s |
 | a directory, or anything else | at once |
 
-Time comes from ticks in the site log, so all nodes agree and wall clocks do not matter.
+Time comes from the leader's marks on the site log, so all nodes agree and wall clocks do not matter.
 
 ## Freezing a draft's own objects was not enough
 

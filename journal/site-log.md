@@ -1,5 +1,7 @@
 # The site log on openraft
 
+[Small saves](small-saves.md) later added a second lane, entries that wait for no disk, and files made ahead of time.
+
 ## The library
 
 openraft 0.10.2, pinned. Of the Rust libraries it alone has pre-vote, leader transfer and joint consensus together with a
