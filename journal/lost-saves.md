@@ -45,3 +45,6 @@ at every site, where the next save would overwrite it.
 
 A temporary file that never reached the log has no counterpart, and remains, as it would after a crash. A second cold start before
 the entries return forgets the renames.
+
+With that, 8 of 10 trials passed, and no drawing lost its name. The other two kept one needless copy: the draft was saved over just after the
+backup, so its twin never reached the log. Withdrawing that one too would be safe only once the later save's bytes are known to survive. It is not done.
