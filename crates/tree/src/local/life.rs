@@ -116,6 +116,14 @@ impl Tree<'_> {
         let view = self.view();
         let body = view.find(&view.object(returned.object)?, returned)?.version.body;
         let record = view.record(twin.object);
+        // After a second loss the copy may itself have come back, withdrawn, and the bytes are with a third.
+        let next = |seen: &Seen| load(self.rows(), Table::Reissued, key_of(*seen));
+        let has_bytes = |copy: Seen| {
+            view.record(copy.object).landed_versions().any(|(here, _)| here.version.body == body)
+        };
+        if std::iter::successors(next(&twin), next).any(has_bytes) {
+            self.land(returned);
+        }
         let branch = record.living().find(|branch| branch.head.id == twin.version)?;
         if branch.arrival.lamport > branch.head.lamport {
             return None;
