@@ -1,9 +1,9 @@
 //! The committed state of an object that has tentative operations.
 
-use hawser_model::{Action, ObjectId, Op};
-use hawser_tree::Object;
+use hawser_model::{Action, Lamport, ObjectId, Op, Origin};
 use hawser_tree::rules::Outcome;
 use hawser_tree::storage::{Key, Rows, Table, load};
+use hawser_tree::{Arrival, Object};
 use serde::{Deserialize, Serialize};
 
 use super::Step;
@@ -25,8 +25,8 @@ pub(super) struct Base {
 /// What the operations in a queue have done, including those that have been retired since the last fold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Marks {
-    /// The branches that they have named, other than to fork from them.
-    edited: Vec<usize>,
+    /// The branches on which they do not commute with a save: by whom, and when last.
+    edited: Vec<(usize, Origin, Lamport)>,
     dropped: bool,
 }
 
@@ -51,11 +51,41 @@ impl Base {
 
 impl Marks {
     /// Notes what an operation in the queue did.
-    pub fn note(&mut self, op: &Op, step: &Step) {
+    pub fn note(&mut self, op: &Op, arrival: &Arrival, step: &Step) {
         self.dropped |= op.action == Action::Dropped;
-        if step.outcome != Outcome::Forked && !self.edited.contains(&step.branch) {
-            self.edited.push(step.branch);
+        // These neither make nor name a branch's head, and come out the same whatever is saved on it.
+        let is_aside = matches!(
+            (&op.action, step.outcome),
+            (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
+                | (Action::Move { .. }, Outcome::Applied)
+        );
+        if !is_aside {
+            self.edited.retain(|(branch, origin, _)| (*branch, *origin) != (step.branch, arrival.origin));
+            self.edited.push((step.branch, arrival.origin, arrival.lamport));
         }
+    }
+
+    /// Whether a save that sorts before some of the queue has the same effect on top of `shown`.
+    ///
+    /// With the next, this is for a busy file that another site has touched too, while neither could commit.
+    pub fn allow_on_top(&self, shown: Option<&Object>, op: &Op, arrival: &Arrival) -> bool {
+        let mut branches = shown.iter().flat_map(|object| &object.branches);
+        let named =
+            branches.position(|branch| branch.head.id == op.seen.version && branch.removal().is_none());
+        let is_later = |&(branch, origin, lamport): &(usize, Origin, Lamport)| {
+            Some(branch) == named && (lamport, origin) > (arrival.lamport, arrival.origin)
+        };
+        matches!(op.action, Action::Write { .. }) && named.is_some() && !self.edited.iter().any(is_later)
+    }
+
+    /// Whether a save in the queue, which came to `step` on the base, had that effect behind others too.
+    pub fn allow_to_overtake(&self, op: &Op, arrival: &Arrival, step: &Step) -> bool {
+        let is_rival = |&(branch, origin, _): &(usize, Origin, Lamport)| {
+            branch == step.branch && origin != arrival.origin
+        };
+        matches!(op.action, Action::Write { .. })
+            && step.outcome == Outcome::Applied
+            && !self.edited.iter().any(is_rival)
     }
 
     /// Whether a commit, which came to `step` on the base, has the same effect after the queue.
@@ -65,7 +95,8 @@ impl Marks {
     pub fn commutes_with(&self, op: &Op, step: &Step) -> bool {
         match op.action {
             Action::Write { .. } | Action::Claim => {
-                step.outcome == Outcome::Applied && !self.edited.contains(&step.branch)
+                step.outcome == Outcome::Applied
+                    && self.edited.iter().all(|(branch, ..)| *branch != step.branch)
             }
             Action::Stored => !self.dropped,
             _ => false,

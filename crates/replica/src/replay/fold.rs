@@ -161,7 +161,7 @@ impl Replay {
             self.moves.cross(tree, &step.walked);
 
             let fold = self.work.get_mut(&id).and_then(|work| work.fold.as_mut()).expect("just begun");
-            fold.progress.marks.note(&op, &step);
+            fold.progress.marks.note(&op, &context.arrival, &step);
             fold.progress.last = Some(rank);
             fold.progress.operations += 1;
             fold.progress.moves += u64::from(is_move);

@@ -5,7 +5,7 @@
 //!
 //! - an operation that sorts last is applied on top, and nothing is redone;
 //! - an operation that commits from the front of its queue had that effect already, and is retired;
-//! - a commit that commutes with the whole queue is applied on top too;
+//! - a save that commutes with all that it passes, either way, is treated like those two;
 //! - anything else makes the object *stale*: it is folded again from its base, once for the batch.
 //!
 //! Only the [`moves`] of directories depend on other objects, and may have to be folded together.
@@ -83,7 +83,8 @@ impl Replay {
             work.changed = true;
             let is_move = work.is_moved_by(op);
             let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone(), op));
-            work.stale |= !base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
+            let is_last = base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
+            work.stale |= !is_last && !base.marks.allow_on_top(work.shown.as_ref(), op, &context.arrival);
             if is_move {
                 base.moves += 1;
                 work.stale |= !self.moves.insert(tree, rank, id);
@@ -111,7 +112,10 @@ impl Replay {
             let work = self.work.get_mut(&id).expect("just read");
             let is_move = work.is_moved_by(op);
             match &mut work.base {
-                Some(_) if was_tentative => self.retire(tree, id, &context, is_move),
+                Some(base) if was_tentative => {
+                    let may_overtake = base.marks.allow_to_overtake(op, &context.arrival, &step);
+                    self.retire(tree, id, &context, is_move, may_overtake);
+                }
                 Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
                     self.apply(tree, Layer::Shown, op, &context)?;
                 }
@@ -126,10 +130,17 @@ impl Replay {
     }
 
     /// Takes an operation that has just been applied to its object's base out of the queues.
-    fn retire(&mut self, tree: &mut Tree, id: ObjectId, context: &Context, is_move: bool) {
+    fn retire(
+        &mut self,
+        tree: &mut Tree,
+        id: ObjectId,
+        context: &Context,
+        is_move: bool,
+        may_overtake: bool,
+    ) {
         let (work, rank) = (self.work.get_mut(&id).expect("just read"), Rank::of(context));
         let base = work.base.as_mut().expect("it has a tentative operation");
-        work.stale |= !base.queue.remove(tree.txn(), Line::Object(id), rank);
+        work.stale |= !base.queue.remove(tree.txn(), Line::Object(id), rank) && !may_overtake;
         if is_move {
             base.moves -= 1;
             work.stale |= !self.moves.remove(tree, rank);
@@ -184,7 +195,7 @@ impl Replay {
     fn apply_on_top(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
         let step = self.apply(tree, Layer::Shown, op, context).expect("all that it names sorts before it");
         let base = self.work.get_mut(&op.seen.object).and_then(|work| work.base.as_mut());
-        base.expect("it has a tentative operation").marks.note(op, &step);
+        base.expect("it has a tentative operation").marks.note(op, &context.arrival, &step);
         self.moves.cross(tree, &step.walked);
     }
 
