@@ -125,6 +125,11 @@ fn attempt(
             let withdrawal = tree.withdraw(returned, &mut writer);
             writer.write_all(tree, &withdrawal);
         }
+        // What has landed in its twin's place may have handed its bytes on in turn.
+        if !arrived.returned.is_empty() {
+            let here = arrived.already_here(&tree.view());
+            writer.land(tree, &here);
+        }
     }
     Ok(Ok(writer.finish(tree)))
 }
