@@ -15,3 +15,6 @@ The third is our second form of that bug. The first made a write never fork, and
 the file's history, and so hid the loss behind unreadable files. The second form forks and then hides the fork.
 
 The stale follower was caught by a single read in a minute. A rarer form of it could well be missed.
+
+They were planted again at f37e8bc, after the finales were added, and all four were found: `Convergence` once and `NoRefusal` 2,820
+times; `FreshReads` 8 times; `NoLostSave` 32 times; `NoEarlyCommit` 206 times.

@@ -62,6 +62,7 @@ were saved once there was room, and another site read the mixture. No acknowledg
 | SIGTERM reached a node in the moment after `exec`, and was called an unclean stop | The node first has up to 5 s to install its handler |
 | Flipped bytes often fell in files of zeroes | Only bytes in use are chosen |
 | All nodes of a site had to show another site's version in the same instant | They may differ by the 0.3 s that `semantics.md` states. No run had failed for this. A save that has returned gets no such allowance. |
+| After `recover`, a survivor showed a new file empty, since it had the name and not the save | Allowed at that node alone, for a note whose save was lost, and never in the final tree |
 
 When three seeds failed with saves of 10 to 12 s on a full disk, I allowed such saves the minute that `content.md` states for
 reclaiming. A review found that to be a loosened limit, since the minute is meant for huge trees and the cause was unknown. It
@@ -91,35 +92,45 @@ counted. Their histories show the hung saves above, and three more waits of 10 t
 Some checks are thinly exercised. Two sites were left in peace without the primary for 25 s only twice in those runs, so
 `SharingWithoutPrimary` rests on four comparisons. [Planted bugs](planted-bugs.md) have their own entry.
 
-## The campaign of 50 seeds
+## The campaigns
 
-**Fifty consecutive seeds have not passed yet.** These runs are in addition to those above, ten fleets at a time.
+The aim is 50 consecutive new seeds. These runs are in addition to those above. The machine was shared throughout, at load averages of
+100 to 400 on 32 cores.
 
 | Build | Seeds | Passed | Saves | Faults | Why the others failed |
 |---|---|---|---|---|---|
-| 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | Two saves of 10 and 12 s, at a load average of 300 to 420 |
-| f48127a, from seed 2001 | 20 | 18 | 127,112 | 743 | 2009: the mixture above. 2011: see below. |
-| 3519577, from seed 3001, eight at a time | 8 | 7 | 67,253 | 320 | 3001: a save under a `.bak` name, see below. **Not fixed.** |
+| 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | 1008: all four sites stalled at once. 1010: slow reclaiming. |
+| f48127a, from 2001 | 20 | 18 | 127,112 | 743 | 2009: the mixture above. 2011: `Recovered/`. |
+| 3519577, from 3001 | 8 | 7 | 67,253 | 320 | 3001: a save under a backup's name |
+<!--rows-->
 
-The first two were stopped for a fix. In seed 1008 all four sites stalled at once, which only the machine can explain. In 1010 the disks were
-full, and rounds of reclaiming took 5 s each, of which a call can wait for two. That is a weakness of ours, and is not fixed.
+### What they found
 
-Seed 2011 ended with a `Recovered/` directory, which the checker takes for a bookkeeping file. A node had been cut off for 10 s in
-the middle of making a new file, and `semantics.md` allows the directory then. So the checker is probably too strict there, but
-it does not look inside `Recovered/`. It turned out that the checker was right: see [saves without a file](saves-without-a-file.md).
+| Seed | What was seen | Cause | Fix |
+|---|---|---|---|
+| 1010 | Saves of 10 and 12 s on a full disk | A call could wait for two whole rounds of reclaiming, of 5 s each | 675e539 |
+| 2011 | A new file of a node that had been cut off for 10 s ended in `Recovered/` | The log no longer knew the file. I had thought the checker too strict; the file now keeps its place. | d1b2040 |
+| 3001 | A concurrent save ended as `plan (conflict from skarv …).bak` | Another site's file landed on the vacated name between AutoCAD's two renames, so the first went to the log as a true move. See [drafts](drafts.md). | 6d19aaf |
+| 4011 and five more | **After a site lost its disks, `hawser wait` never again succeeded anywhere** | Entries had left the site and their bytes had not, and nothing ever gave them up. See [lost saves](lost-saves.md). | e7246a6 |
+| 5002 | **A save was lost**, but for a copy under a backup's name | An editor that had moved an unread version to `plan.bak` took it as its basis for that name. Its next backup replaced that version's conflict copy. | 1b69a81 |
+| 5005 | A wiped node did not vote for 56 s | It had joined while the disks were full, and backed off to a minute between looks for its bytes | 8cc461b, with no test of its own |
+| 5013 | **The primary site waited for an administrator** after a power cut | A replacement node said `follower` before its predecessor's removal was durable | 838e638 |
+| 5047 | **A save hung for good** | It waited for a wiped node's old identity, while the replacement and one other node were full | bcfd488 |
+| 6012 | A restarting node aborted | A neighbour asked it for bytes before it had a tree | f57e6f5 |
+<!--bugs-->
 
-### Open: a concurrent save ends under a backup's name
+**Not fixed: a backup made while people save.** Changes that were drafts when a site's disks were copied are sealed a second time
+after the restore. One such backup brought back deleted files and made needless copies, nine cases in all, and lost nothing.
+`docs/site.md` states it as a limit. The checker now backs up a site at rest, which avoids the case rather than allowing for it.
 
-Seed 3001 (4 sites, 3 nodes each, 120 s) broke `NoLostSave`. The bytes are whole at every site, but a save by replacement must fork
-under the document's name, and this one is at `plan (conflict from skarv 2026-12-31 k55k).bak`, where nobody would look for it.
+### Finales
 
-| Time | What happened |
-|---|---|
-| 23.9 to 50.7 | The clock of skarv-1 is days behind, which dates the name to this window |
-| 33.33 | skarv's flapping link returns, so other sites' entries are arriving |
-| 33.65 | skarv saves `plan.dwg` as AutoCAD does (original to `.bak`, temporary file to original): its only such save in the window |
-| 35.78 | bergen saves `plan.dwg` in the same way, from another parent. This is the version that ends as `.bak`. |
+A site that loses its disks may lose saves, and nearly every check would need an exception for that. So such an event comes last, once
+the fleet has settled, and only new files that nobody changes are being saved when it strikes. One that another site had listed must
+come back. Everything from the two minutes before is still judged as strictly as ever. The price is that these events overlap with
+partitions only, and not with the other faults.
 
-skarv's editor never read bergen's version. The guess, not yet confirmed: skarv's save went into the log as its separate steps, a true
-rename to `.bak` among them, and bergen's write followed the renamed file. The first thing to try is a test that delivers a remote
-write to the same file between the two renames.
+The same place serves for two checks that random faults hardly ever reached. A long cut from the primary now comes in every sixth seed,
+and so does an influx of more than a site has room for. The check of the influx has failed only on an invented history.
+
+Finales draw on their own random numbers, so older seeds keep their faults.
