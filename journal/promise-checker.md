@@ -120,8 +120,10 @@ The aim is 50 consecutive new seeds. These runs are in addition to those above. 
 <!--bugs-->
 
 **Not fixed: a backup made while people save.** Changes that were drafts when a site's disks were copied are sealed a second time
-after the restore. One such backup brought back deleted files and made needless copies, nine cases in all, and lost nothing.
-`docs/site.md` states it as a limit. The checker now backs up a site at rest, which avoids the case rather than allowing for it.
+after the restore. The first such backup brought back deleted files and made needless copies, nine cases in all, and
+`docs/site.md` took that as a limit. The checker now backs up a site at rest, which avoids the case rather than allowing for it. A review
+asked for more trials. Of eight at 7d35a55 all converged, but five made needless copies, and in four **a document lost its name**: the
+backup had caught a save between its renames, and the first rename, made again, took the newest committed version to `plan.dwg~` or the like.
 
 ### Finales
 
