@@ -190,9 +190,16 @@ impl<'a> Injector<'a> {
                 }
             }
             PowerLoss => {
+                let stall = Duration::from_millis(*[0, 200, 700].choose(rng).expect("some delays"));
+                // The others then acknowledge saves that this one has written and will forget.
+                let laggard = ongoing.fault.targets.choose(rng).expect("some nodes");
+                if ongoing.fault.targets.len() > 1 && rng.random() {
+                    lab.stall_syncs(laggard, true)?;
+                    sleep(Duration::from_millis(600));
+                }
                 // A node that answers just before it syncs would otherwise be caught only by luck.
                 groups.iter().try_for_each(|who| lab.stall_syncs(who, true))?;
-                sleep(Duration::from_millis(*[0, 200, 700].choose(rng).expect("some delays")));
+                sleep(stall);
                 groups.iter().try_for_each(|who| lab.pause(who))?;
                 groups.iter().try_for_each(|who| lab.power_loss(who))?;
                 groups.iter().try_for_each(|who| lab.stall_syncs(who, false))?;
