@@ -33,6 +33,8 @@ impl<'a> Injector<'a> {
         match planned.kind {
             Partition | CutBetween | Flap | BadLink => self.between_sites(planned, rng),
             Isolate | CutInside | Clock => self.around_nodes(planned, rng),
+            // The rest of it is the finale.
+            BusyBackup => self.back_up(planned.site),
             _ => self.to_nodes(planned, rng),
         }
     }

@@ -32,11 +32,18 @@ const PRIMARY_AWAY: Duration = Duration::from_secs(26);
 const INFLUX_ROOM: u64 = 48 << 20;
 
 impl<'a> Injector<'a> {
-    /// Copies all of a site's disks. The fleet must have settled: `docs/site.md` says that changes
-    /// which a backup catches half-way may be doubled, and no check allows for that.
+    /// Copies all of a site's disks in one instant, for its finale.
     pub fn back_up(&'a self, site: usize) -> Result<()> {
-        self.lab.snapshot_disk(&self.fleet.0[site].name, BACKUP)?;
-        self.sites[site].backed_up.get_or_init(|| ());
+        let (plan, state) = (&self.fleet.0[site], &self.sites[site]);
+        let nodes = plan.node_names();
+        let Some(mut pass) = state.gate.enter(&nodes, Need::Rebuild, self.deadline()) else { return Ok(()) };
+        let mut ongoing = self.begin(Backup, &nodes, "");
+        self.lab.pause(&plan.name)?;
+        ongoing.lasts(|| self.lab.snapshot_disk(&plan.name, BACKUP))?;
+        self.lab.resume(&plan.name)?;
+        state.backed_up.get_or_init(|| ());
+        pass.release_nodes();
+        ongoing.finish();
         Ok(())
     }
 
@@ -96,7 +103,7 @@ impl<'a> Injector<'a> {
     fn disaster(&'a self, planned: &Planned, rng: &mut impl Rng) -> Result<()> {
         let (lab, kind, state) = (self.lab, planned.kind, &self.sites[planned.site]);
         let site = &self.fleet.0[planned.site].name;
-        if kind == OldSite && state.backed_up.get().is_none() {
+        if matches!(kind, OldSite | BusyBackup) && state.backed_up.get().is_none() {
             self.back_up(planned.site)?;
             let nodes = self.fleet.0[planned.site].node_names();
             let clients = Role::STEADY.map(|role| self.start_all(&nodes, role, 2 * SPELL));
@@ -156,7 +163,7 @@ impl<'a> Injector<'a> {
     fn mend(&self, planned: &Planned, nodes: &[String], pass: &mut Pass, rng: &mut impl Rng) -> Result<()> {
         let (lab, site) = (self.lab, &self.fleet.0[planned.site].name);
         match planned.kind {
-            OldSite => lab.roll_back(site, BACKUP)?,
+            OldSite | BusyBackup => lab.roll_back(site, BACKUP)?,
             LostSite => {
                 lab.wipe(site)?;
                 let token = self.insist(self.fleet.primary(), &["invite", "--site", site])?;
@@ -172,7 +179,7 @@ impl<'a> Injector<'a> {
         self.bring_up(nodes)?;
         pass.release_nodes();
         match planned.kind {
-            OldSite => Ok(()),
+            OldSite | BusyBackup => Ok(()),
             LostSite => {
                 lab.wait_ready(&nodes[0], PATIENCE)?;
                 self.await_readable(&nodes[0], &[self.fleet.primary().into()])

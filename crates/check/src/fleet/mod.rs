@@ -75,8 +75,9 @@ impl Run {
         let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
         let injector = Injector::new(&lab, &fleet, &clients, recorder);
         let finale = plan::finale(self.seed, &fleet, &self.faults, self.length);
-        // Half of the backups are older than all the work. The finale makes the others.
+        // Half of the backups at rest are older than all the work. The finale makes the others.
         if let Some(finale) = finale.as_ref().filter(|it| it.kind == FaultKind::OldSite && it.seed % 2 == 0) {
+            injector.prolong(PATIENCE);
             injector.back_up(finale.site)?;
         }
 
@@ -85,7 +86,7 @@ impl Run {
         let working = roles.collect::<Result<Vec<_>>>()?;
         injector.prolong(self.length);
         self.supervise(&injector, || {
-            self.inject_all(&injector)?;
+            self.inject_all(&injector, finale.as_ref())?;
             clients.await_all(working, PATIENCE / 6)?;
             lab.settle(PATIENCE).context("the healed fleet did not settle")?;
             if let Some(finale) = &finale {
@@ -111,9 +112,11 @@ impl Run {
         Ok(lab)
     }
 
-    fn inject_all<'a>(&self, injector: &'a Injector<'a>) -> Result<()> {
+    fn inject_all<'a>(&self, injector: &'a Injector<'a>, finale: Option<&plan::Planned>) -> Result<()> {
         let started = injector.deadline() - self.length;
-        let plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
+        let mut plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
+        plan.extend(finale.filter(|finale| finale.kind == FaultKind::BusyBackup).cloned());
+        plan.sort_by_key(|planned| planned.at);
         thread::scope(|scope| {
             let start = |planned| {
                 let &plan::Planned { at, kind, .. } = planned;

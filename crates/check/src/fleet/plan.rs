@@ -76,7 +76,7 @@ pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -
     faults
 }
 
-/// Consecutive seeds take the finales in turn.
+/// Consecutive seeds take the finales in turn. `at` is when a busy backup is made.
 pub fn finale(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Option<Planned> {
     let fits = |kind: &FaultKind| match kind {
         PrimaryAway => fleet.0.len() >= 3,
@@ -88,5 +88,6 @@ pub fn finale(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration)
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     // The primary's loss of its disks may take back commits, which no check allows for.
     let site = rng.random_range(usize::from(kind.loses_saves())..fleet.0.len());
-    Some(Planned { kind, at: length, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() })
+    let at = length.mul_f64(rng.random());
+    Some(Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() })
 }

@@ -40,8 +40,10 @@ pub enum FaultKind {
     BadLink,
     /// Wall clocks jump by days
     Clock,
-    /// Finale: all of a site's disks go back to an earlier copy
+    /// Finale: all of a site's disks go back to a copy made at rest
     OldSite,
+    /// Finale: the same, but the copy is made in the middle of the run
+    BusyBackup,
     /// Finale: a site loses a minority of its nodes, restarts the others, and runs `hawser recover`
     LostMinority,
     /// Finale: a site loses all nodes but one that is behind, and runs `hawser recover`
@@ -52,6 +54,9 @@ pub enum FaultKind {
     Influx,
     /// Finale: a long partition that leaves some sites together without the primary
     PrimaryAway,
+    /// Part of `busy-backup`: the nodes are paused while their disks are copied
+    #[value(skip)]
+    Backup,
     /// Not injected: a node ended by itself
     #[value(skip)]
     Exit,
@@ -76,12 +81,12 @@ impl FaultKind {
 
     /// Whether the site may forget its latest saves.
     pub fn loses_saves(self) -> bool {
-        matches!(self, Self::OldSite | Self::LostMajority | Self::LostSite)
+        matches!(self, Self::OldSite | Self::BusyBackup | Self::LostMajority | Self::LostSite)
     }
 
     /// Whether the nodes may be unable to work with the rest of their site.
     pub fn disables_nodes(self) -> bool {
-        self.ends_nodes() || matches!(self, Self::Pause | Self::Isolate | Self::CutInside)
+        self.ends_nodes() || matches!(self, Self::Pause | Self::Backup | Self::Isolate | Self::CutInside)
     }
 
     /// Whether the nodes' disks may be full.

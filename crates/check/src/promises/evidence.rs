@@ -121,6 +121,23 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// Whether a backup that was later restored may leave a copy of this file, as `docs/site.md` allows:
+    /// it was being written just then, or its save was still a draft and the site changed it again.
+    pub fn may_be_doubled(&self, path: &str) -> bool {
+        let find = |kind| self.faults().iter().find(|fault| fault.kind == kind);
+        let (Some(backup), Some(restore)) = (find(FaultKind::Backup), find(FaultKind::BusyBackup)) else {
+            return false;
+        };
+        let mut writes = self.calls.iter().filter(|call| {
+            matches!(call.op, Op::Save(_) | Op::Add(..))
+                && backup.hits(&call.node)
+                && file_key(call.op.path()) == file_key(path)
+        });
+        let changed_again = writes.clone().any(|call| call.start > restore.in_force);
+        let grace = if changed_again { REPLACEMENT_WINDOW } else { 0 };
+        writes.any(|call| call.start <= backup.in_force && backup.began <= call.end + grace)
+    }
+
     /// Whether the effect of `earlier` can have been showing where `later` was made.
     pub fn could_see(&self, later: &Call, earlier: &Call) -> bool {
         !self.before(later.end, earlier.start)

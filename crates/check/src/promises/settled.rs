@@ -18,7 +18,9 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
     let made = |call: &&Call| matches!(call.op, Op::MakeDir(_)) && !call.failed_with(LOST_RACE);
     let directories = evidence.calls.iter().filter(made).count();
     let check_path = |path: &str, call: &Call, verdict: &mut Verdict| match Area::of(path) {
-        Area::Own(_) if is_conflict_copy(path) => {
+        Area::Own(_)
+            if is_conflict_copy(path) && !(call.op == Op::Survey && evidence.may_be_doubled(path)) =>
+        {
             verdict.accuse(
                 Promise::NoNeedlessConflict,
                 format!("only one site writes beside {path}"),
@@ -106,7 +108,8 @@ fn check_records(evidence: &Evidence, verdict: &mut Verdict) {
         let path = record.path.trim_start_matches('/');
         path.strip_prefix(ROOT).unwrap_or(path).trim_start_matches('/').to_owned()
     };
-    if let Some(record) = records.iter().find(|record| matches!(Area::of(&inside(record)), Area::Own(_))) {
+    let needless = |path: &str| matches!(Area::of(path), Area::Own(_)) && !evidence.may_be_doubled(path);
+    if let Some(record) = records.iter().find(|record| needless(&inside(record))) {
         verdict.accuse(
             Promise::NoNeedlessConflict,
             format!("only one site wrote there: {record:?}"),

@@ -77,7 +77,8 @@ fn check_shared<'a>(
             verdict.accuse(Promise::NoLostSave, claim, &calls);
         }
     }
-    for saved in saves.iter().filter(|saved| unravelled.is_none() && under_real_name(saved) > 0) {
+    let no_excuse = unravelled.is_none() && !evidence.may_be_doubled(&saves[0].save.path);
+    for saved in saves.iter().filter(|saved| no_excuse && under_real_name(saved) > 0) {
         let (version, paths) = (saved.save.version, paths(saved));
         verdict.count("conflict copies", paths.iter().filter(|path| is_conflict_copy(path)).count());
         if let Some(child) = children(saved).find(|child| child.call.acknowledged() && !child.came_apart()) {
@@ -157,7 +158,8 @@ fn check_moved(
     } else {
         edits.max(1)
     };
-    if remaining.len() > most {
+    if remaining.len() > most && (remaining.len() > most + 1 || !evidence.may_be_doubled(&saves[0].save.path))
+    {
         let claim = format!("at most {most} versions of a file should remain, but there are {remaining:?}");
         verdict.accuse(Promise::NoNeedlessConflict, claim, &story());
     }

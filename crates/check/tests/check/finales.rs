@@ -69,6 +69,17 @@ fn a_note_that_a_survivor_half_knows_is_empty_nowhere_else() {
 }
 
 #[test]
+fn a_busy_backup_doubles_only_a_file_that_was_open() {
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save(if guilty { 1.5 } else { 1.95 }, "ship-1", OWN, 3, None, Create);
+        story.fault(Backup, &["ship-1", "ship-2", "ship-3"], 2.0, 2.5);
+        disaster(story, BusyBackup);
+        story.ends_with(OWN, 3);
+        story.ends_with("own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg", 3);
+    });
+}
+
+#[test]
 fn incoming_work_is_no_reason_to_refuse_a_save() {
     only_if_guilty(RoomForLocalSaves, |story, guilty| {
         story.fault(if guilty { Influx } else { FullDisk }, &["ship-1"], 4.0, 6.0);
