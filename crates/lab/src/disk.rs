@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use crate::client::retry;
 use crate::error::{Doing, Error, Result};
 use crate::launcher::{Launcher, command};
 use crate::sys;
@@ -73,7 +75,9 @@ impl Disk {
             return Err(Error::Invalid("power loss needs a file system to halt: set disk_mib".into()));
         };
         sys::halt_file_system(&self.root()).doing("halt a file system")?;
-        launcher.run(command("umount", [self.root()]))?;
+        // A command that is asking the dead node something has its data directory open for a moment.
+        let unmount = || launcher.run(command("umount", [self.root()]));
+        retry("a halted disk to be free", Duration::from_secs(20), unmount)?;
         self.mount(image, launcher)
     }
 
