@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::evidence::Evidence;
 use super::{Promise, Verdict};
-use crate::history::{Call, Fault, Outcome, Seen};
+use crate::history::{Call, Fault, FaultKind, Outcome, SECOND, Seen};
 use crate::layout::{is_note, name_of, site_of};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
@@ -33,6 +33,13 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         }
     }
 
+    // A backup that had to wait for its nodes, or fell while the writers rested, proves less.
+    for backup in evidence.faults().iter().filter(|fault| fault.kind == FaultKind::Backup) {
+        let fresh = |call: &Call| call.start < backup.in_force && backup.began < call.end + SECOND;
+        let mut saves = evidence.saves.values().flatten();
+        verdict
+            .count("busy backups", usize::from(saves.any(|it| backup.hits(&it.call.node) && fresh(it.call))));
+    }
     for fault in evidence.faults().iter().filter(|fault| fault.kind.is_disaster()) {
         let after = |call: &Call, fault: &Fault| fault.hits(&call.node) && fault.lifted < call.start;
         if !notes.iter().any(|saved| after(saved.call, fault)) {

@@ -77,11 +77,16 @@ fn check_shared<'a>(
             verdict.accuse(Promise::NoLostSave, claim, &calls);
         }
     }
-    let no_excuse = unravelled.is_none() && !evidence.may_be_doubled(&saves[0].save.path);
-    for saved in saves.iter().filter(|saved| no_excuse && under_real_name(saved) > 0) {
+    let mut may_be_doubled = evidence.may_be_doubled(&saves[0].save.path);
+    for saved in saves.iter().filter(|saved| unravelled.is_none() && under_real_name(saved) > 0) {
         let (version, paths) = (saved.save.version, paths(saved));
         verdict.count("conflict copies", paths.iter().filter(|path| is_conflict_copy(path)).count());
-        if let Some(child) = children(saved).find(|child| child.call.acknowledged() && !child.came_apart()) {
+        let replaced = children(saved).find(|child| child.call.acknowledged() && !child.came_apart());
+        let surplus = under_real_name(saved) - usize::from(replaced.is_none());
+        if surplus == 1 && std::mem::take(&mut may_be_doubled) {
+            continue;
+        }
+        if let Some(child) = replaced {
             let claim = format!("{version:?} was replaced by someone who had it, yet remains at {paths:?}");
             verdict.accuse(Promise::NoNeedlessConflict, claim, &[child.call, saved.call]);
         } else if under_real_name(saved) > 1 {
