@@ -62,6 +62,7 @@ were saved once there was room, and another site read the mixture. No acknowledg
 | SIGTERM reached a node in the moment after `exec`, and was called an unclean stop | The node first has up to 5 s to install its handler |
 | Flipped bytes often fell in files of zeroes | Only bytes in use are chosen |
 | All nodes of a site had to show another site's version in the same instant | They may differ by the 0.3 s that `semantics.md` states. No run had failed for this. A save that has returned gets no such allowance. |
+| A power cut found the disk still open, and the lab gave up | It tries again for 20 s |
 | After `recover`, a survivor showed a new file empty, since it had the name and not the save | Allowed at that node alone, for a note whose save was lost, and never in the final tree |
 
 When three seeds failed with saves of 10 to 12 s on a full disk, I allowed such saves the minute that `content.md` states for
@@ -119,11 +120,13 @@ The aim is 50 consecutive new seeds. These runs are in addition to those above. 
 | 6012 | A restarting node aborted | A neighbour asked it for bytes before it had a tree | f57e6f5 |
 <!--bugs-->
 
-**Not fixed: a backup made while people save.** Changes that were drafts when a site's disks were copied are sealed a second time
-after the restore. The first such backup brought back deleted files and made needless copies, nine cases in all, and
-`docs/site.md` took that as a limit. The checker now backs up a site at rest, which avoids the case rather than allowing for it. A review
-asked for more trials. Of eight at 7d35a55 all converged, but five made needless copies, and in four **a document lost its name**: the
-backup had caught a save between its renames, and the first rename, made again, took the newest committed version to `plan.dwg~` or the like.
+**A backup made while people save.** Drafts that are on a site's disks when they are copied are sealed a second time after the
+restore. The first such backup brought back deleted files and made needless copies. We took that as a limit, and I moved the checker's
+backup to a quiet moment, which only avoided the case. A review asked for more trials. Six of eight failed, and in four **a document lost
+its name**: the first rename of a save, made again, took the newest committed version to `plan.dwg~` or the like. The restored site now
+[withdraws such changes](lost-saves.md), and the busy backup is a finale again. In ten more trials no name and no save was lost, but two
+left one needless copy, of a draft that had been saved over just after the backup. **That is not fixed.** `docs/site.md` states it, and
+the check allows that case and no other.
 
 ### Finales
 
@@ -132,7 +135,7 @@ the fleet has settled, and only new files that nobody changes are being saved wh
 come back. Everything from the two minutes before is still judged as strictly as ever. The price is that these events overlap with
 partitions only, and not with the other faults.
 
-The same place serves for two checks that random faults hardly ever reached. A long cut from the primary now comes in every sixth seed,
+The same place serves for two checks that random faults hardly ever reached. A long cut from the primary now comes in every seventh seed,
 and so does an influx of more than a site has room for. The check of the influx has failed only on an invented history.
 
 Finales draw on their own random numbers, so older seeds keep their faults.
