@@ -46,6 +46,8 @@ const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE
 pub(super) struct Adapter {
     pub fs: FileSystem,
     pub calls: Calls,
+    /// The kernel drops its pages under a write that bypasses them. Before Linux 6.6 a mapping would miss it.
+    pub bypass_is_coherent: bool,
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub ended: watch::Sender<bool>,
@@ -172,6 +174,7 @@ impl fuser::Filesystem for Adapter {
         let too_old =
             |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
         config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
+        self.bypass_is_coherent = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         config.set_max_background(MAX_BACKGROUND).expect("any limit but zero is taken");
         Ok(())
     }
@@ -355,6 +358,7 @@ impl fuser::Filesystem for Adapter {
     ) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let access = convert::access(flags, drop_set_id);
+        let coherent = self.bypass_is_coherent;
         let work = async move {
             match flags.0 & libc::O_EXCL {
                 0 => fs.create_or_open(caller, ino(parent), &name, mode.bits(), access).await,
@@ -363,7 +367,8 @@ impl fuser::Filesystem for Adapter {
         };
         let answer = move |result: Result<Opened>| match result {
             Ok(opened) => {
-                let (handle, flags) = (FileHandle(opened.handle.0), convert::open_flags(&opened, access));
+                let (handle, flags) =
+                    (FileHandle(opened.handle.0), convert::open_flags(&opened, access, coherent));
                 reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags)
             }
             Err(error) => reply.error(errno(error)),
@@ -373,12 +378,13 @@ impl fuser::Filesystem for Adapter {
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
+        let coherent = self.bypass_is_coherent;
         let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
         let cache = self.cache.clone();
         self.run(req, Query, work, reply, move |reply, opened| {
             cache.opened(ino(id));
-            reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access))
+            reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access, coherent))
         })
     }
 

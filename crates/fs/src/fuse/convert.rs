@@ -37,9 +37,10 @@ pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
     }
 }
 
-pub(super) fn open_flags(opened: &Opened, access: Access) -> FopenFlags {
+/// Unless `bypass_is_coherent`, only appends bypass the cache, since they must.
+pub(super) fn open_flags(opened: &Opened, access: Access, bypass_is_coherent: bool) -> FopenFlags {
     let mut flags = FopenFlags::empty();
-    flags.set(FopenFlags::FOPEN_DIRECT_IO, access.bypasses_cache());
+    flags.set(FopenFlags::FOPEN_DIRECT_IO, access.bypasses_cache() && (access.append || bypass_is_coherent));
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.unchanged && !(access.append && access.write));
     flags
 }

@@ -84,6 +84,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let adapter = Adapter {
         fs: fs.clone(),
         calls: Calls::new(site),
+        bypass_is_coherent: false,
         cache: cache.clone(),
         directories: Arc::default(),
         ended: ended_sender,
