@@ -42,4 +42,4 @@ shared machine with a load average above 100, so the times are upper bounds.
 | Opening after `kill -9` | 3.6 s |
 | Two lookups by name, at random | p50 99 µs, p99 270 µs (51 and 106 µs at one million files) |
 
-Thirty million was not run. Memory should stay near these figures, since indexes and filters below the top level go through the cache.
+That was one entry for each file. [Thirty million](thirty-million.md) were measured later, through a real node.
