@@ -57,6 +57,7 @@ go to 30 million; nothing was run at 610 million.
   is harmless on a chunk, but a list that is kept must keep its children. So the sweep goes level by level from the top, and whatever it
   keeps, rightly or not, marks its children. That also did away with the set of visited lists and with the queue of new pins. The price is
   one pass over the index for each level. Sorting marks on disk would be exact, but needs gigabytes just when the disk is full.
+- **Filling 30 million took 395 MB**, against 110 for 8 million: small files did not wait for an index that was busy compacting. Now 140.
 - **Indexing left the path of a save.** A thread does it every 4 MiB, 4,096 blobs or 30 s. That broke repair: a record that was damaged
   before it was indexed is skipped at the next start, and its file was then *missing*, which nothing asked another site for. A fleet test
   caught it. The hole was there before, for an index made again from damaged packs. A read that no node can answer now counts as damage.

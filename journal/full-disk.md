@@ -35,3 +35,8 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
   that began after it shows that compacting would not repay what the reserve lacks, and such a call cuts an older round short.
 - The old rule was "make room, then try once more". With only enough room made for one call, another could take it, so a call now
   tries until reclaiming has nothing more to give, and asks for twice as much each time.
+- A save hung for good (seed 5047) when one node was full and another had been wiped. It waited for the wiped node's old identity, whose
+  replacement was too full to vote. A replacement's refusal now counts for the node that it replaces.
+- The search for room aborted a node that was asked for it before it had a tree (seed 6012). That bug came with the fix for seed 1010.
+- Reading the code again found that a save held up between securing its bytes and naming them could be acknowledged with one copy: a
+  neighbour's pin ends with a restart, or after two minutes. A save that takes over a second now secures them again.
