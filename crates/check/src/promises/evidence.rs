@@ -122,8 +122,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether a backup that was later restored may leave a copy of this file, as `docs/site.md` allows:
-    /// it was being written just then, or its save was still a draft and the site changed it again,
-    /// either at once or after the restore.
+    /// it was being written just then, or its save was still a draft and the site changed it again.
     pub fn may_be_doubled(&self, path: &str) -> bool {
         let find = |kind| self.faults().iter().find(|fault| fault.kind == kind);
         let (Some(backup), Some(restore)) = (find(FaultKind::Backup), find(FaultKind::BusyBackup)) else {
@@ -134,9 +133,7 @@ impl<'a> Evidence<'a> {
                 && backup.hits(&call.node)
                 && file_key(call.op.path()) == file_key(path)
         });
-        let just_after =
-            |call: &Call| backup.lifted < call.end && call.start < backup.lifted + REPLACEMENT_WINDOW;
-        let changed_again = writes.clone().any(|call| just_after(call) || call.start > restore.in_force);
+        let changed_again = writes.clone().any(|call| call.start > restore.in_force);
         let grace = if changed_again { REPLACEMENT_WINDOW } else { 0 };
         writes.any(|call| call.start <= backup.in_force && backup.began <= call.end + grace)
     }

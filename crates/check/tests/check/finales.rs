@@ -80,18 +80,6 @@ fn a_busy_backup_doubles_only_a_file_that_was_open() {
 }
 
 #[test]
-fn a_busy_backup_doubles_a_draft_only_if_it_was_saved_again_at_once() {
-    only_if_guilty(NoNeedlessConflict, |story, guilty| {
-        story.save(0.1, "ship-1", OWN, 3, None, Create);
-        story.fault(Backup, &["ship-1", "ship-2", "ship-3"], 1.0, 1.1);
-        story.save(if guilty { 3.5 } else { 2.5 }, "ship-1", OWN, 4, Some(3), Truncate);
-        disaster(story, BusyBackup);
-        story.ends_with(OWN, 4);
-        story.ends_with("own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg", 3);
-    });
-}
-
-#[test]
 fn incoming_work_is_no_reason_to_refuse_a_save() {
     only_if_guilty(RoomForLocalSaves, |story, guilty| {
         story.fault(if guilty { Influx } else { FullDisk }, &["ship-1"], 4.0, 6.0);
