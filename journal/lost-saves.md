@@ -47,4 +47,5 @@ A temporary file that never reached the log has no counterpart, and remains, as 
 the entries return forgets the renames.
 
 With that, 8 of 10 trials passed, and no drawing lost its name. The other two kept one needless copy: the draft was saved over just after the
-backup, so its twin never reached the log. Withdrawing that one too would be safe only once the later save's bytes are known to survive. It is not done.
+backup, so its twin never reached the log. For a few minutes we had the checker allow that, which a review rightly called a loosening. Now such a twin
+is withdrawn too, but only once the later save's bytes have landed: until then it may be the newest save that survives.

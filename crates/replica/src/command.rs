@@ -218,6 +218,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Land(versions) => {
             tree.read_ahead_of_landing(versions);
             writer.land(tree, versions);
+            writer.withdraw_outdone(tree);
         }
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();

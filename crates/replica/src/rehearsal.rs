@@ -130,6 +130,7 @@ fn attempt(
             let here = arrived.already_here(&tree.view());
             writer.land(tree, &here);
         }
+        writer.withdraw_outdone(tree);
     }
     Ok(Ok(writer.finish(tree)))
 }

@@ -105,6 +105,12 @@ impl Writer {
         ops.iter().filter_map(Op::made).for_each(|version| tree.land_again(version));
     }
 
+    /// See [`Tree::withdraw_outdone`].
+    pub fn withdraw_outdone(&mut self, tree: &mut Tree) {
+        let deletes = tree.withdraw_outdone();
+        self.write_all(tree, &deletes);
+    }
+
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
     pub fn land(&mut self, tree: &mut Tree, versions: &[Seen]) {
         let unstored =

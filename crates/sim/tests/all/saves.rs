@@ -319,3 +319,21 @@ fn a_new_file_that_was_a_draft_on_a_backup_does_not_return_after_it_is_deleted()
         .settle()
         .ends_with(&[], &[]);
 }
+
+#[test]
+fn a_draft_on_a_backup_that_was_saved_over_at_once_leaves_no_copy() {
+    for (first, second) in
+        Program::ALL.into_iter().flat_map(|first| Program::ALL.map(|second| (first, second)))
+    {
+        let story = Story::after(&[write("f.dwg", "old")])
+            .begin(SKARV, &first.save("f.dwg", "first"))
+            .step(Step::Backup(SKARV))
+            .at(SKARV, &second.save("f.dwg", "second"))
+            .settle()
+            .step(Step::Restore(SKARV))
+            .settle();
+        let shown = story.0.shown(BERGEN).listing();
+        let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();
+        assert_eq!(drawings, ["f.dwg=second"], "{first:?}, then {second:?}: {shown:?}");
+    }
+}

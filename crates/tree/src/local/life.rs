@@ -4,12 +4,24 @@
 //! forgotten. It cannot tell, so it seals them itself, under new ids. If entries of that future then
 //! come back from other sites, it withdraws whatever they show to have been sealed twice.
 
-use hawser_model::{Action, Body, Content, ObjectId, Op, Origin, Place, Seen};
+use hawser_model::{Action, Body, ObjectId, Op, Origin, Place, Seen};
+use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use crate::record::Record;
-use crate::storage::{Key, Table, load};
-use crate::{Tree, View};
+use crate::storage::{Key, Table, decode_row, load};
+use crate::{Branch, NoteKind, Tree, View};
+
+/// What a draft had done to one version, at the last cold start.
+#[derive(Default, Serialize, Deserialize)]
+struct Interrupted {
+    /// The place that it had left, and where it was instead.
+    renamed: Option<(Place, Place)>,
+    /// The version saved on top of it.
+    saved: Option<Seen>,
+    /// If it is itself a draft's version, its body then. A draft can be saved over, and keep its id.
+    body: Option<Body>,
+}
 
 impl View<'_> {
     /// What a caller means by `basis`, which it may have been told while the draft had other ids.
@@ -22,6 +34,14 @@ impl View<'_> {
             basis = new;
         }
         basis
+    }
+
+    /// The branch of a version that nobody has saved over, moved or deleted.
+    fn untouched(&self, seen: Seen) -> Option<Branch> {
+        let is_it = |branch: &&Branch| {
+            branch.head.id == seen.version && branch.arrival.lamport <= branch.head.lamport
+        };
+        self.record(seen.object).living().find(is_it).cloned()
     }
 }
 
@@ -64,17 +84,24 @@ impl Tree<'_> {
         }
     }
 
-    /// Remembers the renames that are still drafts. They keep their time: a program on a node that
+    /// Remembers what the drafts have done to logged versions. They keep their time: a program on a node that
     /// outlived the others may yet finish its save.
     pub fn start_cold(&mut self) {
         let earlier: Vec<_> = self.rows().scan(Table::Interrupted, &[], &[]).map(|(key, _)| key).collect();
         earlier.into_iter().for_each(|key| self.txn.delete(Table::Interrupted, key));
         for object in self.view().all_drafts().into_iter().flat_map(|(_, draft)| draft.objects) {
             let slots = self.view().record(object).sketch.into_iter().flat_map(|sketch| sketch.slots);
-            for slot in slots.filter(|slot| !slot.vacancies.is_empty()) {
-                if let (Some(before), Some(now)) = (slot.shown_before(), &slot.now) {
-                    self.txn.put(Table::Interrupted, key_of(before.seen), &(&before.place, &now.place));
-                }
+            for slot in slots {
+                let Some(now) = &slot.now else { continue };
+                let drafted = Interrupted { body: Some(now.body.clone()), ..Interrupted::default() };
+                self.txn.put(Table::Interrupted, key_of(now.seen), &drafted);
+                let Some(before) = slot.shown_before() else { continue };
+                let interrupted = Interrupted {
+                    renamed: (!slot.vacancies.is_empty()).then(|| (before.place.clone(), now.place.clone())),
+                    saved: (now.seen != before.seen).then_some(now.seen),
+                    body: None,
+                };
+                self.txn.put(Table::Interrupted, key_of(before.seen), &interrupted);
             }
         }
     }
@@ -82,26 +109,47 @@ impl Tree<'_> {
     /// The operations that take back what was sealed twice, now that `returned`, which this site made in a
     /// life that it had forgotten, is shown.
     pub fn withdraw(&mut self, returned: &Op, journal: &mut dyn Journal) -> Vec<Op> {
-        let mut ops =
-            Vec::from_iter(returned.made().and_then(|version| self.withdraw_twin(version, journal)));
         let key = key_of(returned.seen);
-        let Some((to, from)) = load::<(Place, Place)>(self.rows(), Table::Interrupted, &key) else {
-            return ops;
-        };
-        match returned.action {
+        let mut interrupted: Interrupted = load(self.rows(), Table::Interrupted, &key).unwrap_or_default();
+        let mut ops = Vec::new();
+        if let Some(version) = returned.made() {
+            // If the draft was saved over before it was sealed, the version has an id that is new here.
+            let twin = load(self.rows(), Table::Reissued, key_of(version)).or(interrupted.saved.take());
+            ops.extend(twin.and_then(|twin| self.withdraw_twin(version, twin, journal)));
+        }
+        match (&returned.action, interrupted.renamed.take()) {
             // The rename was only the first step of a save, and has taken the drawing to its backup's name.
-            Action::Write { .. } => {
+            (Action::Write { .. }, Some((to, from))) => {
                 self.seal_object(returned.seen.object, journal);
                 let record = self.view().record(returned.seen.object);
                 ops.extend(record.living().filter(|branch| branch.place == from).map(|branch| Op {
                     seen: Seen { version: branch.head.id, ..returned.seen },
                     action: Action::Move { from: from.clone(), to: to.clone(), pin: false },
                 }));
+                self.txn.delete(Table::Interrupted, key);
             }
-            Action::Move { .. } => {}
-            _ => return ops,
+            (Action::Move { .. }, Some(_)) => self.txn.put(Table::Interrupted, key, &interrupted),
+            _ => {}
         }
-        self.txn.delete(Table::Interrupted, key);
+        ops
+    }
+
+    /// Removes the twins whose successors have landed. Until then a twin may be the newest save that
+    /// has survived, and if its successor turns out to be lost, it stays.
+    pub fn withdraw_outdone(&mut self) -> Vec<Op> {
+        let rows = self.rows().scan(Table::Outdone, &[], &[]);
+        let waiting: Vec<(Seen, Seen)> = rows.map(|(_, row)| decode_row(Table::Outdone, &row)).collect();
+        let mut ops = Vec::new();
+        for (twin, successor) in waiting {
+            let view = self.view();
+            if view.is_readable(successor) {
+                let branches = view.object(successor.object).into_iter().flat_map(|object| object.branches);
+                let is_lost =
+                    branches.flat_map(|branch| branch.notes).any(|note| note.kind == NoteKind::Lost);
+                ops.extend(view.untouched(twin).filter(|_| !is_lost).map(|branch| delete(twin, branch)));
+                self.txn.delete(Table::Outdone, key_of(twin));
+            }
+        }
         ops
     }
 
@@ -110,12 +158,12 @@ impl Tree<'_> {
     }
 
     /// Removes this life's copy of a version that has come back, unless it holds anything of its own.
-    fn withdraw_twin(&mut self, returned: Seen, journal: &mut dyn Journal) -> Option<Op> {
-        let twin = self.view().reissued(load(self.rows(), Table::Reissued, key_of(returned))?);
+    fn withdraw_twin(&mut self, returned: Seen, twin: Seen, journal: &mut dyn Journal) -> Option<Op> {
+        let drafted = load(self.rows(), Table::Interrupted, key_of(twin)).and_then(|it: Interrupted| it.body);
+        let twin = self.view().reissued(twin);
         self.seal_object(twin.object, journal);
         let view = self.view();
         let body = view.find(&view.object(returned.object)?, returned)?.version.body;
-        let record = view.record(twin.object);
         // After a second loss the copy may itself have come back, withdrawn, and the bytes are with a third.
         let next = |seen: &Seen| load(self.rows(), Table::Reissued, key_of(*seen));
         let has_bytes = |copy: Seen| {
@@ -124,17 +172,21 @@ impl Tree<'_> {
         if std::iter::successors(next(&twin), next).any(has_bytes) {
             self.land(returned);
         }
-        let branch = record.living().find(|branch| branch.head.id == twin.version)?;
-        if branch.arrival.lamport > branch.head.lamport {
-            return None;
-        } else if branch.head.body == body {
-            // The one can show in the other's place at once.
-            self.land(returned);
-        } else if branch.head.body != Body::File(Content::EMPTY) {
+        let branch = self.view().untouched(twin)?;
+        if branch.head.body != body {
+            if drafted == Some(branch.head.body) {
+                self.txn.put(Table::Outdone, key_of(twin), &(twin, returned));
+            }
             return None;
         }
-        Some(Op { seen: twin, action: Action::Delete { from: branch.place.clone() } })
+        // The one can show in the other's place at once.
+        self.land(returned);
+        Some(delete(twin, branch))
     }
+}
+
+fn delete(seen: Seen, branch: Branch) -> Op {
+    Op { seen, action: Action::Delete { from: branch.place } }
 }
 
 fn key_of(seen: Seen) -> Key {

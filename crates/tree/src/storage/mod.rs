@@ -82,13 +82,15 @@ pub enum Table {
     Folds = 27,
     /// Like `Versions`, as a long replay will leave them.
     Rehearsed = 28,
-    /// (Object, version) → the places before and after a rename that was still a draft at the last cold start.
+    /// (Object, version) → what a draft had done to it at the last cold start.
     Interrupted = 29,
+    /// (Object, version) that a restored site sealed again → its successor, whose bytes have yet to land.
+    Outdone = 30,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 30] = {
+    pub const ALL: [Self; 31] = {
         use Table::*;
         [
             Meta,
@@ -121,6 +123,7 @@ impl Table {
             Folds,
             Rehearsed,
             Interrupted,
+            Outdone,
         ]
     };
 }
