@@ -83,4 +83,5 @@ to 0.9 MB in 45.
 The first run of six together took some 800 s on an overloaded machine. Shore sent half of what it should have.
 It took six vessels that were all waiting as a sign that its own link was the bottleneck, and referred each to the first, over that one's 2 Mbit/s.
 Now a site ashore refers small files only to other sites ashore. And a vessel leaves another's files until the primary has them, as long as it
-has the primary's own to fetch, so that each vessel sends its work once.
+has the primary's own to fetch, so that each vessel sends its work once. On seven quiet cores, that took 374 s, or 1.23 floors.
+The two runs differ in their load too, so not all of the gain is ours.
