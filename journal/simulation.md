@@ -84,6 +84,23 @@ under its own name, and left it. So the rules stand, and the case has a named te
 bytes that were in two versions. `check/superseded.rs` now follows versions as well. All that showed as a file when it was
 overwritten must be gone at the end, whatever its bytes.
 
+## Runs while replay was rebuilt
+
+Half of the seeds now rehearse their replays in slices, and handles say what they last showed. Those changes, and others, gave the
+seeds new histories. None of the failures was in replay itself. Each that is fixed has a history under `crates/sim/tests/histories/`.
+
+| Seeds | Failed | Cause |
+|---|---|---|
+| 49,000 | 2 | Both the POSIX check's. The run ended when we paused it, and every seed under way passed its time limit |
+| 19,600 | 4 | **A save through an old handle overwrote an unseen save from its own site**; a site's own file came back to a name that a draft had vacated; two were the checkers' |
+| 45,000 | 3 | Putting a dropped file back changed its inode number; two were the checkers', about merging directories |
+| 0 to about 22,000 | 2 | A site that had lost its disks hid a save of its own until it was fetched again, in two ways |
+| 21,000 to about 69,000, just before dcf59bb | **2, both open** | See below |
+
+**100,000 seeds have not passed on the final code.** In seed 68868, a close of a conflict copy is sealed before the file's release,
+so other sites could see a state that is not its last. We have not found out why. In seed 62648, a save to a merged file that has been
+unlinked is refused, as it should be; the POSIX check seems not to know the file's second inode number. Those two have no history yet.
+
 ## Bugs in the tree and the replica
 
 Each has a history under `crates/sim/tests/histories/`, or a named test.
@@ -116,50 +133,62 @@ leaves out conflict names. Equal trees need equal digests only when the logs are
 
 ## Breaking each rule on purpose
 
-`scripts/break-rules`, on 3,000 seeds, at e57b4c5. All 38 breaks were caught. Seeds run in parallel, so the one named is the first
+`scripts/break-rules`, on 3,000 seeds, just before dcf59bb. All 49 breaks were caught. Two need a timing that those seeds lack, and an
+earlier trial missed them, so they have histories written by hand. Seeds run in parallel, so the one named is the first
 to finish failing. The reference nearly always objects before the end of a history, so this trial says little about the
-checks that run only then.
+checks that run only then, `check/superseded.rs` among them.
 
 | Broken on purpose | Caught by |
 |---|---|
-| find a file by its id alone | Reference, seed 6 |
-| a write never forks | Reference, seed 17 |
-| a write does not revive | Reference, seed 10 |
-| a revived file keeps its old rank | Reference, seed 16 |
-| deleted parents are not revived | NoPanic, seed 10 |
-| the later of two moves wins | Reference, seed 0 |
-| the same move twice is a conflict | Records, seed 10 |
-| a move to the same place resets arrival order | Reference, seed 73 |
-| no cycle check | Reference, seed 281 |
-| the cycle check stops at a deleted directory | Reference, seed 532 |
+| find a file by its id alone | Bytes, seed 0 |
+| a write never forks | NoPanic, seed 4 |
+| a write does not revive | Reference, seed 14 |
+| a revived file keeps its old rank | Reference, seed 90 |
+| deleted parents are not revived | NoPanic, seed 20 |
+| the later of two moves wins | Reference, seed 16 |
+| the same move twice is a conflict | Records, seed 13 |
+| a move to the same place resets arrival order | Reference, seed 28 |
+| no cycle check | NoPanic, seed 63 |
+| the cycle check stops at a deleted directory | it stops with status -6 |
 | a move does not revive | Reference, seed 0 |
-| a delete removes a moved thing | Reference, seed 23 |
-| a delete removes an edit that it had not seen | Reference, seed 10 |
+| a delete removes a moved thing | Records, seed 20 |
+| a delete removes an edit that it had not seen | Reference, seed 14 |
 | a delete that meets an edit dismisses nothing | Reference, seed 0 |
-| the same delete twice is a conflict | Records, seed 38 |
-| attributes are not replicated | Posix, seed 3 |
-| no conflict records | Records, seed 3 |
-| directories do not merge | Reference, seed 2 |
-| equal files do not merge | Reference, seed 48 |
-| things merge whoever may read them | Reference, seed 182 |
-| a file can keep a name from a directory | Reference, seed 3 |
-| a conflict name does not give way | ValidTree, seed 101 |
-| no pinning | Posix, seed 51 |
-| a directory that is worked in stays deleted | Posix, seed 20 |
+| the same delete twice is a conflict | Records, seed 250 |
+| attributes are not replicated | Posix, seed 13 |
+| no conflict records | Records, seed 0 |
+| directories do not merge | Reference, seed 15 |
+| equal files do not merge | Reference, seed 0 |
+| things merge whoever may read them | Records, seed 16 |
+| a file can keep a name from a directory | Reference, seed 16 |
+| a claim does not hold a name | Reference, seed 91 |
+| a conflict name does not give way | ValidTree, seed 45 |
+| no pinning | Posix, seed 16 |
+| a directory that is worked in stays deleted | Posix, seed 42 |
 | a version is shown before its bytes arrive | Bytes, seed 2 |
-| a superseded version stays shown | Reference, seed 3 |
-| a name does not wait for its fork | LateBytes, seed 21 |
-| a close is published before the release | NoHalfWritten, seed 20 |
-| a stale editor overwrites | Posix, seed 56 |
+| a superseded version stays shown | Reference, seed 1 |
+| a name does not wait for its fork | LateBytes, seed 28 |
+| a close is published before the release | NoHalfWritten, seed 14 |
+| a stale editor overwrites | Posix, seed 144 |
 | a refilled name is a new file | SameFile, seed 0 |
-| tentative entries stay in order of arrival | Reference, seed 6 |
-| a commit out of order redoes nothing | Reference, seed 7 |
-| directory moves are redone one by one | Reference, seed 281 |
-| committed before the bytes are ashore | NeverEarly, seed 6 |
-| committed before its ancestors are | NeverEarly, seed 4 |
-| a restored site keeps its origin | OneOrder, seed 20 |
+| another site's file may take a vacated name | SameFile, seed 140 |
+| a file goes although a draft hides its bytes | OwnSaves, seed 1226 |
+| a save is abandoned before all sites have spoken | NoLostSave, an-absent-site-has-the-bytes-that-their-author-lost |
+| tentative entries stay in order of arrival | Reference, seed 45 |
+| a commit out of order redoes nothing | Records, seed 63 |
+| directory moves are redone one by one | Reference, seed 639 |
+| operations of several origins commit in order | Records, seed 63 |
+| a rehearsal keeps progress that a local entry can precede | Reference, local-entry-sorts-before-a-batch-that-is-rehearsed |
+| a rehearsal forgets directories that came out otherwise | Reference, seed 1945 |
+| rehearsed versions are not kept | NoPanic, seed 471 |
+| every save commutes with a queue | Reference, seed 29 |
+| any save can be applied on top | Reference, seed 673 |
+| any save can overtake | Reference, seed 233 |
+| committed before the bytes are ashore | NeverEarly, seed 17 |
+| committed before its ancestors are | NeverEarly, seed 8 |
+| a restored site keeps its origin | OneOrder, seed 13 |
 | the digest leaves out attributes | Digest, seed 13 |
-| a deleted file's bytes are not kept | OwnSaves, seed 27 |
+| a deleted file's bytes are not kept | OwnSaves, seed 164 |
 
 ## Fuzzing
 
