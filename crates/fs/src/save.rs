@@ -149,7 +149,7 @@ impl FileSystem {
                 return stage.build(base);
             }
             let stage = stage.clone();
-            tokio::task::spawn_blocking(move || stage.build(base)).await.expect("saving does not panic")
+            hawser_site::blocking(move || stage.build(base)).await
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {

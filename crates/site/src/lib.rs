@@ -35,7 +35,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, RoomSearch};
+pub use bytes::{BytesError, Cargo, RoomSearch, blocking};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};

@@ -81,7 +81,7 @@ impl Face {
         let shown = (
             self.seen.object,
             self.line,
-            &self.place,
+            (&self.place, &self.pinned_from),
             (&self.arrival, self.claim, self.label()),
             &self.body,
             self.mtime,

@@ -1,6 +1,6 @@
 //! What the checkers are told about one call.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use hawser_model::{Body, Content, Seen, SiteId, Time};
 use hawser_tree::{At, Call, CallError, Ino, RenameMode};
@@ -12,6 +12,8 @@ use crate::shown::{Node, Tree};
 pub struct Past {
     /// The inodes that they unlinked or renamed over.
     pub(super) unlinked: HashSet<Ino>,
+    /// The number of each version when it last showed as a file of its own.
+    numbers: HashMap<Seen, Ino>,
     /// Files that may have gone before they left their draft: with their node, or under a stale editor's save.
     pub(super) abandoned: HashSet<Ino>,
     /// The files that they took from a name, as they were then.
@@ -24,6 +26,8 @@ impl Past {
     /// Notes what the site shows.
     pub fn show(&mut self, tree: &Tree) {
         self.read.extend(tree.nodes().map(|node| (node.item.seen, node.item.body.clone())));
+        let alone = tree.nodes().filter(|node| node.members.len() == 1);
+        self.numbers.extend(alone.map(|node| (node.item.seen, node.item.ino)));
     }
 
     /// Notes what the death of a node took with it.
@@ -50,6 +54,10 @@ impl Past {
         };
         self.left.extend(source.cloned());
         self.unlinked.extend(target.map(|node| node.item.ino));
+        // Files that had merged go together.
+        let members = target.into_iter().flat_map(|node| &node.members);
+        let numbers = members.filter_map(|member| self.numbers.get(member));
+        self.unlinked.extend(numbers.filter(|ino| before.node(**ino).is_none()));
     }
 }
 

@@ -38,6 +38,16 @@ impl Holds {
         }
     }
 
+    /// A node goes on holding a file under the number of another, with which it has merged.
+    pub fn renumber(&mut self, node: NodeId, old: Ino, new: Ino) {
+        let Some((nodes, state)) = self.open.get_mut(&old) else { return };
+        let (held, state) = (nodes.remove(&node), state.clone());
+        self.open.retain(|_, (nodes, _)| !nodes.is_empty());
+        if held {
+            self.open.entry(new).or_insert((BTreeSet::new(), state)).0.insert(node);
+        }
+    }
+
     /// The calls that would end every hold.
     pub fn releases(&self) -> impl Iterator<Item = Call> {
         self.open

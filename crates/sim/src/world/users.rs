@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
 use hawser_replica::{Command, Reply};
-use hawser_tree::{Call, Item, LastShown, RenameMode, Save};
+use hawser_tree::{Call, Ino, Item, LastShown, RenameMode, Save};
 
 use super::World;
 use crate::check::Checked;
@@ -105,7 +105,11 @@ impl World {
     fn save(&mut self, site: SiteIndex, user: User, content: Content, held_by: Option<NodeId>) -> Checked {
         let Some((mut opened, path)) = self.process(site, user).open.clone() else { return Ok(()) };
         // A file that has merged with an equal one is shown under that one's number.
-        opened.ino = self.view(site).stat(opened.ino).map_or(opened.ino, |item| item.ino);
+        let merged = self.view(site).stat(opened.ino).map_or(opened.ino, |item| item.ino);
+        if !self.is_open_for_another(site, user, opened.ino) {
+            self.sites[site].disk.holds.renumber(node_of(user), opened.ino, merged);
+        }
+        opened.ino = merged;
         let loaded = self.process(site, user).loaded.get(&path).copied();
         let shown = self.sites[site].shown.node(opened.ino);
         let save = Save {
@@ -133,12 +137,17 @@ impl World {
 
     pub(super) fn release(&mut self, site: SiteIndex, user: User) -> Checked {
         let Some((item, _)) = self.process(site, user).open.take() else { return Ok(()) };
-        let node = node_of(user);
-        let mut neighbours = self.sites[site].processes.iter().filter(|(other, _)| node_of(**other) == node);
-        if !neighbours.any(|(_, process)| process.open.as_ref().is_some_and(|open| open.0.ino == item.ino)) {
-            self.call(site, user, Call::Release { ino: item.ino, node })?;
+        if !self.is_open_for_another(site, user, item.ino) {
+            self.call(site, user, Call::Release { ino: item.ino, node: node_of(user) })?;
         }
         Ok(())
+    }
+
+    /// Whether another user of the same node has a file open.
+    fn is_open_for_another(&self, site: SiteIndex, user: User, ino: Ino) -> bool {
+        let is_neighbour = |other: User| other != user && node_of(other) == node_of(user);
+        let mut neighbours = self.sites[site].processes.iter().filter(|(other, _)| is_neighbour(**other));
+        neighbours.any(|(_, process)| process.open.as_ref().is_some_and(|open| open.0.ino == ino))
     }
 
     fn call(&mut self, site: SiteIndex, uid: User, call: Call) -> Checked<Option<Item>> {

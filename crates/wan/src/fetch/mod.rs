@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{ObjectId, SiteId, codec};
 use hawser_net::{Lane, LinkClosed};
-use hawser_site::{Change, Changes, Site};
+use hawser_site::{Change, Changes, Site, blocking};
 use hawser_tree::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -153,14 +153,5 @@ impl Shared {
 
     fn now(&self) -> Duration {
         self.began.elapsed()
-    }
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and will drop this task next.
-        Err(_) => std::future::pending().await,
     }
 }
