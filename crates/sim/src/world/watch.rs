@@ -70,7 +70,13 @@ impl World {
                 |now: &DraftInfo| now.timed == draft.timed && now.objects.len() >= draft.objects.len();
             left.iter().any(|now| now.id == draft.id && now.masking && whole(now))
         };
-        let unmasked = (log_grew || left.len() < drafts.len())
+        // One whose calls cancel out is sealed with no entry, and goes on with only the files that are held.
+        let shrank = |draft: &DraftInfo| {
+            left.iter().any(|now| now.id == draft.id && now.objects.len() < draft.objects.len())
+        };
+        let unmasked = (log_grew
+            || left.len() < drafts.len()
+            || drafts.iter().any(|draft| draft.masking && shrank(draft)))
             && (drafts.iter().any(|draft| draft.masking && !goes_on(draft))
                 || !forks.is_empty() && forks != held_back(&self.view(index)));
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
