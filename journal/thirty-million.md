@@ -25,6 +25,7 @@ Files a second, from a tar stream, on one node:
 | At first | 14,600 | 600,000 files |
 | Three stages side by side; each file indexed once; a lone node does not look for missing bytes | 28,200 | 1.5 million |
 | With mimalloc, and a larger share of the processors | 48,600 and 39,000 | 30 million, two runs |
+| With large commits written behind, and [hot rows](#reads) | 52,300 | 30 million |
 
 - A third of the time went to checking that the node held the bytes of what had just changed, though a node that is alone could fetch none.
 - A file was stored as incoming, and then again as landed, which left a tombstone. It now lands before its entry is made.
@@ -34,7 +35,7 @@ Files a second, from a tar stream, on one node:
 
 Executing is about 12 µs a file on one thread, so this design ends near 80,000 a second. A real import is bound by its bytes long before that.
 
-With compaction, the node writes each byte of rows about 8 times at 8 million files, and 15 times by 25 million. Tables of 16 MiB instead of 64 wrote
+With compaction, the node writes each byte of rows about 8 times at 8 million files, and 9 times at 30 million. Tables of 16 MiB instead of 64 wrote
 1,554 bytes a file instead of 1,869, at the same speed (35,400 and 34,600 a second). That was too little to pay a further level on every
 read for. A keyspace for each table would turn most of it into moves, but a damaged journal could then leave tables at different commits. Not tried.
 
@@ -62,5 +63,9 @@ estimated 200 MB that every start would have to read. Not tried.
 - **One rename at a time.** Shore's million operations ran at 1,300 a second, whether on 7 cores or 32. Sixty of 160 clients were waiting in
   the kernel, which admits one rename between directories to a mount at a time. Each holds that lock for a round of the site log.
 - **`hawser status` does not depend on the tree.** Of its 15 ms, most is starting the program.
+- **A restart just after the catch-up took 7.5 to 8.2 s,** at both nodes in both runs, against at most 3.4 s before it. Five seconds of that come after the
+  node leads. A scan over the tombstones of a million queue rows is a guess; it turned up too late to be tested.
+- **The machine ran out of memory** 90 s into the first run at 20 Mbit/s, and the kernel killed the benchmark, which keeps 5 GB of expected bytes.
+  Until then that run had used about half of the link, with the processors and the disk overloaded by other work.
 - **We lost the first tree.** The program was rebuilt while the import ran, a row had changed shape meanwhile, and the restart that the
   benchmark makes panicked. A row that changes shape needs a new version, which a node would refuse cleanly; before a first release we have not been giving one.

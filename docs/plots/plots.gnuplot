@@ -7,7 +7,7 @@ style = "set datafile separator tab; set border 3 lc rgb '#606060'; set tics nom
 
 eval terminal(380); eval style
 set output file("catch-up")
-set title "Catch-up on 600 ms and 1% loss, in multiples of the floor"
+set title "Catch-up in floors: standard size at 2 Mbit/s, unless stated"
 set xrange [0:8]; set yrange [*:*] reverse; set offsets 0, 0, 0.2, 0.2; set ytics scale 0; set title offset 0, 0.5
 set arrow from 1.25, graph 0 to 1.25, graph 1 nohead dt 2 lc rgb accent front
 set label "target, 1.25" at 1.25, graph 1 center offset 0, 0.5 tc rgb accent
