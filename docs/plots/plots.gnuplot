@@ -13,7 +13,7 @@ set arrow from 1.25, graph 0 to 1.25, graph 1 nohead dt 2 lc rgb accent front
 set label "target, 1.25" at 1.25, graph 1 center offset 0, 0.5 tc rgb accent
 plot "catch-up.tsv" using (0):0:(0):3:($0-0.33):($0+0.33):(strcol(1)[1:6] eq "Hawser" ? ours : theirs):ytic(1) \
         with boxxyerror lc rgb variable, \
-    "" using 3:0:(sprintf("%.2f  (%d s)", $3, $2)) with labels left offset 1.2, 0
+    "" using 3:0:(sprintf("%s  (%d s)", strcol(3), $2)) with labels left offset 1.2, 0
 
 reset; eval terminal(380); eval style
 set output file("edits")
