@@ -161,15 +161,16 @@ impl Tree<'_> {
     fn withdraw_twin(&mut self, returned: Seen, twin: Seen, journal: &mut dyn Journal) -> Option<Op> {
         let drafted = load(self.rows(), Table::Interrupted, key_of(twin)).and_then(|it: Interrupted| it.body);
         let twin = self.view().reissued(twin);
-        self.seal_object(twin.object, journal);
-        let view = self.view();
-        let body = view.find(&view.object(returned.object)?, returned)?.version.body;
         // After a second loss the copy may itself have come back, withdrawn, and the bytes are with a third.
         let next = |seen: &Seen| load(self.rows(), Table::Reissued, key_of(*seen));
-        let has_bytes = |copy: Seen| {
+        let copies: Vec<Seen> = std::iter::successors(Some(twin), next).collect();
+        copies.iter().for_each(|copy| self.seal_object(copy.object, journal));
+        let view = self.view();
+        let body = view.find(&view.object(returned.object)?, returned)?.version.body;
+        let has_bytes = |copy: &Seen| {
             view.record(copy.object).landed_versions().any(|(here, _)| here.version.body == body)
         };
-        if std::iter::successors(next(&twin), next).any(has_bytes) {
+        if copies[1..].iter().any(has_bytes) {
             self.land(returned);
         }
         let branch = self.view().untouched(twin)?;
