@@ -51,6 +51,11 @@ fn reads<'a>(
 }
 
 fn check_sharing(evidence: &Evidence, cut: &Fault, from: &str, to: &str, verdict: &mut Verdict) {
+    // A hoarder's cut can outlast the other clients, and a site where nobody looks reads nothing.
+    let late = cut.in_force + LONG_ENOUGH..cut.lifted;
+    if !evidence.calls.iter().any(|call| call.site() == to && late.contains(&call.start)) {
+        return;
+    }
     verdict.count("pairs of sites without the primary", 1);
     if !reads(evidence, cut, to).any(|(_, save)| save.site() == from && save.start > cut.in_force) {
         let claim = format!("from {} on, {to} read nothing new from {from}", verdict.time(cut.in_force));

@@ -163,3 +163,12 @@ fn two_vessels_share_their_saves_in_port() {
         story.read(30.0, "tug-1", OWN, whole(if guilty { 1 } else { 2 }));
     });
 }
+
+#[test]
+fn sharing_is_judged_only_if_somebody_was_still_looking() {
+    only_if_guilty(SharingWithoutPrimary, |story, guilty| {
+        story.fault(FaultKind::Partition, &["ship", "tug"], 3.0, 40.0);
+        story.save_own_twice(Truncate);
+        story.read(if guilty { 30.0 } else { 6.0 }, "tug-1", OWN, whole(1));
+    });
+}
