@@ -62,6 +62,7 @@ were saved once there was room, and another site read the mixture. No acknowledg
 | SIGTERM reached a node in the moment after `exec`, and was called an unclean stop | The node first has up to 5 s to install its handler |
 | Flipped bytes often fell in files of zeroes | Only bytes in use are chosen |
 | All nodes of a site had to show another site's version in the same instant | They may differ by the 0.3 s that `semantics.md` states. No run had failed for this. A save that has returned gets no such allowance. |
+| In seed 8044 a cut began 4 s before the clients ended, and sites were accused of sharing nothing | Sharing is judged only if the site is still making calls 25 s into the cut. The seed counts as failed. |
 | A power cut found the disk still open, and the lab gave up | It tries again for 20 s |
 | After `recover`, a survivor showed a new file empty, since it had the name and not the save | Allowed at that node alone, for a note whose save was lost, and never in the final tree |
 
@@ -95,7 +96,8 @@ Some checks are thinly exercised. Two sites were left in peace without the prima
 
 ## The campaigns
 
-The aim is 50 consecutive new seeds. These runs are in addition to those above. The machine was shared throughout, at load averages of
+**Fifty consecutive new seeds have not passed.** The longest run of passes was 28, at 4475b15. Of that build's 50 seeds, none gave a
+wrong answer or lost a save; one of the 12 on the next build did give wrong answers. These runs are in addition to those above. The machine was shared throughout, at load averages of
 100 to 400 on 32 cores.
 
 | Build | Seeds | Passed | Saves | Faults | Why the others failed |
@@ -103,7 +105,28 @@ The aim is 50 consecutive new seeds. These runs are in addition to those above. 
 | 0a6a551, from seed 1001 | 10 | 8 | 34,672 | 290 | 1008: all four sites stalled at once. 1010: slow reclaiming. |
 | f48127a, from 2001 | 20 | 18 | 127,112 | 743 | 2009: the mixture above. 2011: `Recovered/`. |
 | 3519577, from 3001 | 8 | 7 | 67,253 | 320 | 3001: a save under a backup's name |
-<!--rows-->
+| 0b4c21f, from 4001 | 8 | 7 | 40,116 | 265 | My shell sent a paused node SIGHUP |
+| 0b4c21f, first finales, 25 s each | 12 | 6 | 22,744 | 133 | Every site that lost saves |
+| d475e33, from 5001, without the finales that lose saves | 50 | 41 | 229,557 | 1,931 | 5002, 5005, 5013, 5047; five broke the 10 s limit in the same 14 s |
+| 1b69a81, those finales, 20 s each | 8 | 8 | 8,827 | 67 | |
+| f91d709: 1010, 2011, 3001 and 5002 again, and three new | 7 | 7 | 40,079 | 291 | |
+| Eight builds during the work on speed, from 6007 | 44 | 41 | 218,562 | 1,727 | 6012; a save of 10.4 s while all sites were slow; a fault of the lab |
+| 7d35a55 and 01d1af8, busy backups, 15 s each | 18 | 10 | 16,568 | 73 | See below |
+| **4475b15, from 8001** | **50** | **46** | 238,217 | 1,579 | 8029; saves of 10.0 and 13.1 s at a load of 400; 8044, where the checker was wrong |
+| a54f36d, from 8051, beside a build and the simulator | 8 | 2 | 22,695 | 191 | Saves of 10 to 14 s, mostly in several fleets at once |
+| a54f36d, from 8059, four at a time | 4 | 3 | 23,340 | 127 | 8059 |
+| **All** | **247** | **204** | **1,089,742** | **7,737** | |
+
+With the earlier table that is 325 seeds, 1,412,505 saves and 10,066 faults. I put the slow saves down to the machine because unrelated
+sites and fleets were slow together. That is likely and not proven, so they count as failures.
+
+### Open
+
+| Seed | What was seen |
+|---|---|
+| 8059 | **Needless copies.** A version that oslo's editor had itself replaced 3 s later remains, as a conflict copy of a conflict copy, and one of bergen's versions is there twice. bergen was cut off with full disks from 19 to 57 s, and oslo from 64 to 125 s. Nothing was lost. |
+| 8059 | **An append was refused with `EIO`.** oslo-2 was cut off from its neighbours from 66 to 76 s, on a filling disk. Its `close` waited, and failed at 76.8 s with "no node of this site has a good copy of the bytes". No fault had damaged that site's data. |
+| 8029 | After a power cut at a whole site, a leader was elected in 2 s, but the mounts came 46 to 55 s later. My guess is that each node applied the whole log again, on starved cores. |
 
 ### What they found
 
@@ -118,15 +141,16 @@ The aim is 50 consecutive new seeds. These runs are in addition to those above. 
 | 5013 | **The primary site waited for an administrator** after a power cut | A replacement node said `follower` before its predecessor's removal was durable | 838e638 |
 | 5047 | **A save hung for good** | It waited for a wiped node's old identity, while the replacement and one other node were full | bcfd488 |
 | 6012 | A restarting node aborted | A neighbour asked it for bytes before it had a tree | f57e6f5 |
-<!--bugs-->
+| 6039, 8017, 8019 | A panic in the log during SIGTERM, though the node exited cleanly and the seeds passed | A save was cancelled as the node stopped | a54f36d |
 
 **A backup made while people save.** Drafts that are on a site's disks when they are copied are sealed a second time after the
 restore. The first such backup brought back deleted files and made needless copies. We took that as a limit, and I moved the checker's
 backup to a quiet moment, which only avoided the case. A review asked for more trials. Six of eight failed, and in four **a document lost
 its name**: the first rename of a save, made again, took the newest committed version to `plan.dwg~` or the like. The restored site now
 [withdraws such changes](lost-saves.md), and the busy backup is a finale again. In ten more trials no name and no save was lost, but two
-left one needless copy, of a draft that had been saved over just after the backup. **That is not fixed.** `docs/site.md` states it, and
-the check allows that case and no other.
+left one needless copy, of a draft that had been saved over just after the backup. I first allowed that case, which a review rightly
+called a loosened check. The allowance is gone, and 4475b15 withdraws that draft too. Seven busy backups since then have left no such copy,
+which is too few to be sure. The check still allows what `docs/site.md` does: a copy of a file that was open, or is changed again after the restore.
 
 ### Finales
 
