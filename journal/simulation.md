@@ -95,12 +95,12 @@ seeds new histories. None of the failures was in replay itself. Each that is fix
 | 19,600 | 4 | **A save through an old handle overwrote an unseen save from its own site**; a site's own file came back to a name that a draft had vacated; two were the checkers' |
 | 45,000 | 3 | Putting a dropped file back changed its inode number; two were the checkers', about merging directories |
 | 0 to about 22,000 | 2 | A site that had lost its disks hid a save of its own until it was fetched again, in two ways |
-| 21,000 to about 75,000, just before dcf59bb | **3, all open** | See below |
+| 21,000 to about 75,000, just before dcf59bb | 3 | The digest left out whether a file is a pinned copy. Two were the checkers', which lost track of a merged file's other inode number |
+| 25,000 to 100,000, at a54f36d | 1 | The POSIX check's: it missed that a held draft had been sealed with no entry |
+| 0 to about 20,000, at 4def4d6 | 1 | After a second restore, a site hid a save of its own until it found the bytes again |
+| **0 to 100,000, at 3a3c647** | **0** | 12,805,066 steps, and no rule's count at zero |
 
-**100,000 seeds have not passed on the final code.** In seed 68868, a close of a conflict copy is sealed before the file's release,
-so other sites could see a state that is not its last. We have not found out why. In seed 62648, a save to a merged file that has been
-unlinked is refused, as it should be; the POSIX check seems not to know the file's second inode number. In seed 74908, one digest stands for two
-trees that seem to differ only in whether a file counts as a conflict copy. These three have no history yet.
+Somebody who had not written them read the last three changes to the checks. Two were looser than they needed to be, and were tightened before the last run.
 
 ## Bugs in the tree and the replica
 
