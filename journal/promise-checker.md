@@ -115,9 +115,10 @@ wrong answer or lost a save; one of the 12 on the next build did give wrong answ
 | **4475b15, from 8001** | **50** | **46** | 238,217 | 1,579 | 8029; saves of 10.0 and 13.1 s at a load of 400; 8044, where the checker was wrong |
 | a54f36d, from 8051, beside a build and the simulator | 8 | 2 | 22,695 | 191 | Saves of 10 to 14 s, mostly in several fleets at once |
 | a54f36d, from 8059, four at a time | 4 | 3 | 23,340 | 127 | 8059 |
-| **All** | **247** | **204** | **1,089,742** | **7,737** | |
+| 3a3c647, from 8101 | 7 | 7 | 38,160 | 278 | |
+| **All** | **254** | **211** | **1,127,902** | **8,015** | |
 
-With the earlier table that is 325 seeds, 1,412,505 saves and 10,066 faults. I put the slow saves down to the machine because unrelated
+With the earlier table that is 332 seeds, 1,450,665 saves and 10,344 faults. I put the slow saves down to the machine because unrelated
 sites and fleets were slow together. That is likely and not proven, so they count as failures.
 
 ### Open
