@@ -40,3 +40,9 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 - The search for room aborted a node that was asked for it before it had a tree (seed 6012). That bug came with the fix for seed 1010.
 - Reading the code again found that a save held up between securing its bytes and naming them could be acknowledged with one copy: a
   neighbour's pin ends with a restart, or after two minutes. A save that takes over a second now secures them again.
+
+## Open: another program can take the ballast too
+
+Once, on a very busy machine, `one_full_node_stops_neither_saves_nor_incoming_work` hung. The node gave up both pieces of its ballast
+126 ms apart, and was left with no byte free, so the program that was filling the disk had presumably not yet failed, and took them. The node could not
+apply the site log, and a read on it waited until we removed the filler. The other two nodes went on. Waiting one turn is not enough against a slow filler.
