@@ -27,8 +27,8 @@ pub struct Arguments {
     /// How many files and operations.
     #[arg(long, value_enum, default_value = "standard")]
     size: Size,
-    /// Starts from this tree, made by `size --stock`, and seeds the vessels from a copy. Full size needs one.
-    #[arg(long, value_name = "DIR", required_if_eq("size", "full"))]
+    /// Starts from this tree, made by `size --stock`, and seeds the vessels from a copy.
+    #[arg(long, value_name = "DIR")]
     stock: Option<PathBuf>,
     /// Each side's net change in bytes, from an earlier run with the same seed. At full size they take long to find.
     #[arg(long, value_delimiter = ',', requires = "seed")]
@@ -56,7 +56,7 @@ enum Size {
     Quick,
     /// 100,000 files; 50,000 operations on shore and 10,000 at sea.
     Standard,
-    /// 400,000 files beside the stock's 30 million; 1,000,000 operations on shore and 200,000 at sea.
+    /// 400,000 files beside the stock's 30 million, if there is one; 1,000,000 operations on shore and 200,000 at sea.
     Full,
 }
 
@@ -120,8 +120,10 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     };
     stage("working apart", || workload.work(&sides, ready))?;
     drop(seeding);
+    let floor =
+        |side| arguments.floors.get(side).map_or_else(|| workload.floor_bytes(side), |known| Ok(*known));
     if run.system != System::Hawser {
-        return compare(&fleet, &workload, arguments.mbit, &counts);
+        return compare(&fleet, &workload, &each_at_once(0..sites.len(), floor)?, arguments.mbit, &counts);
     }
     let mut old = workload.untouched(20_000);
     if let Some(archive) = &archive {
@@ -130,8 +132,6 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     }
 
     // At full size the floors can take longer than all the rest. They wait only for what is timed.
-    let floor =
-        |side| arguments.floors.get(side).map_or_else(|| workload.floor_bytes(side), |known| Ok(*known));
     let (floors, measured) = thread::scope(|scope| {
         let (timing, timed) = mpsc::channel::<()>();
         let floors = scope.spawn(move || {
@@ -203,15 +203,14 @@ fn measure(
 
 /// Another system's catch-up. Its users work on a plain disk, so they are left out, and its rules for
 /// conflicts differ, so a tree other than Hawser's is reported and is no error.
-fn compare(fleet: &Fleet, workload: &Workload, mbit: f64, counts: &Counts) -> Result<()> {
+fn compare(fleet: &Fleet, workload: &Workload, floors: &[u64], mbit: f64, counts: &Counts) -> Result<()> {
     stage("scanning, before the link returns", || fleet.bed.prepare())?;
-    let floors = each_at_once(0..fleet.sites.len(), |side| workload.floor_bytes(side))?;
     let (elapsed, wire) = fleet.catch_up()?;
     match fleet.mounts().try_for_each(|mount| workload.check(&mount).map(drop)) {
         Ok(()) => println!("every site has the expected tree"),
         Err(error) => println!("NOT the expected tree; the first difference: {error:#}"),
     }
-    report(mbit, counts, &floors, &wire, elapsed);
+    report(mbit, counts, floors, &wire, elapsed);
     Ok(())
 }
 
