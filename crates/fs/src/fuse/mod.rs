@@ -14,7 +14,7 @@ use std::{fs, io, thread};
 
 use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
 use hawser_site::{Cache, Site};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -170,7 +170,10 @@ fn clear_dead_mounts(path: &Path) -> Result<(), MountError> {
         if !matches!(probe, Err(Errno::NOTCONN | Errno::CONNABORTED)) {
             return Err(MountError::InUse { mountpoint: found.mountpoint, data_dir: found.data_dir });
         }
+        // Whoever lets go of a mount last has to free all that the kernel has cached of it, which can take seconds.
+        let last = rustix::fs::open(&found.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         detach(&found.mountpoint).map_err(|error| MountError::Unmount(found.mountpoint, error))?;
+        thread::spawn(move || drop(last));
     }
     Ok(())
 }
