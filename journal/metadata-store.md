@@ -5,8 +5,8 @@ times larger on disk. We measured none of those; the interface is two calls, so 
 
 ## Decisions
 
-- **No sync.** The site log is the write-ahead log. Each batch carries its log position, and the store is synced only before the log
-  is purged.
+- **No sync.** The site log is the write-ahead log. Each batch carries its log position, and the store must be synced only before the log
+  is purged. A [checkpoint](site-log.md#checkpoints) each second keeps restarts short.
 - **One keyspace**, with the table as the first byte of the key, so that all tables reach the disk together.
 - **Only the writer takes snapshots**, between batches, and readers share them. Fjall also advances its visible sequence number when
   a compaction ends, and we did not want to rely on that never happening in the middle of a batch.

@@ -9,7 +9,7 @@ driver. It leaves four things to us, and each was a decision.
 
 ## The log on disk
 
-It is also the write-ahead log of the metadata store, which never syncs by itself. We need one sync for each round, a
+It is also the write-ahead log of the metadata store, which no save waits for. We need one sync for each round, a
 torn tail told from damage, and a node that outlives a full disk. Keeping it in the metadata store was ruled out because
 a failed flush poisons that store. The `raft-log` crate was not tried: the last two needs are unusual, and the whole of
 `wal/` is about 600 lines. It passes openraft's storage suite.
@@ -42,6 +42,16 @@ is used, so neither a pause nor a clock can make a read stale. A node that is al
 
 A snapshot is a view of the live rows, never a file on the sender. The receiver spools it before it clears anything, so
 it needs room for a second copy, and a sender that dies costs it nothing.
+
+## Checkpoints
+
+At first the store was synced only before a purge, at 16 MiB of log. We took that for a bound on a restart, and it is a poor one: a
+command of a few bytes can be a slice of replay, and a small batch from another site costs a signature check. In the promise checker's seed 8029 a
+site lost power with 90 s of work in its log, and on starved cores needed 46 to 55 s to do it all again. We reproduced that at 14 to 15 s, and the
+profile was that of ordinary execution.
+
+A node that has applied anything now syncs the store's journal a second later. It does so through a handle of its own, since fjall's sync shuts
+out writes. The same seed then served 0.03 s after the election. The bound is soft: a disk that cannot keep up delays the checkpoint, and no save.
 
 ## Timeouts
 

@@ -63,8 +63,9 @@ estimated 200 MB that every start would have to read. Not tried.
 - **One rename at a time.** Shore's million operations ran at 1,300 a second, whether on 7 cores or 32. Sixty of 160 clients were waiting in
   the kernel, which admits one rename between directories to a mount at a time. Each holds that lock for a round of the site log.
 - **`hawser status` does not depend on the tree.** Of its 15 ms, most is starting the program.
-- **A restart just after the catch-up took 7.5 to 8.2 s,** at both nodes in both runs, against at most 3.4 s before it. Five seconds of that come after the
-  node leads. A scan over the tombstones of a million queue rows is a guess; it turned up too late to be tested.
+- **A restart just after the catch-up took 7.5 to 8.2 s,** at both nodes in both runs, against at most 3.4 s before it. Five seconds of that came after the
+  node led, and we blamed the tombstones of a million queue rows. But the benchmark had just read every file, and whoever detaches a dead mount
+  waits while the kernel frees its cache. With 200,000 files read, that step took 0.95 s, and with none 0.006. Another thread now does the waiting: 0.001 s.
 - **The machine ran out of memory** 90 s into the first run at 20 Mbit/s, and the kernel killed the benchmark, which keeps 5 GB of expected bytes.
   Until then that run had used about half of the link, with the processors and the disk overloaded by other work.
 - **We lost the first tree.** The program was rebuilt while the import ran, a row had changed shape meanwhile, and the restart that the

@@ -134,6 +134,10 @@ impl StateMachine for Machine {
         Box::new(move || content.sync().map_err(io::Error::other))
     }
 
+    fn checkpoint(&mut self) -> Chore {
+        Box::new(self.store.checkpoint())
+    }
+
     fn export(&mut self) -> io::Result<Pieces> {
         Ok(Box::new(self.store.snapshot().export().map(Ok)))
     }

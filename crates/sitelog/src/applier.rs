@@ -312,6 +312,12 @@ impl Machine {
         tokio::task::spawn_blocking(rest).await?
     }
 
+    /// See [`StateMachine::checkpoint`].
+    pub async fn checkpoint(&self) -> io::Result<()> {
+        let chore = self.with(|applier| Ok(applier.machine.checkpoint())).await?;
+        tokio::task::spawn_blocking(chore).await?
+    }
+
     /// Raft may purge whatever a snapshot covers.
     async fn synced_snapshot(&self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
         let snapshot = self.with(Applier::snapshot).await?;

@@ -70,6 +70,12 @@ pub trait StateMachine: Send + 'static {
         Box::new(|| Ok(()))
     }
 
+    /// Work that should get the commits so far to the disk, so that a power cut leaves little to execute
+    /// again. It must not hold up further commands. Nothing relies on its success.
+    fn checkpoint(&mut self) -> Chore {
+        Box::new(|| Ok(()))
+    }
+
     /// The rows as of the last commit, without the notes. This must be cheap: the pieces are read
     /// later, on another thread, or never.
     fn export(&mut self) -> io::Result<Pieces>;

@@ -189,6 +189,7 @@ impl SiteLog {
         let mut tasks = JoinSet::new();
         tasks.spawn(supervisor::run(node.clone(), orders));
         tasks.spawn(upkeep::watch_peers(node.clone()));
+        tasks.spawn(upkeep::keep_checkpoints(node.clone()));
         tasks.spawn(membership::enlist(node.clone()));
         tasks.spawn(submit::run(node.clone(), [ordinary_queue, background_queue]));
         tasks.spawn(barrier::run(node.clone(), reader_queue));

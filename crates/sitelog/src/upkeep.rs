@@ -1,4 +1,4 @@
-//! Periodic work: probing the other nodes, publishing their roles, and keeping the log short.
+//! Periodic work: probing the other nodes, publishing their roles, and keeping the log and restarts short.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -31,6 +31,25 @@ const FOR_LAGGARD: u64 = 16;
 const FOR_SNAPSHOT: u64 = 64;
 /// Covers the gaps in a transfer, and the time until the receiver's reports show its new position.
 const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
+
+/// After a power cut, a node executes again what it applied in about this long.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
+
+/// Bounds the work of a restart. Purging syncs too, but goes by bytes, which say little of what commands
+/// cost: a log that is too short to purge can hold minutes of work. Never returns.
+pub(crate) async fn keep_checkpoints(node: Arc<Node>) {
+    let mut applied = node.machine.index.clone();
+    while applied.changed().await.is_ok() {
+        tokio::time::sleep(CHECKPOINT_EVERY).await;
+        applied.mark_unchanged();
+        // The log goes first. A machine that outlives the end of its log has to start that afresh.
+        if node.store.write(Vec::new()).await.is_ok()
+            && let Err(error) = node.machine.checkpoint().await
+        {
+            tracing::debug!("cannot make a checkpoint: {error}");
+        }
+    }
+}
 
 /// Never returns.
 pub(crate) async fn watch_peers(node: Arc<Node>) {

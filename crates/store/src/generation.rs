@@ -118,6 +118,10 @@ impl Generation {
         batch.commit()
     }
 
+    pub fn path(&self) -> &Path {
+        &self.home.path
+    }
+
     /// The disk space that the journals take.
     pub fn journal_bytes(&self) -> io::Result<u64> {
         let files = fs::read_dir(&self.home.path)?.map(|entry| entry?.metadata());
@@ -169,6 +173,21 @@ pub(crate) fn explain(dir: &Path, error: fjall::Error) -> OpenError {
         (_, Some(cause)) => OpenError::Io(dir, io::Error::new(cause.kind(), cause.to_string())),
         (_, None) => OpenError::Damaged { dir, reason: format!("{error:?}") },
     }
+}
+
+/// Syncs through handles of its own. The kernel reports a failure to fjall's handle too.
+pub(crate) fn sync_journals(generation: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(generation)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "jnl") {
+            match File::open(path) {
+                // Its rows are in a table by now.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                journal => journal?.sync_data()?,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Compaction may go on meanwhile, so journals are copied before the lists of tables that make them

@@ -136,6 +136,15 @@ impl Store {
         generation.database.persist(PersistMode::SyncAll).map_err(|error| self.fail(error))
     }
 
+    /// Work that syncs the commits that have been written, while others go on. It promises nothing.
+    ///
+    /// Fjall's own sync, which it also makes before each flush, shuts out all writes while it lasts. This
+    /// leaves that little to do.
+    pub fn checkpoint(&self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let path = self.latest.parts().map(|(generation, _)| generation.path().to_owned());
+        move || path.map_or(Ok(()), |path| generation::sync_journals(&path))
+    }
+
     /// Makes the store writable again after an error, or fails if it is too soon. Snapshots go on
     /// working throughout. The commit that failed may or may not have been made: the notes say which.
     pub fn recover(&mut self) -> io::Result<()> {

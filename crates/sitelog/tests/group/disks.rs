@@ -286,11 +286,32 @@ fn a_snapshot_drops_no_command_that_the_machine_has_not_seen() {
     site.kill(laggard);
     site.disks[&laggard].lock().full = false;
     site.heal();
-    site.fill(leader, 200, 1_000);
+    until("the others' logs no longer have that command", || {
+        site.fill(leader, 5, 100_000);
+        [leader, other].into_iter().all(|id| !segments(&site, id).contains(&1))
+    });
     // A new leader does not know what the laggard has, and so cannot tell it to apply that.
     [leader, other].into_iter().for_each(|id| site.kill(id));
     (1..=3).for_each(|id| site.start(id));
     site.check();
     let disk = site.disks[&laggard].lock();
     assert!(disk.imports > 0 && disk.recalled_unapplied > 0);
+}
+
+/// The log is far too short to be purged, which was once the only thing that made a node sync.
+#[test]
+fn a_power_cut_makes_no_node_execute_old_commands_again() {
+    let mut site = Site::of(3);
+    site.disks.values().for_each(|disk| disk.lock().takes_checkpoints = true);
+    for _ in 0..2 {
+        site.fill(1, 50, 0);
+        site.check();
+        until("every node has a checkpoint", || site.disks.values().all(|disk| disk.lock().is_durable()));
+        (1..=3).for_each(|id| site.kill(id));
+        site.disks.values().for_each(|disk| disk.lock().executed = 0);
+        (1..=3).for_each(|id| site.start(id));
+        site.write(1).wait();
+        site.check();
+        assert!(site.disks.values().all(|disk| disk.lock().executed == 1));
+    }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_sitelog::{Era, Index, Notes, Pieces, StateMachine};
+use hawser_sitelog::{Chore, Era, Index, Notes, Pieces, StateMachine};
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -19,7 +19,10 @@ pub struct Disk {
     synced: Image,
     pub full: bool,
     pub forgets_on_open: bool,
+    /// Most tests leave this off, so that a power cut takes back as much as it can.
+    pub takes_checkpoints: bool,
     pub imports: usize,
+    pub executed: usize,
     /// How many commands it has been shown that it had not committed.
     pub recalled_unapplied: usize,
 }
@@ -27,6 +30,10 @@ pub struct Disk {
 impl Disk {
     pub fn lose_power(&mut self) {
         self.committed = self.synced.clone();
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.synced.rows == self.committed.rows
     }
 
     /// The rows that `begin` wrote.
@@ -63,7 +70,9 @@ impl StateMachine for Ledger {
     }
 
     fn execute(&mut self, _: Index, command: &[u8]) -> io::Result<Bytes> {
-        let place = self.disk.lock().committed.rows.len() + self.pending.len();
+        let mut disk = self.disk.lock();
+        let place = disk.committed.rows.len() + self.pending.len();
+        disk.executed += 1;
         self.pending.push(Bytes::copy_from_slice(command));
         Ok(place.to_string().into())
     }
@@ -87,6 +96,12 @@ impl StateMachine for Ledger {
         let mut disk = self.disk.lock();
         disk.synced = disk.committed.clone();
         Ok(())
+    }
+
+    fn checkpoint(&mut self) -> Chore {
+        let mut beside = Self { disk: self.disk.clone(), pending: Vec::new() };
+        let takes_effect = self.disk.lock().takes_checkpoints;
+        Box::new(move || if takes_effect { beside.sync() } else { Ok(()) })
     }
 
     fn export(&mut self) -> io::Result<Pieces> {
