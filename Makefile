@@ -9,8 +9,8 @@ test: setup
 	scripts/install-test-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
-	cargo build --workspace --bin hawser
-	cargo test --workspace
+	cargo test --workspace --doc
+	scripts/run-tests
 
 bench: setup
 	cargo build --release
