@@ -33,11 +33,31 @@ fn turn(offset: u64, level: u8, size: u64) -> i128 {
     i128::from(offset) - if size >= least_size { i128::from(level) * LEAD_BYTES } else { 0 }
 }
 
+/// More lists at once would only wait in memory for their chunks.
+const MAX_REQUESTED_LISTS: usize = 256;
+
+/// The memory that a waiting list takes for each child, and for each absent child besides.
+const CHILD_BYTES: u64 = 160;
+const NEED_BYTES: u64 = 400;
+
+/// Several times what the lists of any honest file take at once.
+const MAX_WAITING_BYTES: u64 = 64 << 20;
+
+/// The memory that a file's waiting lists may take: for a small file, what all its lists would if they were honest.
+fn allowance_bytes(size: Option<u64>) -> u64 {
+    let most_chunks = size.unwrap_or(u64::MAX) / MIN_CHUNK_BYTES as u64;
+    ((most_chunks * 3 / 2 + 8) * (CHILD_BYTES + NEED_BYTES)).min(MAX_WAITING_BYTES)
+}
+
 /// One file on its way in. The caller moves the blobs; this says which, and stores them.
 pub struct Assembly {
     store: Store,
     purpose: Purpose,
     pin: Pin,
+    /// Unknown for a repair.
+    size: Option<u64>,
+    /// The memory that waiting lists take, at most [`allowance_bytes`].
+    waiting_bytes: u64,
     /// Every blob that is known to be needed and is not yet stored.
     needs: HashMap<BlobId, Need>,
     /// What to ask for, by [`turn`]. It may name blobs that have come since.
@@ -64,11 +84,16 @@ enum State {
         blob: Blob,
         node: Node,
         absent: usize,
+        memory_bytes: u64,
         _pins: Vec<Pin>,
     },
 }
 
 impl Need {
+    fn is_list(&self) -> bool {
+        self.level > Some(0)
+    }
+
     fn cost_bytes(&self) -> u64 {
         match self.level {
             Some(1..) => LIST_COST_BYTES,
@@ -107,7 +132,7 @@ impl Assembly {
         };
         let (needs, wanted) = (HashMap::from([(root, need)]), BinaryHeap::from([Reverse((0, root))]));
         let pin = store.pin_blob(root);
-        Self { store: store.clone(), purpose, pin, needs, wanted, base: None }
+        Self { store: store.clone(), purpose, pin, size, waiting_bytes: 0, needs, wanted, base: None }
     }
 
     /// Names an earlier version of the file that this node holds, before anything is requested.
@@ -166,14 +191,17 @@ impl Assembly {
 
     /// What to fetch next: at most `max_blobs`, stopping once they may come to `max_bytes`.
     ///
-    /// Empty when everything known to be needed has been requested.
+    /// Empty when nothing more can be requested until some of what has been arrives.
     pub fn request(&mut self, max_blobs: usize, max_bytes: u64) -> Vec<BlobId> {
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        while ids.len() < max_blobs && bytes < max_bytes {
+        let is_requested_list = |need: &&Need| need.is_list() && matches!(need.state, State::Requested);
+        let mut lists = self.needs.values().filter(is_requested_list).count();
+        while ids.len() < max_blobs && bytes < max_bytes && lists < MAX_REQUESTED_LISTS {
             let Some(Reverse((_, id))) = self.wanted.pop() else { break };
             if let Some(need @ Need { state: State::Wanted, .. }) = self.needs.get_mut(&id) {
                 need.state = State::Requested;
                 bytes += need.cost_bytes();
+                lists += usize::from(need.is_list());
                 ids.push(id);
             }
         }
@@ -238,6 +266,17 @@ impl Assembly {
         if absent == 0 {
             return self.store_upward(blob, &node);
         }
+        let memory_bytes =
+            blob.len() as u64 + present.len() as u64 * CHILD_BYTES + absent as u64 * NEED_BYTES;
+        if self.waiting_bytes + memory_bytes > allowance_bytes(self.size) {
+            // What is stored stays stored, so an honest file would lose only time.
+            *self = Self::begin(&self.store, self.pin.id(), self.size, self.purpose);
+            return Err(Error::Invalid {
+                blob: blob.id,
+                reason: "its file has far too many lists for its chunks",
+            });
+        }
+        self.waiting_bytes += memory_bytes;
         let bearings = self.base.as_mut().map(|base| base.bearings(&self.store, list, bearing, &present));
         for (number, child) in list.children().iter().enumerate() {
             let offset = end;
@@ -253,13 +292,16 @@ impl Assembly {
             });
             need.parents.push(blob.id);
         }
-        let state = State::Waiting { blob: blob.clone(), node, absent, _pins: pins };
+        let state = State::Waiting { blob: blob.clone(), node, absent, memory_bytes, _pins: pins };
         self.needs.entry(blob.id).and_modify(|need| need.state = state);
         Ok(())
     }
 
     /// Stores a blob whose children are here, and then each parent that was waiting only for it.
     fn store_upward(&mut self, blob: &Blob, node: &Node) -> Result<()> {
+        if let Some(Need { state: State::Waiting { memory_bytes, .. }, .. }) = self.needs.get_mut(&blob.id) {
+            self.waiting_bytes -= std::mem::take(memory_bytes);
+        }
         // A waiting parent pins it, or this assembly does.
         if let Err(error) = self.store.put_opened(blob, node, self.purpose) {
             self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested);
@@ -269,8 +311,12 @@ impl Assembly {
     }
 
     fn stored(&mut self, id: BlobId) -> Result<()> {
+        let Some(need) = self.needs.remove(&id) else { return Ok(()) };
+        if let State::Waiting { memory_bytes, .. } = need.state {
+            self.waiting_bytes -= memory_bytes;
+        }
         let mut result = Ok(());
-        for parent in self.needs.remove(&id).map_or(Vec::new(), |need| need.parents) {
+        for parent in need.parents {
             if let Some(Need { state: State::Waiting { blob, node, absent, .. }, .. }) =
                 self.needs.get_mut(&parent)
             {
@@ -293,6 +339,41 @@ impl Assembly {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::list::List;
+
+    /// A list of different subtrees, down to one-byte chunks that nobody has.
+    fn hollow_tree(level: u8, number: u64, lists: &mut HashMap<BlobId, Blob>) -> Child {
+        if level == 0 {
+            return Child { id: BlobId::of(0, &number.to_le_bytes()), size: 1 };
+        }
+        let width = if level == 3 { 4 } else { 256 };
+        let children: Vec<_> = (0..width).map(|n| hollow_tree(level - 1, number * 256 + n, lists)).collect();
+        let plain = List::encode(&children);
+        let id = BlobId::of(level, &plain);
+        lists.insert(id, Blob::seal(id, level, &plain));
+        Child { id, size: children.iter().map(|child| child.size).sum() }
+    }
+
+    #[test]
+    fn a_peer_that_sends_lists_and_never_chunks_fills_only_so_much_memory() {
+        let (dir, mut lists) = (tempfile::tempdir().unwrap(), HashMap::new());
+        let (store, top) =
+            (Store::open(dir.path(), Default::default()).unwrap(), hollow_tree(3, 0, &mut lists));
+        let file = Assembly::new(&store, top.into(), Purpose::Save);
+        for (assembly, most_needs) in [(file, 50), (Assembly::repair(&store, top.id), 120_000)] {
+            let mut assembly = assembly.unwrap();
+            let refusal = loop {
+                let ids = assembly.request(usize::MAX, u64::MAX);
+                assert!(!ids.is_empty() && assembly.needs.len() <= most_needs);
+                let mut sent = ids.iter().filter_map(|id| lists.get(id));
+                if let Err(error) = sent.try_for_each(|list| assembly.accept(list)) {
+                    break error;
+                }
+            };
+            assert!(matches!(refusal, Error::Invalid { .. }), "{refusal}");
+            assert_eq!((assembly.needs.len(), assembly.request(9, u64::MAX)), (1, vec![top.id]));
+        }
+    }
 
     #[test]
     fn only_a_list_of_honest_size_passes_the_chunks_before_it() {
