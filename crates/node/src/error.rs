@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::format::CURRENT;
+
 /// Why a node could not be prepared, run or reached.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -25,6 +27,28 @@ pub enum Error {
          wiped, get a token for its site with `hawser invite`, and join again at the same address"
     )]
     NotPrepared(PathBuf),
+    /// There is no conversion from earlier formats.
+    #[error(
+        "{dir} was written by an older Hawser, in format {found}, and this one reads only format {CURRENT}\nhint: \
+         nothing in it was changed. Use the version that wrote it; docs/operations.md says how to move to this one"
+    )]
+    OlderFormat {
+        /// The data directory or seed.
+        dir: PathBuf,
+        /// Its format.
+        found: u32,
+    },
+    /// This program is too old.
+    #[error(
+        "{dir} was written by a newer Hawser, in format {found}, and this one reads only format {CURRENT}\nhint: \
+         nothing in it was changed. Install the newer version"
+    )]
+    NewerFormat {
+        /// The data directory or seed.
+        dir: PathBuf,
+        /// Its format.
+        found: u32,
+    },
     /// One directory is one node.
     #[error(
         "another hawser process is already using {0}\nhint: stop it first, or give this node a data directory of its own"

@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{Error, at};
+use crate::format;
 use crate::setup::Addresses;
 
 const IDENTITY: &str = "identity";
@@ -47,11 +48,25 @@ impl Home {
     pub(crate) fn create(dir: &Path) -> Result<Self, Error> {
         fs::create_dir_all(dir).map_err(at(dir))?;
         let is_empty = || entries(dir).map(|names| names.is_empty());
-        let home = if is_empty()? { Self::open(dir)? } else { return Err(Error::NotEmpty(dir.to_owned())) };
-        is_empty()?.then_some(home).ok_or_else(|| Error::NotEmpty(dir.to_owned()))
+        let home = if is_empty()? { Self::lock(dir)? } else { return Err(Error::NotEmpty(dir.to_owned())) };
+        if !is_empty()? {
+            return Err(Error::NotEmpty(dir.to_owned()));
+        }
+        format::stamp(dir)?;
+        home.handle.sync_all().map_err(at(dir))?;
+        Ok(home)
     }
 
+    /// Takes a directory that was prepared, in the format that this program reads.
     pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
+        let home = Self::lock(dir)?;
+        if !is_prepared(dir) && !dir.join(format::FILE).exists() {
+            return Err(Error::NotPrepared(home.dir));
+        }
+        format::check(&home.dir).map(|()| home)
+    }
+
+    fn lock(dir: &Path) -> Result<Self, Error> {
         let handle = match File::open(dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Err(Error::NotPrepared(dir.to_owned()));
@@ -96,9 +111,12 @@ impl Home {
     pub(crate) fn set_state_aside(&self, label: &str) -> Result<PathBuf, Error> {
         let aside = self.dir.join(format!("{SET_ASIDE}{label}"));
         fs::create_dir(&aside).map_err(at(&aside))?;
-        fs::copy(self.dir.join(IDENTITY), aside.join(IDENTITY)).map_err(at(&aside))?;
+        for name in [format::FILE, IDENTITY] {
+            fs::copy(self.dir.join(name), aside.join(name)).map_err(at(&aside))?;
+        }
         for name in entries(&self.dir)? {
-            if name != IDENTITY && name != NEIGHBOURS && !name.starts_with(SET_ASIDE) {
+            if ![format::FILE, IDENTITY, NEIGHBOURS].contains(&name.as_str()) && !name.starts_with(SET_ASIDE)
+            {
                 fs::rename(self.dir.join(&name), aside.join(&name)).map_err(at(&self.dir.join(name)))?;
             }
         }

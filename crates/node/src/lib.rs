@@ -8,6 +8,7 @@ mod admission;
 mod conflict_count;
 mod control;
 mod error;
+mod format;
 mod home;
 mod http;
 mod neighbours;

@@ -9,9 +9,9 @@ use hawser_seed::Seed;
 use hawser_trust::{Credentials, Token};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::admission::{Application, Grant};
 use crate::home::{Home, Identity};
+use crate::{Error, format};
 
 /// A node's one port, as `HOST:PORT`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub async fn join(
     let token: Token = token.parse()?;
     let existed = dir.exists();
     // Before the token is spent.
-    let (seed, home) = (seed.map(Seed::open).transpose()?, Home::create(dir)?);
+    let (seed, home) = (seed.map(open_seed).transpose()?, Home::create(dir)?);
     let application = Application { token, address: addresses.advertise.clone(), rebuild };
     let joined = apply(&application).await.and_then(|grant| settle(&home, addresses, grant, seed.as_ref()));
     joined.inspect_err(|_| home.abandon(existed))
@@ -93,6 +93,11 @@ pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
     let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
     let grant = Grant { credentials, genesis, primary_addresses, neighbour_addresses };
     Ok((settle(&home, addresses, grant, None)?, aside))
+}
+
+fn open_seed(dir: &Path) -> Result<Seed, Error> {
+    let seed = Seed::open(dir)?;
+    format::check(dir).map(|()| seed)
 }
 
 async fn apply(application: &Application) -> Result<Grant, Error> {

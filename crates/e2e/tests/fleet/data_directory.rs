@@ -75,6 +75,33 @@ fn damage_is_reported_and_left_as_it_was_found() {
 }
 
 #[test]
+fn a_directory_in_another_format_is_refused_and_left_as_it_was_found() {
+    if !privileged() {
+        return;
+    }
+    let mut bergen = Machine::primary("bergen");
+    fs::write(bergen.mount.join("hull"), "lines").unwrap();
+    bergen.signal("KILL");
+    let (format, elsewhere) = (bergen.data.join("format"), tempfile::tempdir().unwrap());
+    let current = fs::read(&format).unwrap();
+    for (text, why) in [
+        (None, "older Hawser"),
+        (Some("hawser data format 4000\n"), "newer Hawser"),
+        (Some("hawser da"), "format is damaged"),
+    ] {
+        text.map_or_else(|| fs::remove_file(&format), |text| fs::write(&format, text)).unwrap();
+        let before = snapshot(&bergen.data);
+        assert_refused(bergen.try_serve(), why);
+        assert_refused(bergen.hawser(&["reset"]), why);
+        assert_refused(bergen.hawser(&["seed", elsewhere.path().to_str().unwrap()]), why);
+        assert_eq!(snapshot(&bergen.data), before);
+    }
+    fs::write(&format, current).unwrap();
+    bergen.serve();
+    assert_eq!(fs::read_to_string(bergen.mount.join("hull")).unwrap(), "lines");
+}
+
+#[test]
 fn a_vessels_only_node_gets_its_work_back_after_damage_and_after_a_wipe() {
     if !privileged() {
         return;

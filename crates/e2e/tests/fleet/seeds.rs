@@ -44,7 +44,7 @@ fn a_seeded_site_is_sent_only_what_is_new_and_is_a_site_like_any_other() {
     lab.kill("shore").unwrap();
     drop(open);
     let seed = make_seed(&lab, "shore").unwrap();
-    assert_eq!(sh(&seed, "ls"), "content\nmanifest\nrows\n");
+    assert_eq!(sh(&seed, "ls"), "content\nformat\nmanifest\nrows\n");
     lab.start("shore").unwrap();
     sh(&shore, "echo shore > plan; echo later > later");
 
@@ -110,6 +110,7 @@ fn only_a_whole_seed_from_this_fleets_stopped_primary_is_used() {
     let carried = lab.dir().join("carried");
     for (damage, complaint) in [
         ("rm manifest", "manifest cannot be read"),
+        ("echo hawser data format 4000 > format", "newer Hawser"),
         ("printf x >> manifest", "fails its checksum"),
         ("rm content/packs/*", "cannot be read"),
         ("truncate -s -1 content/packs/*", "wrong size"),
