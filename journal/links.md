@@ -65,6 +65,9 @@ relaying starts to matter. Links with a short round trip, and those of a fleet o
 An end that needs a link may be unable to dial. So the other still connects every two minutes, and asks with one byte. That took
 `hawser-bench idle` from 242 kB to 45.
 
+At first `status` called a site that had been knocked on `connected`, which could be two minutes out of date. Knocking more often
+would spend the idle budget. It now says `connected` only of an open link, and of the others what it knows: that they answered when last tried.
+
 ## Left open
 
 A gateway that has just started knows no round trips, and opens every link. A busy vessel still pays the 242 kB.

@@ -53,7 +53,11 @@ pub(crate) fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         writeln!(out, "  none yet; add one with `hawser invite --site NAME`")?;
     }
     for peer in &report.peers {
-        let link = if peer.connected { "connected" } else { "not connected" };
+        let link = match (peer.connected, peer.on_demand) {
+            (true, _) => "connected",
+            (false, true) => "no link needed; it answered when last tried",
+            (false, false) => "not connected",
+        };
         let alarm = if peer.forked { "; ALARM: its commit log has forked from ours" } else { "" };
         writeln!(out, "  {:width$}  {link}{alarm}", peer.site)?;
     }

@@ -61,6 +61,9 @@ pub struct PeerStatus {
     pub site: String,
     /// Whether there is a live link to it.
     pub connected: bool,
+    /// Whether it was reached, and neither end needed a link. Early versions do not say.
+    #[serde(default)]
+    pub on_demand: bool,
 }
 
 /// The answer of `hawser status PATH --json`.

@@ -52,6 +52,7 @@ fn gauges(report: &SiteReport) -> String {
     }
     let peers = || report.peers.iter().map(|peer| (format!("{{site=\"{}\"}}", peer.site), peer));
     gauge("peer_connected", peers().map(|(labels, peer)| (labels, peer.connected.into())).collect());
+    gauge("peer_on_demand", peers().map(|(labels, peer)| (labels, peer.on_demand.into())).collect());
     gauge("peer_forked", peers().map(|(labels, peer)| (labels, peer.forked.into())).collect());
     text
 }

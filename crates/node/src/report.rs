@@ -52,6 +52,8 @@ pub struct PeerReport {
     pub site: String,
     /// Whether there is a working link to it. Work can still be relayed without one.
     pub connected: bool,
+    /// There is no link, since neither end needs one. It answered when last tried, up to two minutes ago.
+    pub on_demand: bool,
     /// An alarm: its commit log contradicts this site's.
     pub forked: bool,
 }

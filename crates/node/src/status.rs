@@ -26,6 +26,7 @@ impl Node {
         let peer = |member: hawser_model::Member| PeerReport {
             site: member.name.to_string(),
             connected: contact.connected.contains(&member.id),
+            on_demand: contact.on_demand.contains(&member.id),
             forked: contact.forked.contains(&member.id),
         };
         let mut peers: Vec<_> =

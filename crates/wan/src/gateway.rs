@@ -40,7 +40,11 @@ impl Gateway {
     }
 
     pub(crate) fn contact(&self) -> Contact {
-        Contact { connected: self.links.connected(), forked: self.trader.forks() }
+        Contact {
+            connected: self.links.connected(),
+            on_demand: self.links.spared(),
+            forked: self.trader.forks(),
+        }
     }
 
     /// Runs until it is dropped.

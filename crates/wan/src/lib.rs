@@ -58,6 +58,8 @@ struct Inner {
 pub struct Contact {
     /// The sites to which it has a working link.
     pub connected: Vec<SiteId>,
+    /// The sites to which it has opened none, since neither end needs one.
+    pub on_demand: Vec<SiteId>,
     /// The sites whose commit log contradicts its own.
     pub forked: Vec<SiteId>,
 }

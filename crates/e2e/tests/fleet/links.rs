@@ -55,17 +55,20 @@ fn a_vessel_opens_few_links_when_it_returns_and_any_other_once_it_needs_it() {
     let offices = ["bergen", "oslo", "gdansk", "busan", "santos", "houston", "perth"];
     let vessel = Site::new("vessel").link(Link::new(2.0, 600, 0.0));
     let lab = fleet(Topology::new(offices.into_iter().map(Site::new).chain([vessel]).collect::<Vec<_>>()));
-    let connected = || lab.status("vessel").unwrap().peers.iter().filter(|peer| peer.connected).count();
+    let peers = || lab.status("vessel").unwrap().peers;
+    let connected = || peers().iter().filter(|peer| peer.connected).count();
+    let reached = || peers().iter().filter(|peer| peer.connected || peer.on_demand).count();
     eventually("every link", || connected() == offices.len());
     sleep(Duration::from_secs(2));
     lab.cut("vessel").unwrap();
-    eventually("the cut to show", || connected() == 0);
+    eventually("the cut to show", || reached() == 0);
     let before = lab.wire("vessel");
     lab.heal("vessel").unwrap();
-    eventually("every site to be reached", || connected() == offices.len());
+    eventually("every site to be reached", || reached() == offices.len());
     let wire = lab.wire("vessel") - before;
     // A handshake with each would take 50,000 at the least.
     assert!(wire.sent_bytes + wire.received_bytes < 48_000, "{wire:?}");
+    assert!(connected() < offices.len(), "a link that was never opened is called connected");
 
     // At most one of these has the link that the vessel keeps on standby.
     for only in ["perth", "houston"] {

@@ -178,15 +178,18 @@ impl Links {
         self.keeper.thrift.lock().is_busy = is_busy;
     }
 
-    /// The sites that have a link which answers, or that were lately found to be there and need none.
+    /// The sites that have a link which answers.
     pub fn connected(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();
+        peers.iter().filter(|(_, peer)| peer.health() < Health::Dead).map(|(site, _)| *site).collect()
+    }
+
+    /// The sites that have no link because, when they were last reached, neither end needed one.
+    pub fn spared(&self) -> Vec<SiteId> {
+        let peers = self.keeper.peers.lock();
         let is_in_touch = peers.values().any(|peer| peer.health() < Health::Dead);
-        peers
-            .iter()
-            .filter(|(_, peer)| peer.health() < Health::Dead || is_in_touch && peer.spared)
-            .map(|(site, _)| *site)
-            .collect()
+        let is_spared = |peer: &PeerState| is_in_touch && peer.spared && peer.health() == Health::Dead;
+        peers.iter().filter(|(_, peer)| is_spared(peer)).map(|(site, _)| *site).collect()
     }
 }
 
