@@ -46,6 +46,29 @@ The random histories could not see it, as they forgive whoever *could* have seen
 (`sim/tests/all/editors.rs`): four editors, one drawing, and only the versions that nobody built on remain. Writing it showed that the
 simulated handles differed from real ones in two ways, and one small bug: a copy's tag changed when a draft was sealed. 2,400 of its seeds passed after that.
 
+## The last pins
+
+Seed 8059 left one version twice and a superseded one as a copy of a copy. I had guessed at the rule for an editor's own copy, and was wrong.
+A full disk had refused all of a save but its truncation, so the new version was empty, and so was a conflict copy. They would have merged,
+the copy would have vanished under the user's hands, and so the save fell back on pins. Those moved one of two forks that were merged elsewhere.
+
+With saves of common bytes added to the editors' test, 24 of 1,200 seeds failed, and in about half of those **the drawing lost its name**. One needed no
+such save, only AutoCAD's backups. Every failure came from a save that pinned, so now none does:
+
+| When a save pinned | Now |
+|---|---|
+| Its bytes equalled a copy's | Its claim says that it stays *apart*, and it merges only with versions saved with it. Letting the copy merge was simpler, but `cp copy f; rm copy` would fail. |
+| It displaced merged files, and named the copy after the wrong one | The copy is named as a listing would name it |
+| It was followed by `touch` or `chmod`, as Samba's saves are | Any call that leaves the name filled takes its pins back, if no name changes by that |
+
+After that 3,000 seeds passed, and one in the next few thousand did not. A commit changed a copy's tag between the two renames of a save, so taking the pin back
+would have renamed the copy, and it stayed. A version was then shown twice. We left that: it needs merged forks too, and loses nothing.
+
+Thinking about merged forks showed another fault. A save on *k* of them writes to each, and *n* sites that save the same bytes at once leave *nk*,
+again merged: a script run at three sites would make 3, 9, 27 forks of its output. A true join of versions would end that, but needs a second parent
+in every rule. Instead a save keeps four forks and deletes the rest, by the ordinary rule, so their number is bounded by the number of sites.
+Two sites that disagree on which four came first get a needless `edit-delete` record, and lose nothing.
+
 ## What it costs
 
 A copy is labelled with whoever last saved or placed it, so its name changes if its author, still unaware, saves it on a

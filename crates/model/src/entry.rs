@@ -93,7 +93,7 @@ impl Entry {
             | Action::Dropped
             | Action::Lack { .. }
             | Action::Abandon
-            | Action::Claim => Ok(()),
+            | Action::Claim { .. } => Ok(()),
         }
     }
 }

@@ -66,7 +66,10 @@ pub enum Action {
     /// The version's author, or the primary, had a full disk and gave up its bytes after it was deleted.
     Dropped,
     /// The version, made by this entry, keeps its name against the others that want it.
-    Claim,
+    Claim {
+        /// Its author saw a conflict copy with the same bytes, which must not vanish into it.
+        apart: bool,
+    },
     /// The version's author has lost its bytes, and this entry's site does not have them either.
     Lack {
         /// How many versions precede the newest one that the site does have of the same file.

@@ -1,5 +1,7 @@
 //! One version of an object, as this site shows it.
 
+use std::cmp::Reverse;
+
 use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,8 @@ pub(crate) struct Face {
     pub arrival: Arrival,
     /// The latest claim holds a name. Zero if it has made none since it arrived.
     pub claim: Lamport,
+    /// See [`crate::object::Version::apart`].
+    pub apart: bool,
     /// The timestamp of its version's entry.
     pub saved_at: Lamport,
     pub pinned_from: Option<Name>,
@@ -40,6 +44,7 @@ impl Face {
             place: branch.place.clone(),
             arrival: branch.arrival,
             claim: if version.claim >= branch.arrival.lamport { version.claim } else { Lamport(0) },
+            apart: version.apart,
             saved_at: version.lamport,
             pinned_from: branch.pinned_from.clone(),
             body: version.body.clone(),
@@ -60,9 +65,19 @@ impl Face {
         if self.saved_at > self.arrival.lamport { self.author } else { self.arrival.by }
     }
 
+    /// Sorts the faces that want one place, the best entitled first.
+    pub fn precedence(&self) -> impl Ord + use<> {
+        (!self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
+    }
+
     /// Whether the two, wanting one place, show as one thing.
     pub fn merges_with(&self, other: &Self) -> bool {
-        self.body == other.body && self.attrs.same_access(&other.attrs)
+        self.body == other.body && self.attrs.same_access(&other.attrs) && self.company() == other.company()
+    }
+
+    /// The save whose versions alone it merges with, if it is kept apart.
+    fn company(&self) -> Option<Lamport> {
+        self.apart.then_some(self.saved_at)
     }
 
     /// Whether a program could tell them apart, inode numbers aside.
@@ -82,7 +97,7 @@ impl Face {
             self.seen.object,
             self.line,
             (&self.place, &self.pinned_from),
-            (&self.arrival, self.claim, self.label()),
+            (&self.arrival, self.claim, self.company(), self.label()),
             &self.body,
             self.mtime,
             &self.attrs,

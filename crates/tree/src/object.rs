@@ -73,6 +73,8 @@ pub struct Version {
     pub lamport: Lamport,
     /// When it, or the latest of its ancestors to do so, claimed its name. Zero if none has.
     pub claim: Lamport,
+    /// It merges only with versions that were saved with it.
+    pub apart: bool,
     /// The primary holds its bytes, or it has none.
     pub stored: bool,
     /// Perhaps no site holds its bytes any more.
@@ -174,6 +176,7 @@ impl Object {
             by,
             lamport: Lamport(0),
             claim: Lamport(0),
+            apart: false,
             stored: true,
             dropped: false,
         };

@@ -120,9 +120,9 @@ pub fn apply(
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
         Action::SetAttrs(changes) => Ok(set_attrs(branch, changes, &seen.version)),
-        Action::Claim => {
+        Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
-                branch.head.claim = context.arrival.lamport;
+                (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
             }
             Ok(Outcome::Applied)
         }
@@ -170,6 +170,7 @@ fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, co
         by: context.arrival.by,
         lamport: context.arrival.lamport,
         claim: parent.map_or(Lamport(0), |parent| parent.claim),
+        apart: false,
         stored,
         dropped: false,
     }

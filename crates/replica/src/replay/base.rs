@@ -94,7 +94,7 @@ impl Marks {
     /// from the other side of a conflict, and the primary's word that it holds this side's.
     pub fn commutes_with(&self, op: &Op, step: &Step) -> bool {
         match op.action {
-            Action::Write { .. } | Action::Claim => {
+            Action::Write { .. } | Action::Claim { .. } => {
                 step.outcome == Outcome::Applied
                     && self.edited.iter().all(|(branch, ..)| *branch != step.branch)
             }

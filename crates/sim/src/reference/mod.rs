@@ -49,6 +49,8 @@ struct Version {
     mtime: Time,
     made: Deed,
     claims: bool,
+    /// It merges only with what was saved at the same time.
+    apart: bool,
     dismissed_by: Option<SiteId>,
 }
 
@@ -146,7 +148,16 @@ impl Reference {
     ) {
         let earlier = self.versions.insert(
             id,
-            Version { line, parent, body: body.clone(), mtime, made, claims: false, dismissed_by: None },
+            Version {
+                line,
+                parent,
+                body: body.clone(),
+                mtime,
+                made,
+                claims: false,
+                apart: false,
+                dismissed_by: None,
+            },
         );
         assert!(earlier.is_none(), "two operations make the version {id}");
         self.lines[line].head = id;

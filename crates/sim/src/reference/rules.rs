@@ -44,6 +44,7 @@ rules! {
     Lack => "rule: a site lacks a lost save",
     Abandon => "rule: a lost save is abandoned",
     Claim => "rule: a save claims a contested name",
+    ClaimApart => "rule: a save stays apart from an equal copy",
 }
 
 impl Rule {
@@ -106,9 +107,10 @@ impl Reference {
                 self.lines[index].records.insert((LostSave, self.versions[&seen.version].made.site));
                 Rule::Abandon
             }
-            Action::Claim => {
-                self.versions.get_mut(&seen.version).expect("found above").claims = true;
-                Rule::Claim
+            Action::Claim { apart } => {
+                let version = self.versions.get_mut(&seen.version).expect("found above");
+                (version.claims, version.apart) = (true, *apart);
+                if *apart { Rule::ClaimApart } else { Rule::Claim }
             }
         }
     }

@@ -86,7 +86,8 @@ impl Reference {
         let looks = |id: VersionId| {
             let Attrs { mode, uid, gid, xattrs } = &self.line(id).attrs;
             let acls: Vec<_> = xattrs.iter().filter(|(name, _)| !name.starts_with(b"user.")).collect();
-            (&self.versions[&id].body, mode, uid, gid, acls)
+            let version = &self.versions[&id];
+            (&version.body, version.apart.then_some(version.made.lamport), mode, uid, gid, acls)
         };
         let mut things: Vec<Vec<VersionId>> = Vec::new();
         for rival in rivals {

@@ -317,3 +317,38 @@ fn deleting_a_file_whose_next_version_is_incoming_deletes_only_what_was_shown() 
         .settle()
         .ends_with(&["f=new"], &["edit-delete f: Terne"]);
 }
+
+#[test]
+fn two_sites_that_each_touch_their_own_version_leave_the_name_filled() {
+    let save_and_touch = |story: Story, site, text| {
+        let story = story.begin(site, &[Act::Load("f".into())]).at(site, &[write("f", text)]);
+        story.at(site, &[Act::Touch("f".into(), 7)])
+    };
+    let story = Story::after(&[write("f", "old")]).begin(TERNE, &[Act::Load("f".into())]);
+    let story = story.at(SKARV, &[write("f", "s1")]).at(TERNE, &[write("f", "t1")]).commit(&[SKARV, TERNE]);
+    let story = story.at(TERNE, &[write("f", "t2"), Act::Touch("f".into(), 8)]);
+    save_and_touch(story, SKARV, "s2")
+        .commit(&[TERNE, SKARV])
+        .shows(BERGEN, &["f=s2", "f (conflict from Terne)=t2"]);
+}
+
+#[test]
+fn a_copy_outlasts_a_save_of_its_own_bytes_under_the_name() {
+    let race = Race { before: &[write("f", "old")], skarv: &[write("f", "s")], terne: &[write("f", "t")] };
+    race.skarv_first()
+        .at(BERGEN, &[write("f", "t")])
+        .settle()
+        .shows(SKARV, &["f=t", "f (conflict from Terne)=t"]);
+}
+
+#[test]
+fn the_same_bytes_saved_everywhere_again_and_again_do_not_multiply_forks() {
+    let mut story = Story::after(&[write("f", "old")]);
+    for round in 0..5 {
+        let save = [write("f", &format!("v{round}"))];
+        story = story.at(BERGEN, &save).at(SKARV, &save).at(TERNE, &save).settle();
+        let forks: usize = story.0.shown(BERGEN).nodes().map(|node| node.members.len()).max().unwrap();
+        assert!(forks <= 12, "{forks} forks in round {round}");
+    }
+    story.ends_with(&["f=v4"], &[]);
+}

@@ -16,6 +16,9 @@ use crate::story::*;
 
 const DRAWING: &str = "f.dwg";
 const BACKUP: &str = "f.dwg.bak";
+/// Bytes that any site may come to save, as when a full disk refuses all of a save but its truncation.
+/// Such saves merge, so how many remain is not judged.
+const COMMON: &str = "common";
 
 /// Any list of turns makes sense, so a failure can be shrunk by dropping some.
 #[derive(Clone, Debug)]
@@ -24,6 +27,10 @@ enum Turn {
     Load(SiteIndex, bool),
     /// Begins a save unless one is under way, and makes so many of its calls.
     Save(SiteIndex, Program, usize),
+    /// Saves [`COMMON`] in place, unless a save is under way.
+    SaveCommon(SiteIndex),
+    /// Changes the drawing's attributes, unless a save is under way.
+    Label(SiteIndex),
     Other(Step),
 }
 
@@ -40,6 +47,8 @@ fn draw(seed: u64) -> Vec<Turn> {
         let (site, peer) = (rng.random_range(0..4), rng.random_range(0..4));
         match rng.random_range(0..20) {
             0..2 => Turn::Load(site, rng.random_ratio(1, 3)),
+            2 if seed % 2 == 1 => Turn::SaveCommon(site),
+            3 if seed % 4 > 1 => Turn::Label(site),
             2..8 => Turn::Save(site, *Program::ALL.choose(rng).unwrap(), *[1, 2, 9, 9].choose(rng).unwrap()),
             8..11 => Turn::Other(Step::Wait(site, 2_500)),
             11..14 => Turn::Other(Step::Talk(site, peer)),
@@ -90,10 +99,21 @@ fn play(turns: &[Turn]) -> Result<(), String> {
                 let calls = editor.calls.drain(..calls.min(editor.calls.len()));
                 steps.extend(calls.map(|act| Step::Do(site, 0, act)));
             }
+            Turn::SaveCommon(site) if editors[site].calls.is_empty() => {
+                leaves.remove(&std::mem::replace(&mut editors[site].has, COMMON.into()));
+                let acts = match std::mem::take(&mut editors[site].is_open) {
+                    true => vec![Act::Fsync(COMMON.into()), Act::Release],
+                    false => vec![write(DRAWING, COMMON)],
+                };
+                steps.extend(acts.into_iter().map(|act| Step::Do(site, 0, act)));
+            }
+            Turn::Label(site) if editors[site].calls.is_empty() => {
+                steps.push(Step::Do(site, 0, Act::Touch(DRAWING.into(), saves)));
+            }
             // A save that takes over 2 s is no longer promised to be one.
             Turn::Other(Step::Wait(site, _)) if !editors[site].calls.is_empty() => {}
             Turn::Other(ref step) => steps.push(step.clone()),
-            Turn::Load(..) => {}
+            Turn::Load(..) | Turn::SaveCommon(_) | Turn::Label(_) => {}
         }
         steps.iter().try_for_each(|step| story.0.step(step)).map_err(|broken| broken.to_string())?;
     }
@@ -107,7 +127,7 @@ fn play(turns: &[Turn]) -> Result<(), String> {
 
     let shown = story.0.shown(BERGEN).listing();
     let drawings = shown.iter().filter_map(|line| Some(line.split_once(".dwg=")?.1.to_owned()));
-    let mut texts: Vec<String> = drawings.collect();
+    let mut texts: Vec<String> = drawings.filter(|text| text != COMMON).collect();
     texts.sort();
     let is_right = texts.iter().eq(&leaves) && text_of(&story, BERGEN).is_some();
     if is_right { Ok(()) } else { Err(format!("{leaves:?} should remain, and all show {shown:?}")) }

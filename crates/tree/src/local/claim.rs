@@ -2,8 +2,8 @@
 //!
 //! A call pins the copies at a place before it changes the holder. Pins are moves, though, and two
 //! sites that each hold the name would each move the other's version off it, leaving it empty. So
-//! where the net effect is only a new version under the name, the pins are undone and the version
-//! *claims* the name instead. The latest claim holds, and the copies keep their derived names.
+//! where the name is still filled afterwards, the pins are undone, and a new version there *claims*
+//! the name instead. The latest claim holds, and the copies keep their derived names.
 
 use hawser_model::{Lamport, Name, ObjectId, Place};
 
@@ -26,25 +26,31 @@ impl Tree<'_> {
         let view = self.view();
         let directory = |place: &Place| view.directory_of(place.parent).map(|dir| dir.ino);
         let same = |a: &Place, b: &Place| rules.same(&a.name, &b.name) && directory(a) == directory(b);
-        let is_saved = |place: &Place| slots().filter_map(saved).any(|face| same(&face.place, place));
-        let is_left = |place: &Place| slots().filter_map(pinned_at).any(|left| same(left, place));
+        let is_filled = |place: &Place| slots().flat_map(|slot| &slot.now).any(|now| same(&now.place, place));
+        let copies_at = |place: &Place| -> Vec<&Face> {
+            let left = slots().filter(|slot| pinned_at(slot).is_some_and(|left| same(left, place)));
+            left.flat_map(|slot| &slot.now).collect()
+        };
 
         let mut claimed = pinned.to_vec();
         for slot in claimed.iter_mut().flat_map(|(_, record)| &mut record.sketch).flat_map(|s| &mut s.slots) {
-            let unpins = pinned_at(slot).is_some_and(is_saved);
-            let claims = saved(slot).is_some_and(|face| is_left(&face.place));
+            let unpins = pinned_at(slot).is_some_and(is_filled);
+            let rivals = saved(slot).map_or(Vec::new(), |face| copies_at(&face.place));
             match (slot.shown_before().cloned(), &mut slot.now) {
                 (Some(Face { place, arrival, pinned_from, claim, .. }), Some(now)) if unpins => {
                     *now = Face { place, arrival, pinned_from, claim, ..now.clone() };
                 }
-                (_, Some(now)) if claims => now.claim = DRAFT,
+                (_, Some(now)) if !rivals.is_empty() => {
+                    now.claim = DRAFT;
+                    now.apart |= rivals.iter().any(|rival| rival.merges_with(now));
+                }
                 _ => {}
             }
         }
         let inodes: Vec<Ino> = slots().filter_map(|slot| Some(slot.now.as_ref()?.ino)).collect();
         let names = self.names_of(&inodes);
         claimed.into_iter().for_each(|(id, record)| self.store(id, record));
-        // The new version may equal a copy, and would merge with it.
+        // A change of access can make the holder merge with a copy, or a copy lose the name that it was given.
         if self.names_of(&inodes) != names {
             pinned.iter().for_each(|(id, record)| self.store(*id, record.clone()));
         }

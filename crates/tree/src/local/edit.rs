@@ -15,6 +15,10 @@ use crate::{DraftId, Ino, Tree};
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
 
+/// The most forks of one file that stay merged through a save. Each forks again when two sites save at
+/// once, and merges again if they saved the same bytes, so without a bound their number would multiply.
+const MAX_MERGED_FORKS: usize = 4;
+
 /// One call's changes. Until they are finished, the tree still shows what it did before the call.
 pub(super) struct Edit<'t, 'a> {
     pub tree: &'t mut Tree<'a>,
@@ -214,8 +218,15 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// Makes `inode` the next version of each of `slots`.
     pub fn put(&mut self, slots: &[SlotRef], inode: &Inode) {
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
-        for slot in slots {
+        for (rank, slot) in slots.iter().enumerate() {
             let mut face = self.face(*slot).clone();
+            let siblings = slots[..rank].iter().filter(|earlier| earlier.record == slot.record);
+            if siblings.count() >= MAX_MERGED_FORKS {
+                if self.take(&[*slot]).ino == inode.ino {
+                    self.face(slots[0]).ino = inode.ino;
+                }
+                continue;
+            }
             // A draft's version goes on through saves, but whoever saw it has not seen another inode.
             let before = self.slot(*slot).before.clone();
             if before != Before::New && !in_place
@@ -228,7 +239,8 @@ impl<'t, 'a> Edit<'t, 'a> {
                 face.ino = if *slot == slots[0] { inode.ino } else { self.tree.header.next_ino() };
             }
             let Inode { body, mtime, attrs, hold, .. } = inode.clone();
-            *self.face(*slot) = Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, ..face };
+            *self.face(*slot) =
+                Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, apart: false, ..face };
             self.slot(*slot).hold = hold;
         }
     }
@@ -262,6 +274,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             place,
             arrival,
             claim: Lamport(0),
+            apart: false,
             saved_at: DRAFT,
             pinned_from,
             body,

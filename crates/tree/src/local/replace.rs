@@ -153,7 +153,8 @@ impl Edit<'_, '_> {
 
     /// Moves a file to its conflict name to make way for `inode`, and returns the place that it had.
     pub fn displace(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) -> Place {
-        let face = self.face(slots[0]).clone();
+        let faces = slots.iter().map(|slot| self.face(*slot).clone());
+        let face = faces.min_by_key(Face::precedence).expect("a thing has a face");
         let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
         let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
         let name = self.tree.view().free_copy_name(dir, &face, &taken.iter().collect::<Vec<_>>());

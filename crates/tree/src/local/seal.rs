@@ -79,6 +79,7 @@ impl Tree<'_> {
             Before::New => {}
             Before::Shown(before) if before.seen == face.seen || held && before.body == face.body => {
                 (face.seen, face.author, face.saved_at) = (before.seen, before.author, before.saved_at);
+                face.apart = before.apart;
                 face.claim = if face.place == before.place { before.claim } else { Lamport(0) };
             }
             _ if held => face.seen.version = self.header.next_version(),
@@ -126,7 +127,7 @@ impl Tree<'_> {
             }
         };
         if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {
-            emit(seen, Action::Claim);
+            emit(seen, Action::Claim { apart: face.apart });
         }
         if !changes.is_empty() {
             emit(seen, Action::SetAttrs(changes));

@@ -6,7 +6,6 @@
 //! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;
-use std::cmp::Reverse;
 
 use hawser_model::{Name, ObjectId};
 
@@ -95,7 +94,7 @@ impl View<'_> {
         let tenants = self.tenants(&dir.members, key);
         let mut faces: Vec<Face> =
             tenants.iter().map(|tenant| self.face(tenant.object, tenant.ino)).collect();
-        faces.sort_by_key(|face| (!face.is_directory(), Reverse(face.claim), face.arrival.rank(), face.seen));
+        faces.sort_by_key(Face::precedence);
 
         let mut things: Vec<Thing> = Vec::new();
         for face in faces {
