@@ -128,6 +128,12 @@ impl Trader {
             if ahead.is_empty() {
                 ahead.push_back(decode(&lane.recv().await?)?);
             }
+            // A peer that is ahead of the primary has forked, unless this node has been deposed and does not know it.
+            if let Some((_, Message::Status(status))) = ahead.front()
+                && self.with(|_, _, log| log.is_committing() && status.csn > log.csn())
+            {
+                self.site.confirmed().await;
+            }
             let together =
                 ahead.iter().take_while(|(_, message)| matches!(message, Message::Batch(_))).count();
             let batches: Vec<_> = self.with(|exchange, _, log| {

@@ -100,3 +100,25 @@ fn a_wait_in_the_middle_of_a_save_by_replacement_does_not_cut_it_in_two() {
         }
     }
 }
+
+#[test]
+fn a_deposed_gateway_of_the_primary_does_not_take_later_commits_for_a_fork() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore").nodes(3), Site::new("vessel")]));
+    for round in 0..4 {
+        let deposed = lab.leader("shore").unwrap();
+        let others: Vec<String> = lab.nodes("shore").into_iter().filter(|node| *node != deposed).collect();
+        others.iter().for_each(|other| lab.cut_between(&deposed, other).unwrap());
+        // It goes on dialling the vessel for a second or so, while its successor commits these.
+        for number in 0..30 {
+            fs::create_dir(lab.mount(&others[0]).join(format!("{round}-{number}"))).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        lab.heal_all().unwrap();
+        converge(&lab);
+    }
+    let log = fs::read_to_string(lab.log("vessel")).unwrap();
+    assert!(!log.contains("ALARM"), "{log}");
+}
