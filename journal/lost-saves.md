@@ -49,3 +49,10 @@ the entries return forgets the renames.
 With that, 8 of 10 trials passed, and no drawing lost its name. The other two kept one needless copy: the draft was saved over just after the
 backup, so its twin never reached the log. For a few minutes we had the checker allow that, which a review rightly called a loosening. Now such a twin
 is withdrawn too, but only once the later save's bytes have landed: until then it may be the newest save that survives.
+
+## A rename that was sealed twice
+
+A backup held a draft that had renamed `a` to `b`. The program went on to `c`, and the log got one move, from `a` to `c`. The restored site
+sealed its own, and one of the two was skipped, with a `move-move` record although one program had done it all (seeds 9031 and 9038). The
+restored site now moves the file on to the later name if need be, and closes the record. A file that was renamed and then *deleted* in that
+draft still comes back, with a `move-delete` record.

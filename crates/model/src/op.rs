@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttrChange, Attrs, Body, Name, ObjectId, Seen, Time, VersionId};
+use crate::{AttrChange, Attrs, Body, Name, ObjectId, Seen, SiteId, Time, VersionId};
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +77,13 @@ pub enum Action {
     },
     /// Every site lacks the version. The same entry puts an earlier one back, or deletes the file.
     Abandon,
+    /// Closes the conflict records that one site left at one time. Any that its author had not seen stay open.
+    Close {
+        /// The site whose change gave way.
+        site: SiteId,
+        /// When, by that site's clock.
+        seconds: i64,
+    },
 }
 
 impl Op {

@@ -190,6 +190,10 @@ impl Generator {
                 if let Step::Connect(a, b) = step {
                     self.plan_exchange(a, b);
                 }
+                if step == Step::Restore(site) && self.writer.is_none() && self.rng.random_ratio(1, 4) {
+                    self.plan_busy_backup(world, site);
+                    continue;
+                }
                 return Some(step);
             }
         }
@@ -203,6 +207,23 @@ impl Generator {
             self.exchange.push(Step::Deliver(from, to, self.rng.random_range(1..4)));
         }
         self.exchange.push(Step::Wait(a, 3_000));
+    }
+
+    /// A backup that is made between two renames of one file, and restored after both have left the site.
+    fn plan_busy_backup(&mut self, world: &World, site: SiteIndex) {
+        let (file, interim, last) =
+            (self.file(world, site), self.place(world, site), self.place(world, site));
+        let rename = |from, to| Step::Do(site, 0, Act::Rename(from, to));
+        let (first, second, peer) = (rename(file, interim.clone()), rename(interim, last), self.peer(site));
+        let steps = [
+            first,
+            Step::Backup(site),
+            second,
+            Step::Seal(site),
+            Step::Meet(site, peer),
+            Step::Restore(site),
+        ];
+        self.exchange.extend(steps.into_iter().rev());
     }
 
     /// In a large fleet a few sites do most of the work, or they would seldom touch the same thing.

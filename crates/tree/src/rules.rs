@@ -145,6 +145,10 @@ pub fn apply(
             branch.note(NoteKind::Lost, seen.version.by);
             Ok(Outcome::Applied)
         }
+        Action::Close { site, seconds } => {
+            branch.notes.retain(|note| (note.by.site, note.by.seconds) != (*site, *seconds));
+            Ok(Outcome::Applied)
+        }
         Action::Stored => {
             seen.version = Version { stored: true, dropped: false, ..seen.version };
             if branch.head.id == seen.version.id {

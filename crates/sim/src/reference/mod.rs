@@ -7,7 +7,7 @@
 mod rules;
 mod show;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hawser_model::{Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, SiteId, Time, VersionId};
 use hawser_tree::ConflictKind;
@@ -38,7 +38,14 @@ struct Line {
     attrs: Attrs,
     /// The last time set on a version that was no longer the head.
     late_touch: Option<(VersionId, Time)>,
-    records: BTreeSet<(ConflictKind, SiteId)>,
+    /// The latest of each kind from each site.
+    records: BTreeMap<(ConflictKind, SiteId), Time>,
+}
+
+impl Line {
+    fn note(&mut self, kind: ConflictKind, by: Deed) {
+        self.records.insert((kind, by.site), by.time);
+    }
 }
 
 struct Version {
@@ -51,7 +58,7 @@ struct Version {
     claims: bool,
     /// It merges only with what was saved at the same time.
     apart: bool,
-    dismissed_by: Option<SiteId>,
+    dismissed_by: Option<Deed>,
 }
 
 /// When an operation was applied, and whose it was.
@@ -123,7 +130,7 @@ impl Reference {
         attrs: Attrs,
         arrival: Deed,
     ) -> usize {
-        let records = BTreeSet::new();
+        let records = BTreeMap::new();
         self.lines.push(Line {
             object,
             head,
@@ -177,7 +184,7 @@ impl Reference {
     }
 
     /// Who deleted the newest version of a line.
-    fn deleter(&self, line: &Line) -> Option<SiteId> {
+    fn deleter(&self, line: &Line) -> Option<Deed> {
         self.versions[&line.head].dismissed_by
     }
 }

@@ -43,6 +43,7 @@ rules! {
     Dropped => "rule: dropped",
     Lack => "rule: a site lacks a lost save",
     Abandon => "rule: a lost save is abandoned",
+    Close => "rule: a record is closed",
     Claim => "rule: a save claims a contested name",
     ClaimApart => "rule: a save stays apart from an equal copy",
 }
@@ -77,7 +78,7 @@ impl Reference {
                 self.add_version(*version, index, Some(seen.version), body, *mtime, deed);
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;
-                    self.lines[index].records.insert((EditDelete, deleter));
+                    self.lines[index].note(EditDelete, deleter);
                 }
                 match (forks, deleter) {
                     (true, _) => Rule::WriteForks,
@@ -104,8 +105,12 @@ impl Reference {
             Action::Dropped => Rule::Dropped,
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
-                self.lines[index].records.insert((LostSave, self.versions[&seen.version].made.site));
+                self.lines[index].note(LostSave, self.versions[&seen.version].made);
                 Rule::Abandon
+            }
+            Action::Close { site, seconds } => {
+                self.lines[index].records.retain(|(_, by), time| (by, time.parts().0) != (site, *seconds));
+                Rule::Close
             }
             Action::Claim { apart } => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
@@ -125,16 +130,18 @@ impl Reference {
                 .values_mut()
                 .filter(|version| version.line == index)
                 .for_each(|v| v.dismissed_by = None);
-            self.lines[index].records.insert((if from == to { DirectoryKept } else { MoveDelete }, deleter));
+            self.lines[index].note(if from == to { DirectoryKept } else { MoveDelete }, deleter);
             if from == to {
                 return Rule::MoveKeepsDirectory;
             }
         } else if line.place != *from {
-            self.lines[index].records.extend((!pin).then_some((MoveMove, deed.site)));
+            if !pin {
+                self.lines[index].note(MoveMove, deed);
+            }
             return Rule::MoveMetMove;
         }
         if self.ancestors(to.parent).any(|above| above.object == line.object) {
-            self.lines[index].records.insert((MoveCycle, deed.site));
+            self.lines[index].note(MoveCycle, deed);
             let mut between = self.ancestors(to.parent).take_while(|above| above.object != line.object);
             let hidden = between.any(|above| self.deleter(above).is_some());
             return if hidden { Rule::MoveMetHiddenCycle } else { Rule::MoveMetCycle };
@@ -154,12 +161,12 @@ impl Reference {
             return Rule::DeleteAlreadyDone;
         }
         if line.place != *from {
-            self.lines[index].records.insert((MoveDelete, deed.site));
+            self.lines[index].note(MoveDelete, deed);
             return Rule::DeleteMetMove;
         }
-        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed.site);
+        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed);
         if line.head != seen {
-            self.lines[index].records.insert((EditDelete, deed.site));
+            self.lines[index].note(EditDelete, deed);
             return Rule::DeleteMetEdit;
         }
         let occupied =

@@ -107,8 +107,8 @@ impl Reference {
         let mut records = BTreeSet::from_iter((!holds).then_some((clash, label.site)));
         for &member in members {
             let line = self.line(member);
-            records.extend(&line.records);
-            records.extend(self.deleter(line).map(|deleter| (DirectoryKept, deleter)));
+            records.extend(line.records.keys());
+            records.extend(self.deleter(line).map(|deleter| (DirectoryKept, deleter.site)));
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
         let name = line.place.name.clone();

@@ -337,3 +337,13 @@ fn a_draft_on_a_backup_that_was_saved_over_at_once_leaves_no_copy() {
         assert_eq!(drawings, ["f.dwg=second"], "{first:?}, then {second:?}: {shown:?}");
     }
 }
+
+#[test]
+fn a_rename_on_a_backup_that_was_renamed_again_leaves_the_last_name_and_no_record() {
+    for (heard_by, pause_ms) in [(BERGEN, 0), (BERGEN, 5_000), (TERNE, 0), (TERNE, 5_000)] {
+        let story =
+            Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
+        let story = story.at(SKARV, &[mv("b", "c")]).meet(SKARV, heard_by).step(Step::Restore(SKARV));
+        story.step(Step::Wait(SKARV, pause_ms)).commit(&[SKARV, TERNE]).ends_with(&["c=old"], &[]);
+    }
+}

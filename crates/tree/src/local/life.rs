@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Journal;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Branch, NoteKind, Tree, View};
+use crate::{Branch, Note, NoteKind, Tree, View};
 
 /// What a draft had done to one version, at the last cold start.
 #[derive(Default, Serialize, Deserialize)]
@@ -128,7 +128,10 @@ impl Tree<'_> {
                 }));
                 self.txn.delete(Table::Interrupted, key);
             }
-            (Action::Move { .. }, Some(_)) => self.txn.put(Table::Interrupted, key, &interrupted),
+            (Action::Move { .. }, Some((_, interim))) => {
+                ops.extend(self.withdraw_rename(returned.seen, &interim, journal));
+                self.txn.put(Table::Interrupted, key, &interrupted);
+            }
             _ => {}
         }
         ops
@@ -151,6 +154,26 @@ impl Tree<'_> {
             }
         }
         ops
+    }
+
+    /// The draft had taken the file to `interim`, and went on renaming it before it was sealed. Whichever
+    /// of the two moves was skipped, the later name holds, and nobody needs to hear of it.
+    fn withdraw_rename(&mut self, seen: Seen, interim: &Place, journal: &mut dyn Journal) -> Vec<Op> {
+        self.seal_object(seen.object, journal);
+        let (view, mut actions) = (self.view(), Vec::new());
+        let Some(object) = view.object(seen.object) else { return Vec::new() };
+        let Some(found) = view.find(&object, seen) else { return Vec::new() };
+        let Branch { place, notes, .. } = &object.branches[found.branch];
+        for Note { kind, by } in notes.iter().filter(|note| note.by.site == view.site()) {
+            let NoteKind::MoveMetMove(wanted) = kind else { continue };
+            if place == interim {
+                actions.push(Action::Move { from: place.clone(), to: wanted.clone(), pin: false });
+            }
+            if place == interim || wanted == interim {
+                actions.push(Action::Close { site: by.site, seconds: by.seconds });
+            }
+        }
+        actions.into_iter().map(|action| Op { seen, action }).collect()
     }
 
     fn seal_object(&mut self, id: ObjectId, journal: &mut dyn Journal) {
