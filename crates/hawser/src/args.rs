@@ -43,6 +43,8 @@ pub(crate) enum Command {
     Import(Import),
     /// Put what is incoming at or under a path before everything else, and wait for it
     Fetch(Fetch),
+    /// Show or set how long old versions and deleted files are kept
+    Retention(crate::retention::Retention),
     /// List a site's nodes, or remove one
     #[command(subcommand)]
     Node(Node),

@@ -115,7 +115,7 @@ pub(crate) fn recover(args: args::Recover) -> Result<()> {
     Ok(())
 }
 
-fn ask(data: &Path, request: Request) -> Result<Response> {
+pub(crate) fn ask(data: &Path, request: Request) -> Result<Response> {
     let (mut client, started) = (Client::ask(data, &request)?, Instant::now());
     loop {
         match client.next(Some(ANSWER_LIMIT.saturating_sub(started.elapsed())))? {

@@ -4,6 +4,7 @@ mod args;
 mod ask;
 mod import;
 mod print;
+mod retention;
 mod run;
 
 use std::io::ErrorKind;
@@ -23,6 +24,7 @@ fn main() -> ExitCode {
         Command::Join(args) => run::join(args),
         Command::Seed(args) => run::seed(args),
         Command::Serve(args) => run::serve(args),
+        Command::Retention(args) => retention::retention(args),
         Command::Reset(args) => run::reset(args),
         Command::Invite(args) => ask::invite(args),
         Command::Status(args) => ask::status(args),

@@ -100,6 +100,11 @@ pub enum FleetChange {
     Addresses(Vec<String>),
     /// The primary resumes committing after a cold start.
     OpenEpoch(u64),
+    /// The primary sets how long old versions, deleted files and the log are kept.
+    Retain {
+        /// The period.
+        seconds: u64,
+    },
 }
 
 impl FleetChange {
@@ -108,7 +113,7 @@ impl FleetChange {
         let addresses = match self {
             Self::Admit(member) => member.addresses.as_slice(),
             Self::Addresses(addresses) => addresses,
-            Self::OpenEpoch(_) => &[],
+            _ => &[],
         };
         addresses.len() <= MAX_ADDRESSES && addresses.iter().all(|address| address.len() <= MAX_ADDRESS_BYTES)
     }

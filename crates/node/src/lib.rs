@@ -13,6 +13,7 @@ mod home;
 mod http;
 mod neighbours;
 mod report;
+mod retention;
 mod serve;
 mod setup;
 mod status;

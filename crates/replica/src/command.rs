@@ -240,6 +240,8 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
     let done = match change {
         _ if !change.is_valid() => return Err(FleetError::Invalid),
         FleetChange::OpenEpoch(_) => return Err(FleetError::Invalid),
+        FleetChange::Retain { .. } if !writer.is_primary => return Err(FleetError::NotPrimary),
+        FleetChange::Retain { .. } => false,
         FleetChange::Admit(_) if !writer.is_primary => return Err(FleetError::NotPrimary),
         FleetChange::Admit(new) if !may_admit(&view, new) => {
             return Err(FleetError::NameTaken(new.name.clone()));

@@ -211,6 +211,7 @@ impl Intake<'_, '_> {
             return Err(BatchError::OutOfOrder(id));
         }
         let for_primary = entry.ashore
+            || matches!(entry.fleet, Some(FleetChange::Retain { .. }))
             || entry.ops.iter().any(|op| op.action == Action::Stored)
             || matches!(entry.fleet, Some(FleetChange::Admit(_) | FleetChange::OpenEpoch(_)));
         if for_primary && id.origin.site != self.genesis.primary.id {

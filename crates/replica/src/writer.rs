@@ -150,6 +150,9 @@ impl Writer {
         if let Some(FleetChange::OpenEpoch(epoch)) = entry.fleet {
             self.head.epoch = epoch;
         }
+        if let Some(FleetChange::Retain { seconds }) = entry.fleet {
+            tree.set_retention(seconds);
+        }
         let site = tree.view().site();
         let may_lose = |op: &&Op| match op.action {
             Action::Move { .. } => id.origin.site == site,

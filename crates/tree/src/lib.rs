@@ -19,6 +19,7 @@ mod index;
 mod local;
 mod object;
 mod record;
+mod retention;
 pub mod rules;
 mod sketch;
 pub mod storage;

@@ -30,6 +30,7 @@ pub(super) async fn answer(
     let (opened, serving) = (|| opened(starting), || serving(starting));
     match request {
         Request::Site => Ok(Response::Site(serving()?.site_report(caller).await)),
+        Request::Retention => serving()?.retention().await.map(Response::Retention),
         Request::Nodes => Ok(Response::Nodes(opened()?.node_reports())),
         Request::Path(path) => serving()?.path_report(caller, &path).await.map(Response::Path),
         Request::Conflicts(under) => serving()?.conflicts(caller, &under).await.map(Response::Conflicts),
@@ -51,6 +52,7 @@ pub(super) async fn answer(
         Request::Invite { site, lifetime } => {
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }
+        Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
         Request::RemoveNode(which) => opened()?.remove_node(&which).await.map(|()| Response::Done),
         Request::PlanRecovery => opened()?.site.log().plan_recovery().await.map(Response::Plan).map_err(text),
         Request::Recover(plan) => {

@@ -47,6 +47,10 @@ pub enum Request {
     },
     /// Hurries what is incoming at or under a path. Answered as [`Self::Wait`] is.
     Fetch(Vec<Name>),
+    /// Answered with [`Response::Retention`].
+    Retention,
+    /// For administrators: sets how long history is kept.
+    Retain(Duration),
     /// For administrators. Answered with [`Response::Token`].
     Invite {
         /// The site that the new node is to belong to.
@@ -86,6 +90,8 @@ pub enum Response {
     Path(PathReport),
     /// The open conflicts.
     Conflicts(Vec<ConflictReport>),
+    /// How long history is kept.
+    Retention(Duration),
     /// An invitation.
     Token(String),
     /// What a recovery would do, and what it may lose.

@@ -1,0 +1,24 @@
+//! How long the fleet keeps what has been overwritten or deleted.
+
+use std::time::Duration;
+
+use crate::storage::{Table, load};
+use crate::{Tree, View};
+
+const KEY: &[u8] = b"retention";
+
+const DEFAULT_SECONDS: u64 = 30 * 86_400;
+
+impl View<'_> {
+    /// Old versions and deleted files are remembered for at least this long after the commit that made them so.
+    pub fn retention(&self) -> Duration {
+        Duration::from_secs(load(self.rows, Table::Meta, KEY).unwrap_or(DEFAULT_SECONDS))
+    }
+}
+
+impl Tree<'_> {
+    /// Changes [`View::retention`].
+    pub fn set_retention(&mut self, seconds: u64) {
+        self.txn.put(Table::Meta, KEY, &seconds);
+    }
+}
