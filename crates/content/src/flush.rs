@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::packs::Backlog;
 use crate::store::Shared;
-use crate::{Error, Result, Store};
+use crate::{Result, Store};
 
 /// The thread sets to work at this. A small save shares its flush with whatever else was written.
 const DUE: Backlog = Backlog { bytes: 4 << 20, blobs: 4096 };
@@ -20,9 +20,6 @@ const AT_THE_LATEST: Duration = Duration::from_secs(30);
 
 /// Whoever writes in bulk waits at this.
 const MOST: Backlog = Backlog { bytes: 48 << 20, blobs: 1 << 16 };
-
-/// The index takes a failed write badly, so none is tried with less room than this.
-const MIN_BYTES_FOR_INDEX: u64 = 1 << 20;
 
 /// Dropping it waits for the thread, so that the store's files are closed with its last clone.
 pub struct Flusher {
@@ -80,10 +77,8 @@ impl Store {
         }
         let unindexed = packs.unindexed();
         self.sync()?;
-        if self.space()?.available_bytes < MIN_BYTES_FOR_INDEX {
-            return Err(Error::Full);
-        }
-        index.write(packs, |index| index.insert(&unindexed.entries, Some(unindexed.through)))?;
+        let entries = &unindexed.entries;
+        index.write(packs, entries.len(), |index| index.insert(entries, Some(unindexed.through)))?;
         packs.indexed(&unindexed);
         *indexed = unindexed.through;
         Ok(())

@@ -15,7 +15,6 @@
 //! Every call blocks, and may be made from any thread. `docs/content.md` tells the whole story.
 
 mod assembly;
-mod ballast;
 mod blob;
 mod bulk;
 mod cut;
@@ -33,6 +32,7 @@ mod read;
 mod reclaim;
 mod record;
 mod recover;
+mod reserve;
 mod scrub;
 mod space;
 mod store;
@@ -59,5 +59,5 @@ pub fn is_final(path: &std::path::Path) -> bool {
 
 /// Whether a path within a store only takes up room, so that a copy needs none of it.
 pub fn is_padding(path: &std::path::Path) -> bool {
-    path.as_os_str() == "ballast"
+    path.starts_with("ballast")
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use hawser_reserve::{Ballast, is_full};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
@@ -92,20 +93,35 @@ impl Packs {
     }
 
     /// Appends a few blobs, side by side. It never waits for a flush.
-    pub fn append(&self, blobs: &[Blob]) -> io::Result<Backlog> {
+    ///
+    /// If the disk is full and there is `ballast`, a piece of that becomes the next pack.
+    pub fn append(&self, blobs: &[Blob], ballast: Option<&Ballast>) -> io::Result<Backlog> {
         let mut tail = self.tail.lock();
         tail.check()?;
         if tail.end.offset + blobs.iter().map(record::length).sum::<u32>() > self.pack_bytes {
             tail.close();
         }
+        match (self.append_to(&mut tail, blobs), ballast) {
+            (Err(error), Some(ballast)) if is_full(&error) && ballast.bytes() > 0 => {
+                tail.close();
+                self.begin(&mut tail, |path| ballast.hand_over(path))?;
+                self.append_to(&mut tail, blobs)
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn begin(&self, tail: &mut Tail, make: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<Arc<File>> {
+        let file = make(&self.path(tail.end.pack))?;
+        tail.has_new_pack = true;
+        self.existing.write().insert(tail.end.pack);
+        Ok(Arc::clone(tail.file.insert(Arc::new(file))))
+    }
+
+    fn append_to(&self, tail: &mut Tail, blobs: &[Blob]) -> io::Result<Backlog> {
         let file = match &tail.file {
             Some(file) => Arc::clone(file),
-            None => {
-                let file = File::create(self.path(tail.end.pack))?;
-                tail.has_new_pack = true;
-                self.existing.write().insert(tail.end.pack);
-                Arc::clone(tail.file.insert(Arc::new(file)))
-            }
+            None => self.begin(tail, |path| File::create(path))?,
         };
         let mut end = tail.end;
         let place = |blob| {

@@ -101,7 +101,8 @@ impl Sweep<'_> {
             let shared = &self.store.0;
             let _no_new_pins = shared.pins.lock();
             kept.extend(dead.extract_if(.., |entry| is_marked(entry)));
-            shared.index.as_of(self.generation, |index| index.remove(dead.iter().map(|&(id, _)| id)))?;
+            let ids = || dead.iter().map(|&(id, _)| id);
+            shared.index.write_as_of(self.generation, dead.len(), |index| index.remove(ids()))?;
             self.removed += dead.len() as u64;
         }
         Ok(kept)
@@ -183,13 +184,11 @@ impl Store {
     /// none left that the disk has room to copy.
     pub fn compact(&self, waste: &mut Waste) -> Result<Option<u64>> {
         let (_alone, packs) = (self.0.reclaiming.lock(), &self.0.packs);
-        let available_bytes = self.space()?.available_bytes;
-        let Some(Wasteful { pack, .. }) =
-            waste.packs.pop().filter(|next| next.live_bytes <= available_bytes / 2)
-        else {
-            waste.packs.clear();
-            return Ok(None);
-        };
+        let space = self.space()?;
+        let ballast_for = |pack: &Wasteful| self.0.reserve.bytes_for_compaction(&space, pack.dead_bytes);
+        let fits = |pack: &Wasteful| pack.live_bytes <= ballast_for(pack).max(space.available_bytes / 2);
+        let Some(next) = std::iter::from_fn(|| waste.packs.pop()).find(fits) else { return Ok(None) };
+        let (pack, ballast) = (next.pack, (ballast_for(&next) > 0).then(|| self.ballast()));
         packs.close(pack);
         // Before the scan flushes it through another descriptor, which might not hear of a failure.
         self.sync()?;
@@ -197,11 +196,11 @@ impl Store {
         for (location, blob) in packs.scan(Position { pack, offset: 0 })? {
             if self.locate(blob.id)? == Some(location) {
                 copied += u64::from(record::length(&blob));
-                packs.append(&[blob])?;
+                packs.append(&[blob], ballast)?;
             }
         }
         self.sync_index()?;
-        self.0.index.write(packs, |index| index.persist())?;
+        self.0.index.write(packs, 0, |index| index.persist())?;
         packs.delete(pack)?;
         Ok(Some(length - copied))
     }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use hawser_reserve::{Ballast, Runway};
 use parking_lot::RwLock;
 
 use crate::blob::Node;
@@ -12,14 +13,18 @@ use crate::packs::Packs;
 use crate::record::{Location, PackId, Position};
 use crate::{BlobId, Error, Result, list};
 
+/// More than the index's journal takes for one entry, or for the frame around a batch.
+const JOURNAL_BYTES_PER_ENTRY: u64 = 128;
+
 /// The index, made again from the packs whenever it turns out to be damaged.
 pub struct Mended {
     dir: PathBuf,
     current: RwLock<Current>,
+    ballast: Ballast,
 }
 
 struct Current {
-    /// Absent only if making it again failed too.
+    /// Absent only if opening or making it again failed.
     index: Option<Index>,
     /// Counts rebuilds. Each brings back the blobs that were reclaimed but whose packs remain.
     generation: u64,
@@ -27,7 +32,7 @@ struct Current {
 
 impl Mended {
     /// Opens the index and the packs in `dir`, and indexes what the last run left unindexed.
-    pub fn open(dir: &Path, pack_bytes: u32) -> Result<(Self, Packs)> {
+    pub fn open(dir: &Path, pack_bytes: u32, ballast: Ballast) -> Result<(Self, Packs)> {
         let index_dir = dir.join("index");
         let opened = Index::open(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
@@ -41,7 +46,11 @@ impl Mended {
             Err(error) => rebuild(&index_dir, &packs, &error)?,
         };
         let current = RwLock::new(Current { index: Some(index), generation: 0 });
-        Ok((Self { dir: index_dir, current }, packs))
+        Ok((Self { dir: index_dir, current, ballast }, packs))
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     pub fn generation(&self) -> u64 {
@@ -52,6 +61,12 @@ impl Mended {
     pub fn read<T>(&self, packs: &Packs, read: impl Fn(&Index) -> fjall::Result<T>) -> Result<T> {
         let generation = self.generation();
         self.as_of(generation, &read).or_else(|error| {
+            // It is not damaged if a full disk kept it from being opened again, and could not be rebuilt.
+            let is_closed = self.current.read().index.is_none();
+            let again = || self.reopen().and_then(|()| self.as_of(generation, &read));
+            if is_closed && let result @ (Ok(_) | Err(Error::Full)) = again() {
+                return result;
+            }
             let mut current = self.current.write();
             if current.generation == generation {
                 current.generation += 1;
@@ -62,21 +77,56 @@ impl Mended {
         })
     }
 
-    /// Runs `write`. A failed write, as on a disk that was full for a while, leaves the database
-    /// readable but refusing to write until it is opened again, so this does that once.
-    pub fn write(&self, packs: &Packs, write: impl Fn(&Index) -> fjall::Result<()>) -> Result<()> {
-        self.as_of(self.generation(), &write).or_else(|error| {
+    /// Runs `write`, which changes that many `entries`; if the index is damaged, rebuilds it first.
+    pub fn write(
+        &self,
+        packs: &Packs,
+        entries: usize,
+        write: impl Fn(&Index) -> fjall::Result<()>,
+    ) -> Result<()> {
+        match self.write_as_of(self.generation(), entries, &write) {
+            result @ (Ok(()) | Err(Error::Full)) => result,
+            Err(_) => self.read(packs, write),
+        }
+    }
+
+    /// Runs `write`, unless the index has been rebuilt since `generation`.
+    ///
+    /// A failed write, even one of the database's own in the background, leaves it readable but
+    /// refusing to write until it is opened again, so this does that once.
+    pub fn write_as_of(
+        &self,
+        generation: u64,
+        entries: usize,
+        write: impl Fn(&Index) -> fjall::Result<()>,
+    ) -> Result<()> {
+        let bytes = (entries as u64 + 2) * JOURNAL_BYTES_PER_ENTRY;
+        let claim = || Runway::of(&self.dir)?.claim(bytes, &self.ballast);
+        if claim().is_err_and(|error| hawser_reserve::is_full(&error)) {
+            return Err(Error::Full);
+        }
+        self.as_of(generation, &write).or_else(|error| {
+            if self.generation() != generation {
+                return Err(error);
+            }
             tracing::warn!(%error, "opening the content index again");
-            let mut current = self.current.write();
-            current.index = None;
-            current.index = Index::open(&self.dir).ok();
-            drop(current);
-            self.read(packs, write)
+            self.reopen()?;
+            claim()?;
+            self.as_of(generation, write)
         })
     }
 
+    fn reopen(&self) -> Result<()> {
+        let mut current = self.current.write();
+        current.index = None;
+        // Opening would otherwise make an empty one.
+        Runway::of(&self.dir)?;
+        current.index = Some(Index::open(&self.dir)?);
+        Ok(())
+    }
+
     /// Runs `act`, unless the index has been rebuilt since `generation`.
-    pub fn as_of<T>(&self, generation: u64, act: impl FnOnce(&Index) -> fjall::Result<T>) -> Result<T> {
+    fn as_of<T>(&self, generation: u64, act: impl FnOnce(&Index) -> fjall::Result<T>) -> Result<T> {
         let current = self.current.read();
         let index = current.index.as_ref().filter(|_| current.generation == generation);
         Ok(act(index.ok_or_else(|| io::Error::other("the index is being made again"))?)?)
@@ -119,4 +169,39 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position) -> Result<()> {
         }
     }
     Ok(index.insert(&[], Some(end))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+
+    use super::*;
+    use crate::{Effort, Options, Store};
+
+    #[test]
+    fn a_sweep_works_again_after_a_write_to_the_index_has_failed() {
+        let disk = tempfile::tempdir().unwrap();
+        if let Err(error) = mount("none", disk.path(), "tmpfs", MountFlags::empty(), c"size=16m") {
+            assert!(std::env::var_os("CI").is_none(), "this test needs root, to mount a tmpfs: {error}");
+            let _ = writeln!(io::stderr(), "SKIPPED the index on a full disk: needs root");
+            return;
+        }
+        let outcome = std::panic::catch_unwind(|| {
+            let options = Options { reserve_bytes: Some(0), ..Options::default() };
+            let store = Store::open(&disk.path().join("content"), options).unwrap();
+            drop(store.save(b"hull").unwrap());
+            store.sync_index().unwrap();
+
+            let mut filler = tempfile::tempfile_in(disk.path()).unwrap();
+            while filler.write_all(&[1; 1 << 16]).is_ok() {}
+            let ids = || (0..1000).map(|number: u32| BlobId(blake3::hash(&number.to_le_bytes()).into()));
+            while store.0.index.as_of(0, |index| index.remove(ids())).is_ok() {}
+            drop(filler);
+            assert_eq!(store.sweep(Effort::Thorough, |_| Ok(())).unwrap().blobs, 1);
+        });
+        unmount(disk.path(), UnmountFlags::DETACH).unwrap();
+        outcome.unwrap();
+    }
 }

@@ -20,7 +20,7 @@ pub enum Purpose {
     Incoming,
     /// They replace a copy that is damaged or missing, and a read may be waiting.
     Repair,
-    /// They are in the site log, which cannot go on until they are stored.
+    /// They are in the site log, which cannot go on until they are stored. They may use the ballast.
     Logged,
 }
 
@@ -44,16 +44,16 @@ pub struct Space {
 }
 
 impl Space {
-    /// Measures the file system that `dir` is on, where a file holds `ballast` bytes of the reserve.
-    pub(crate) fn measure(dir: &File, ballast: u64, reserve: Option<u64>) -> io::Result<Self> {
+    /// Measures the file system that `dir` is on, where the node's files hold `held` bytes of the reserve.
+    pub(crate) fn measure(dir: &File, held: u64, reserve: Option<u64>) -> io::Result<Self> {
         let disk = rustix::fs::fstatvfs(dir)?;
-        Ok(Self::divide(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, ballast, reserve))
+        Ok(Self::divide(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, held, reserve))
     }
 
-    fn divide(total: u64, available_bytes: u64, ballast: u64, reserve: Option<u64>) -> Self {
+    fn divide(total: u64, available_bytes: u64, held: u64, reserve: Option<u64>) -> Self {
         let reserve_bytes = reserve.unwrap_or((total / 16).clamp(32 * MIB, 2048 * MIB));
         let headroom_bytes = (total / 10).min(4096 * MIB);
-        let free_bytes = (available_bytes + ballast).saturating_sub(reserve_bytes).min(available_bytes);
+        let free_bytes = (available_bytes + held).saturating_sub(reserve_bytes).min(available_bytes);
         Self {
             total_bytes: total.saturating_sub(reserve_bytes),
             free_bytes,
@@ -61,7 +61,7 @@ impl Space {
             available_bytes,
             reserve_bytes,
             headroom_bytes,
-            deficit_bytes: reserve_bytes.saturating_sub(available_bytes + ballast),
+            deficit_bytes: reserve_bytes.saturating_sub(available_bytes + held),
         }
     }
 
@@ -69,7 +69,7 @@ impl Space {
     pub fn room(&self, purpose: Purpose) -> u64 {
         match purpose {
             Purpose::Incoming => self.incoming_bytes,
-            Purpose::Logged => self.available_bytes,
+            Purpose::Logged => u64::MAX,
             Purpose::Save => self.free_bytes,
             Purpose::Repair => {
                 self.free_bytes.max(self.available_bytes.saturating_sub(self.reserve_bytes / 8 * 3))

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_model::Content;
+use hawser_reserve::Ballast;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::ballast::Ballast;
 use crate::blob::Node;
 use crate::flush::Flusher;
 use crate::list::{self, Child};
@@ -20,6 +20,7 @@ use crate::packs::Packs;
 use crate::pin::Pins;
 use crate::record::{self, Location, Position};
 use crate::recover::Mended;
+use crate::reserve::Reserve;
 use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Space};
 
 /// The most damaged blobs that are remembered for repair. The rest are found again when read.
@@ -55,9 +56,9 @@ pub(crate) struct Shared {
     pub durable: Mutex<Position>,
     /// How far they are indexed. Held by the one thread that indexes, and taken before `durable`.
     pub indexed: Mutex<Position>,
+    pub reserve: Reserve,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
-    ballast: Ballast,
     written_bytes: AtomicU64,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
@@ -86,11 +87,11 @@ impl Store {
         handle.try_lock().map_err(busy)?;
         handle.sync_all()?;
         File::open(dir.join(".."))?.sync_all()?;
-        let ballast = Ballast::open(&dir.join("ballast"))?;
-        let space = Space::measure(&handle, ballast.bytes(), options.reserve_bytes)?;
+        let reserve = Reserve::open(&dir.join("ballast"))?;
+        let space = Space::measure(&handle, reserve.held_bytes(), options.reserve_bytes)?;
         // Starting writes a little in several places, and has to work on a disk that is full.
-        ballast.give_way(space.available_bytes)?;
-        let (index, packs) = Mended::open(dir, space.pack_bytes())?;
+        reserve.give_way(&space)?;
+        let (index, packs) = Mended::open(dir, space.pack_bytes(), reserve.ballast.clone())?;
         let expected_items = (options.cache_bytes >> 15) as usize;
         let shared = Arc::new(Shared {
             durable: packs.end().into(),
@@ -102,7 +103,7 @@ impl Store {
             reclaiming: Mutex::default(),
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
-            ballast,
+            reserve,
             written_bytes: AtomicU64::new(0),
             dir: handle,
         });
@@ -255,7 +256,7 @@ impl Store {
         }
         let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
         self.admit(bytes, purpose)?;
-        let backlog = self.0.packs.append(blobs)?;
+        let backlog = self.0.packs.append(blobs, (purpose == Purpose::Logged).then(|| self.ballast()))?;
         self.1.iter().for_each(|flusher| flusher.notice(backlog));
         self.0.written_bytes.fetch_add(bytes, Ordering::Relaxed);
         let mut damaged = self.0.damaged.lock();
@@ -270,12 +271,18 @@ impl Store {
 
     /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
-        Ok(Space::measure(&self.0.dir, self.0.ballast.bytes(), self.0.reserve_bytes)?)
+        Ok(Space::measure(&self.0.dir, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
     }
 
-    /// Looks after the part of the reserve that is held in a file. Call it a few times a second.
-    pub fn tend_reserve(&self) -> Result<()> {
-        Ok(self.0.ballast.tend(&self.space()?)?)
+    /// Looks after the part of the reserve that is held in files, among them the journal of the database
+    /// in `rows`. Call it a few times a second.
+    pub fn tend_reserve(&self, rows: Option<&Path>) -> Result<()> {
+        Ok(self.0.reserve.tend(&self.space()?, self.0.index.dir(), rows)?)
+    }
+
+    /// For the node's other files that must grow on a full disk.
+    pub fn ballast(&self) -> &Ballast {
+        &self.0.reserve.ballast
     }
 
     /// Fails with [`Error::Full`] unless `bytes` more may be written to this disk for `purpose`.

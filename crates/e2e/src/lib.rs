@@ -7,6 +7,7 @@ mod fleet;
 mod process;
 mod tree;
 
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -35,4 +36,15 @@ pub fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     rand_chacha::ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+/// Has every node of the mount's site write some hundred kilobytes of metadata, in a few calls.
+#[track_caller]
+pub fn wear_reserves(mount: &Path) {
+    let path = mount.join("wear");
+    std::fs::File::options().create(true).append(true).open(&path).unwrap();
+    for _ in 0..4 {
+        let value = noise(rand::random(), 30_000);
+        rustix::fs::setxattr(&path, "user.wear", &value, rustix::fs::XattrFlags::empty()).unwrap();
+    }
 }

@@ -75,7 +75,10 @@ impl Site {
         let published = Arc::new(Published::new());
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.into_iter().map(member).collect();
-        let log_config = sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds);
+        let ballast = content.ballast().clone();
+        let store = store.with_ballast(ballast.clone());
+        let log_config =
+            sitelog::Config { ballast, ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds) };
         let opened = SiteLog::open(
             log_config,
             Machine::new(store, content.clone(), published.clone()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::{NodeId, codec};
+use hawser_reserve::Ballast;
 use openraft::BasicNode;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -47,12 +48,14 @@ pub struct Config {
     /// How much applied log to keep, on disk and in memory. Up to 64 times as much is kept while
     /// another node needs it.
     pub retain_bytes: u64,
+    /// Where its next file comes from when the disk is full.
+    pub ballast: Ballast,
 }
 
 impl Config {
     /// The usual settings.
     pub fn new(dir: impl Into<PathBuf>, me: Member, seeds: Vec<Member>) -> Self {
-        Self { dir: dir.into(), me, seeds, retain_bytes: 8 << 20 }
+        Self { dir: dir.into(), me, seeds, retain_bytes: 8 << 20, ballast: Ballast::default() }
     }
 }
 
@@ -146,7 +149,7 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     if let Some(applied) = progress.applied {
         machine.recall(log.commands(..=applied.index)).await?;
     }
-    Ok(Store::start(dir, log, files)?)
+    Ok(Store::start(dir, log, files, config.ballast.clone())?)
 }
 
 impl SiteLog {

@@ -6,6 +6,7 @@ use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
 
+use hawser_reserve::Ballast;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
@@ -24,8 +25,8 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn start(dir: &Path, log: Log, files: Files) -> io::Result<Self> {
-        let writer = Arc::new(Writer::start(dir, log.head.clone(), files)?);
+    pub fn start(dir: &Path, log: Log, files: Files, ballast: Ballast) -> io::Result<Self> {
+        let writer = Arc::new(Writer::start(dir, log.head.clone(), files, ballast)?);
         Ok(Self { log: Arc::new(Mutex::new(log)), writer })
     }
 

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
+use hawser_reserve::Runway;
 
 use crate::hot::Hot;
 use crate::{OpenError, marker};
@@ -122,10 +123,11 @@ impl Generation {
         &self.home.path
     }
 
-    /// The disk space that the journals take.
+    /// The disk space that a copy of the journals would take.
     pub fn journal_bytes(&self) -> io::Result<u64> {
         let files = fs::read_dir(&self.home.path)?.map(|entry| entry?.metadata());
-        files.map(|file| file.map(|file| if file.is_file() { file.blocks() * 512 } else { 0 })).sum()
+        let bytes = files.map(|file| file.map(|file| if file.is_file() { file.blocks() * 512 } else { 0 }));
+        Ok(bytes.sum::<io::Result<u64>>()?.saturating_sub(Runway::of(self.path())?.bytes()?))
     }
 
     /// Has the files removed once the last reader is done.

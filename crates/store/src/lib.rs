@@ -21,6 +21,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use fjall::PersistMode;
+use hawser_reserve::{Ballast, Runway};
 use hawser_tree::storage::Changes;
 
 use generation::Generation;
@@ -30,8 +31,11 @@ use snapshot::{Resident, Writes};
 /// Every key starts with its table's number. Notes take one that no table has, after them all.
 const NOTES: u8 = u8::MAX;
 
-/// Recovering from a failed write is slow, so a commit is not tried with less room than this.
+/// Recovering from a failed write is not tried unless it would leave this much room.
 const MIN_FREE_BYTES: u64 = 1 << 20;
+
+/// More than the journal takes for a row, beside its key and value.
+const JOURNAL_BYTES_PER_ROW: usize = 64;
 
 /// If a write fails with this much room, the cause may be damage that a compaction has met.
 const AMPLE_FREE_BYTES: u64 = 256 << 20;
@@ -79,6 +83,7 @@ pub struct Store {
     writing: Option<JoinHandle<fjall::Result<()>>>,
     /// That commit, until it is known to have been written. Readers have seen it, so a recovery must keep it.
     unwritten: Writes,
+    ballast: Ballast,
 }
 
 impl Store {
@@ -97,8 +102,14 @@ impl Store {
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        let (latest, failed_with_free_bytes, writing, unwritten) = Default::default();
-        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten }
+        let (latest, failed_with_free_bytes, writing, unwritten, ballast) = Default::default();
+        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten, ballast }
+    }
+
+    /// Has it release `ballast` rather than refuse a commit for lack of space.
+    pub fn with_ballast(mut self, ballast: Ballast) -> Self {
+        self.ballast = ballast;
+        self
     }
 
     /// The rows as of the last commit.
@@ -184,13 +195,13 @@ impl Store {
         io::Error::other(format!("cannot write the metadata in {}: {error:?}", self.dir.display()))
     }
 
-    /// Returns how much there is.
-    fn require_room(&self, bytes: u64) -> io::Result<u64> {
-        let free_bytes = free_bytes(&self.dir)?;
-        if free_bytes < MIN_FREE_BYTES + bytes {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            Ok(free_bytes)
+    fn require_room(&self, bytes: u64) -> io::Result<()> {
+        loop {
+            match (MIN_FREE_BYTES + bytes).saturating_sub(free_bytes(&self.dir)?) {
+                0 => return Ok(()),
+                lacking if lacking <= self.ballast.bytes() => self.ballast.release()?,
+                _ => return Err(io::ErrorKind::StorageFull.into()),
+            }
         }
     }
 
@@ -198,14 +209,18 @@ impl Store {
         if self.latest.parts().is_none() {
             self.clear()?;
         }
-        let bytes: usize =
-            rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum();
-        let has_room = self.require_room(2 * bytes as u64)? >= AMPLE_FREE_BYTES;
+        let lengths = rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+        let bytes = (lengths.sum::<usize>() + (rows.len() + 1) * JOURNAL_BYTES_PER_ROW) as u64;
+        let has_room = free_bytes(&self.dir)? >= AMPLE_FREE_BYTES + bytes;
 
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
         rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
         self.finish_writing()?;
+        if !has_room {
+            // Recovering from a failed write is slow, and needs room of its own.
+            Runway::of(generation.path())?.claim(bytes, &self.ballast)?;
+        }
         generation.hot.announce(rows.iter().map(|(key, _)| &key[..]));
         if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {
             rows.sort_by(|(a, _), (b, _)| a.cmp(b));

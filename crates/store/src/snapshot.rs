@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Bound::{self, Excluded, Included};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -90,6 +91,11 @@ impl Snapshot {
         Box::new(
             taken.range(full_key(table, from), end).map(|(key, value)| (key[1..].to_vec(), value.to_vec())),
         )
+    }
+
+    /// The directory of the database, for whoever keeps room ahead of its journal.
+    pub fn database_dir(&self) -> Option<&Path> {
+        self.parts().map(|(generation, _)| generation.path())
     }
 
     /// All rows, without the notes, in pieces for [`crate::Store::import`].

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, sh};
 
@@ -65,6 +67,32 @@ fn fill_from_outside(lab: &Lab, node: &str) {
     for piece in [MIB, 4096] {
         while filler.write_all(&vec![1; piece]).is_ok() {}
     }
+}
+
+/// Fills the node's disk, and during `work` takes every block that comes free.
+fn while_filling<T>(lab: &Lab, node: &str, work: impl FnOnce() -> T) -> T {
+    fill_from_outside(lab, node);
+    let mut filler = File::options().append(true).open(lab.disk_dir(node).join("filler")).unwrap();
+    let (running, is_running) = std::sync::mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            while is_running.recv_timeout(Duration::from_micros(200)) == Err(RecvTimeoutError::Timeout) {
+                for piece in [MIB, 4096] {
+                    while filler.write_all(&vec![1; piece]).is_ok() {}
+                }
+            }
+        });
+        let _running = running;
+        work()
+    })
+}
+
+/// Runs calls that a stuck node would never answer, and fails rather than hang.
+#[track_caller]
+fn in_time(what: &str, calls: impl FnOnce() + Send + 'static) {
+    let caller = std::thread::spawn(|| hawser_e2e::with_own_descriptors(calls));
+    eventually(what, || caller.is_finished());
+    caller.join().unwrap();
 }
 
 #[test]
@@ -218,6 +246,102 @@ fn one_full_node_stops_neither_saves_nor_incoming_work() {
 }
 
 #[test]
+fn deleting_makes_room_after_a_slow_program_has_taken_all_that_the_node_let_go() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let mount = lab.mount("bergen");
+    (0..20).for_each(|number| save(&mount.join(number.to_string()), &numbered(number)).unwrap());
+    let at = mount.clone();
+    while_filling(&lab, "bergen-1", || {
+        in_time("the refusal", move || assert_full(save(&at.join("refused"), b"hull")));
+        std::thread::sleep(Duration::from_secs(2));
+    });
+    in_time("the deletes and the save", move || {
+        assert_intact(&mount, 0..20);
+        remove(&mount, 0..15);
+        save(&mount.join("20"), &numbered(20)).unwrap();
+        assert_intact(&mount, 15..21);
+    });
+    assert_eq!(lab.crashed(), Vec::<String>::new());
+}
+
+#[test]
+fn a_node_reads_deletes_and_restarts_beside_a_program_that_never_stops_filling() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let mount = lab.mount("bergen");
+    (0..10).for_each(|number| save(&mount.join(number.to_string()), &numbered(number)).unwrap());
+    sh(&mount, "mkdir notes && cd notes && for n in $(seq 100); do echo $n > $n; done");
+    while_filling(&lab, "bergen-1", || {
+        std::thread::sleep(Duration::from_secs(2));
+        let at = mount.clone();
+        in_time("the deletes", move || {
+            sh(&at, "rm -r notes && mv 9 kept && mv kept 9");
+            remove(&at, 0..4);
+            assert_intact(&at, 4..10);
+        });
+        eventually("the deleted files' space", || {
+            let packs = fs::read_dir(lab.data_dir("bergen").join("content/packs")).unwrap();
+            let lengths = packs.filter_map(|pack| Some(pack.ok()?.metadata().ok()?.len() as usize));
+            lengths.sum::<usize>() < 8 * FILE_MIB * MIB
+        });
+        lab.kill("bergen").unwrap();
+        lab.start("bergen").unwrap();
+        let at = mount.clone();
+        in_time("the calls after the restart", move || {
+            remove(&at, 4..5);
+            assert_intact(&at, 5..10);
+            assert_eq!(fs::read_dir(&at).unwrap().count(), 5);
+        });
+    });
+    fs::remove_file(lab.disk_dir("bergen").join("filler")).unwrap();
+    save(&mount.join("10"), &numbered(10)).unwrap();
+    assert_eq!(lab.crashed(), Vec::<String>::new());
+}
+
+#[test]
+fn a_node_follows_its_site_beside_a_program_that_never_stops_filling() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let full = lab.leader("skarv").unwrap();
+    let other = lab.mount(&lab.nodes("skarv").into_iter().find(|node| *node != full).unwrap());
+    let note = |number: usize| noise(number as u64, 64 << 10);
+    // Small files ride in the site log until the site hears that a node is full, so some arrive as it fills.
+    let (at, filled) = (other.clone(), lab.disk_dir(&full).join("filler"));
+    let saver = std::thread::spawn(move || {
+        hawser_e2e::with_own_descriptors(|| {
+            eventually("the filler", || filled.exists());
+            (0..100).for_each(|number| save(&at.join(format!("note {number}")), &note(number)).unwrap());
+        })
+    });
+    while_filling(&lab, &full, || {
+        eventually("the notes", || saver.is_finished());
+        saver.join().unwrap();
+        std::thread::sleep(Duration::from_secs(2));
+        let mount = lab.mount(&full);
+        in_time("the calls on the full node", move || {
+            (0..4).for_each(|number| save(&other.join(number.to_string()), &numbered(number)).unwrap());
+            assert_intact(&mount, 0..4);
+            for number in 0..100 {
+                let path = mount.join(format!("note {number}"));
+                assert!(fs::read(&path).unwrap() == note(number));
+                fs::remove_file(path).unwrap();
+            }
+        });
+    });
+    fs::remove_file(lab.disk_dir(&full).join("filler")).unwrap();
+    save(&lab.mount(&full).join("4"), &numbered(4)).unwrap();
+    converge(&lab);
+    assert_eq!(lab.crashed(), Vec::<String>::new());
+}
+
+#[test]
 fn a_file_given_up_for_space_comes_back_from_the_vessel_that_moved_it() {
     if !privileged() {
         return;
@@ -251,7 +375,7 @@ fn a_save_that_waits_on_a_full_node_and_a_dead_one_ends_once_there_is_room() {
     let path = lab.mount(&leader).join("0");
     let saver = std::thread::spawn(move || hawser_e2e::with_own_descriptors(|| save(&path, &numbered(0))));
     // Long enough for the full node to refuse the bytes.
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(5));
     fs::remove_file(lab.disk_dir(&others[1]).join("filler")).unwrap();
     eventually("the save", || saver.is_finished());
     saver.join().unwrap().unwrap();
@@ -314,7 +438,7 @@ fn a_save_goes_on_as_soon_as_reclaiming_has_made_room_for_it() {
             while !done.load(Relaxed) {
                 for (stalled, millis) in [(true, 100), (false, 2)] {
                     lab.stall_syncs("bergen", stalled).unwrap();
-                    std::thread::sleep(std::time::Duration::from_millis(millis));
+                    std::thread::sleep(Duration::from_millis(millis));
                 }
             }
         });
@@ -344,7 +468,7 @@ fn other_sites_entries_leave_room_for_local_saves_and_resume() {
     fs::write(&filler, noise(1, (free_mib(&vessel) - 16) * MIB)).unwrap();
     lab.heal("skarv").unwrap();
     eventually("the first entries", || vessel.join("link 0").is_symlink());
-    assert!(lab.wait("skarv", &[], std::time::Duration::from_secs(5)).is_err(), "they should not fit");
+    assert!(lab.wait("skarv", &[], Duration::from_secs(5)).is_err(), "they should not fit");
     save(&vessel.join("survey"), &noise(2, 3 * MIB)).unwrap();
 
     fs::remove_file(filler).unwrap();

@@ -4,7 +4,9 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged};
+use hawser_e2e::{
+    Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, wear_reserves,
+};
 
 use crate::office::Office;
 
@@ -157,7 +159,7 @@ fn a_node_that_was_given_up_for_dead_finishes_its_calls() {
     });
 }
 
-/// Another program takes every block, the node's reserve too as soon as that is let go.
+/// Another program takes every block, and the site goes on until the node has used up its reserve.
 #[test]
 fn a_node_whose_disk_is_kept_full_stops_only_itself_and_needs_no_restart() {
     if !privileged() {
@@ -174,6 +176,7 @@ fn a_node_whose_disk_is_kept_full_stops_only_itself_and_needs_no_restart() {
                     for piece in [1 << 20, 4096] {
                         while filler.write_all(&vec![1; piece]).is_ok() {}
                     }
+                    wear_reserves(&lab.mount(&others[0]));
                     lab.status(&others[0])
                         .is_ok_and(|status| status.role_of(lab.address(node)) == Some("catching-up"))
                 });

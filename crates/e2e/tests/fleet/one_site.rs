@@ -8,7 +8,8 @@ use std::sync::Barrier;
 use std::thread;
 
 use hawser_e2e::{
-    Lab, Link, Site, Topology, converge, eventually, fleet, noise, privileged, with_own_descriptors,
+    Lab, Link, Site, Topology, converge, eventually, fleet, noise, privileged, wear_reserves,
+    with_own_descriptors,
 };
 use rustix::fs::{FlockOperation, fcntl_lock, flock};
 
@@ -177,10 +178,16 @@ fn a_node_that_is_stuck_on_a_full_disk_loses_its_locks() {
         let [held, wanted] =
             ["bergen-3", "bergen-2"].map(|node| open_to_edit(lab.mount(node).join("drawing")));
         held.lock().unwrap();
+        let role = |status: hawser_lab::Status| status.role_of(lab.address("bergen-3")).map(str::to_owned);
+        let is_stuck =
+            || lab.status("bergen-1").ok().and_then(role).is_some_and(|role| role == "catching-up");
         // Dropped first, since closing `held` waits for room.
         let mut filler = tempfile::tempfile_in(lab.disk_dir("bergen-3")).unwrap();
         eventually("the lock to be released", || {
             while filler.write_all(&[1; 1 << 16]).is_ok() {}
+            if !is_stuck() {
+                wear_reserves(&lab.mount("bergen-1"));
+            }
             wanted.try_lock().is_ok()
         });
     });

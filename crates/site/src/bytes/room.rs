@@ -4,6 +4,7 @@
 //! away gets a delta against. Once the disk is *pressed*, everything goes that the tree does not
 //! need, and then the deleted files that were being kept in case another site revives them.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -78,7 +79,8 @@ impl Site {
     /// Runs from the start, because the site log needs the reserve in order to get going.
     pub(crate) async fn tend_reserve(self) {
         loop {
-            if let Err(error) = self.with_store(Store::tend_reserve).await {
+            let rows = self.view().rows.database_dir().map(Path::to_owned);
+            if let Err(error) = self.with_store(move |store| store.tend_reserve(rows.as_deref())).await {
                 tracing::warn!(%error, "cannot look after the disk's reserve");
                 sleep(IDLE_ROUND_EVERY).await;
             }

@@ -43,7 +43,7 @@ impl StateMachine for Rowless {
 
 fn new_store() -> (TempDir, Store) {
     let dir = TempDir::new().unwrap();
-    let store = Store::start(dir.path(), Log::default(), Files::default()).unwrap();
+    let store = Store::start(dir.path(), Log::default(), Files::default(), Default::default()).unwrap();
     (dir, store)
 }
 
@@ -86,7 +86,7 @@ async fn append(store: &Store, term: u64, indexes: std::ops::Range<u64>) {
 
 fn reopen(dir: &TempDir) -> Result<Store, String> {
     match wal::read(dir.path()).unwrap() {
-        Found::Sound(log, files) => Ok(Store::start(dir.path(), log, files).unwrap()),
+        Found::Sound(log, files) => Ok(Store::start(dir.path(), log, files, Default::default()).unwrap()),
         Found::Unusable(reason) => Err(reason),
     }
 }

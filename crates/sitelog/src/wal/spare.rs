@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::{io, thread};
 
+use hawser_reserve::{Ballast, PIECE_BYTES, is_full};
+
 use super::{path, sync_dir};
 
-/// Small, so that one can be made on a disk that is nearly full.
-pub(super) const SEGMENT_BYTES: usize = 2 << 20;
+/// So that one can be made of a piece of ballast.
+pub(super) const SEGMENT_BYTES: usize = PIECE_BYTES as usize;
 
 /// At most one waits for each segment, and two for the next.
 enum Job {
@@ -25,13 +27,13 @@ pub(super) struct Spare {
 }
 
 impl Spare {
-    pub fn start(dir: &Path) -> io::Result<Self> {
+    pub fn start(dir: &Path, ballast: Ballast) -> io::Result<Self> {
         let ((jobs, queue), dir, path) = (mpsc::channel(), dir.to_owned(), dir.join("next"));
         let (spare, mut purged) = (path.clone(), Vec::new());
         let thread = thread::Builder::new().name("sitelog-files".into()).spawn(move || {
             for job in queue {
                 match job {
-                    Job::Make(bytes, made) => drop(made.send(zeros(&spare, bytes))),
+                    Job::Make(bytes, made) => drop(made.send(make(&spare, bytes, &ballast))),
                     Job::Delete(segment) => purged.push(segment),
                 }
                 delete(&dir, &mut purged);
@@ -79,11 +81,18 @@ impl Drop for Spare {
     }
 }
 
+fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
+    match File::create(path).and_then(|file| zeros(file, path, bytes)) {
+        // One that is larger than a piece also needs what the disk has left.
+        Err(error) if is_full(&error) => zeros(ballast.hand_over(path)?, path, bytes),
+        result => result,
+    }
+}
+
 /// Real zeros, not a hole: later syncs then touch no metadata, and need no free space.
-fn zeros(path: &Path, bytes: usize) -> io::Result<File> {
+fn zeros(file: File, path: &Path, bytes: usize) -> io::Result<File> {
     // In small pieces, or the kernel would cache it in large ones, and go through a whole one for each frame.
     const PIECE: [u8; 16 << 10] = [0; _];
-    let file = File::create(path)?;
     let mut pieces = (0..bytes).step_by(PIECE.len());
     let written =
         pieces.try_for_each(|at| file.write_all_at(&PIECE[..PIECE.len().min(bytes - at)], at as u64));

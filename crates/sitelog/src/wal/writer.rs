@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use hawser_model::codec;
+use hawser_reserve::Ballast;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
@@ -47,8 +48,8 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// Carries on after `files`, whose records add up to `head`.
-    pub fn start(dir: &Path, head: Head, files: Files) -> io::Result<Self> {
-        let tail = Tail::open(dir, head, files)?;
+    pub fn start(dir: &Path, head: Head, files: Files, ballast: Ballast) -> io::Result<Self> {
+        let tail = Tail::open(dir, head, files, ballast)?;
         let (jobs, queue) = mpsc::channel();
         let flags = Arc::<Flags>::default();
         let thread = thread::Builder::new().name("sitelog-writer".into()).spawn({
@@ -60,7 +61,7 @@ impl Writer {
 
     /// Makes a log of `records` in a directory that has none.
     pub fn create(dir: &Path, records: &[Record]) -> io::Result<()> {
-        Tail::open(dir, Head::default(), Files::default())?.write(records, true)
+        Tail::open(dir, Head::default(), Files::default(), Ballast::default())?.write(records, true)
     }
 
     pub fn write(&self, records: Vec<Record>, done: Done) {
@@ -142,7 +143,12 @@ struct Tail {
 }
 
 impl Tail {
-    fn open(dir: &Path, head: Head, Files { segments, end, torn }: Files) -> io::Result<Self> {
+    fn open(
+        dir: &Path,
+        head: Head,
+        Files { segments, end, torn }: Files,
+        ballast: Ballast,
+    ) -> io::Result<Self> {
         let mut tail = Self {
             dir: dir.to_owned(),
             head,
@@ -150,7 +156,7 @@ impl Tail {
             file: None,
             end,
             unsynced: Vec::new(),
-            spare: Spare::start(dir)?,
+            spare: Spare::start(dir, ballast)?,
         };
         let Some(last) = tail.segments.back() else {
             fs::create_dir_all(dir)?;

@@ -1,0 +1,35 @@
+//! Disk space that a node holds in its own files, where no other program can take it.
+//!
+//! A node must follow its site's log and record deletes even while something else takes every free
+//! block of its disk. Space that is given back to the file system goes to whoever writes next, so
+//! this space reaches its user without ever being free:
+//!
+//! - A writer that makes its own files is handed a piece of the [`Ballast`], by a rename.
+//! - A database's journal has a [`Runway`]: blocks that are allocated beyond its last byte.
+//!
+//! A file system that cannot allocate ahead goes without both.
+
+mod ballast;
+mod runway;
+
+pub use ballast::{Ballast, PIECE_BYTES};
+pub use runway::Runway;
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+
+/// Leaves the file's length and bytes as they are.
+fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    let ahead = rustix::fs::FallocateFlags::KEEP_SIZE;
+    Ok(rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, ahead, offset, bytes))?)
+}
+
+fn allocated_bytes(metadata: &Metadata) -> u64 {
+    metadata.blocks() * 512
+}
+
+/// Whether a write failed for lack of space.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
