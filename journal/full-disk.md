@@ -10,9 +10,8 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 
 - **Reclaim on demand, not eagerly.** A refused save first waits for a round of reclaiming, and tries again. With room to spare
   nothing is reclaimed, because a peer that has been away can get a delta only against a version that the sender still has.
-- **Hold part of the reserve in a file.** A threshold keeps the reserve from Hawser's own saves, not from a backup script.
-  The file is released only after the disk has been full for a tenth of a second: at once, and the program that is filling
-  the disk would take that too.
+- **Hold half of the reserve in the node's own files.** A threshold keeps the reserve from Hawser's own saves, not from a backup
+  script. See [below](#another-program-that-fills-the-disk).
 - **Unsaved writes overflow into the content store.** They used to go to a spill file and be copied from there, so a file
   needed twice its size, and one that filled the disk was lost whole at `close`. Now each 16 MiB is chunked as it comes, and the
   save joins the pieces. One file can take at least 115 MiB of a 192 MiB disk, and keeps what was written before `ENOSPC`.
@@ -41,8 +40,39 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 - Reading the code again found that a save held up between securing its bytes and naming them could be acknowledged with one copy: a
   neighbour's pin ends with a restart, or after two minutes. A save that takes over a second now secures them again.
 
-## Open: another program can take the ballast too
+## Another program that fills the disk
 
-Once, on a very busy machine, `one_full_node_stops_neither_saves_nor_incoming_work` hung. The node gave up both pieces of its ballast
-126 ms apart, and was left with no byte free, so the program that was filling the disk had presumably not yet failed, and took them. The node could not
-apply the site log, and a read on it waited until we removed the filler. The other two nodes went on. Waiting one turn is not enough against a slow filler.
+The first design kept one ballast file, and gave it back to the file system a tenth of a second after the disk was full, by when the
+other program should have failed. That is a race, and on a busy machine we lost it: a slow filler took both pieces, the node could not
+apply the site log, and a read on it waited for good.
+
+| Option | Verdict |
+|---|---|
+| Wait longer before releasing | No wait is long enough for a program that retries |
+| Release at the node's own failed write, and retry at once | A shorter race. Kept as the last resort. |
+| Keep applied rows in memory while the store cannot write | Not built. The log could not be purged nor membership synced, which adds states to Raft's side, and it is bounded too. |
+| **Space that is never free** | Chosen. It is the `reserve` crate. |
+
+The site log and the packs make their own files, so they take a piece of ballast by renaming it. The two fjall databases cannot be
+handed a file, so blocks are allocated beyond the end of their journals, and a write is tried only once its room is certain. Half of
+the ballast is still released the old way, for fjall's tables. Three tests run a filler that takes every free block thousands of
+times a second.
+
+It is a reserve, so it ends. Two tests need a node that is stuck, and used to get one by taking the ballast. They now also write
+metadata until the node has used its reserve up.
+
+**A failed write left reclaiming broken for good.** `a_disk_filled_by_another_program_still_reads_and_deletes` failed once, and I
+took it for the same race. It was not: a sweep had removed blobs from the index while the disk had no free block. After a failed write fjall refuses
+all others until it is reopened. Every write to the index did that except the sweep's, and with saves refused there were no others.
+Now all writes take one path.
+
+## Bytes that were reclaimed under a call
+
+In seed 8059 an append failed with `EIO`. Its node had learnt of a version but not yet fetched it, and was cut off. The others saved over
+that version and reclaimed it. When the cut ended, the node asked for the bytes before it had caught up with the log, and took "nobody has
+them" for a loss. A pin keeps bytes only on its own node, which left three more holes:
+
+- A read could fail in the same way. Now a save or a read that finds its bytes nowhere catches up with the log, and starts again if the file has moved on.
+- A file that was open on a node without its bytes was reclaimed by the others once it was deleted. Such an open now pins it on a neighbour.
+- A sweep slept for 100 ms, so that whoever had found a content in an older view could pin it. A paused thread could miss that. The
+  sleep is gone: whoever pins checks afterwards that the bytes are there, and an open that is too late has the kernel look the name up again.

@@ -126,7 +126,6 @@ sites and fleets were slow together. That is likely and not proven, so they coun
 | Seed | What was seen |
 |---|---|
 | 8059 | **Needless copies.** A version that oslo's editor had itself replaced 3 s later remains, as a conflict copy of a conflict copy, and one of bergen's versions is there twice. bergen was cut off with full disks from 19 to 57 s, and oslo from 64 to 125 s. Nothing was lost. An untested guess at the first: since 1b69a81 an editor's own copy must be a copy of the name being saved, which a fork of a pinned copy is not once it has been pinned in turn. |
-| 8059 | **An append was refused with `EIO`.** oslo-2 was cut off from its neighbours from 66 to 76 s, on a filling disk. Its `close` waited, and failed at 76.8 s with "no node of this site has a good copy of the bytes". No fault had damaged that site's data. |
 
 ### What they found
 
@@ -143,6 +142,7 @@ sites and fleets were slow together. That is likely and not proven, so they coun
 | 6012 | A restarting node aborted | A neighbour asked it for bytes before it had a tree | f57e6f5 |
 | 6039, 8017, 8019 | A panic in the log during SIGTERM, though the node exited cleanly and the seeds passed | A save was cancelled as the node stopped | a54f36d |
 | 8029 | After a power cut at a whole site, the mounts came back 46 to 55 s after the election | Nothing had synced the metadata, so each node applied its whole log again, on starved cores | [Checkpoints](site-log.md#checkpoints) |
+| 8059 | **An append was refused with `EIO`**, after its node had been cut off for 10 s | It asked for a version that its neighbours had meanwhile saved over and reclaimed | See [a full disk](full-disk.md#bytes-that-were-reclaimed-under-a-call) |
 
 **A backup made while people save.** Drafts that are on a site's disks when they are copied are sealed a second time after the
 restore. The first such backup brought back deleted files and made needless copies. We took that as a limit, and I moved the checker's

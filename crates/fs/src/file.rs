@@ -154,13 +154,27 @@ impl State {
         self.shown = found.is_ok();
         if let Ok(item) = found {
             if content_of(&item) != self.base() {
+                let (pin, latest) = (site.content().pin(content_of(&item)), site.view());
+                // The pin has come too late if the version was replaced and reclaimed since `rows`.
+                if latest.position() > rows.position()
+                    && !site.content().holds(content_of(&item)).unwrap_or(false)
+                {
+                    return self.observe(site, &latest);
+                }
                 self.pages.changes += 1;
-                self._pin = site.content().pin(content_of(&item));
+                self._pin = pin;
             }
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.
             self.item = Item { ino: self.item.ino, ..item };
         }
+    }
+
+    /// For when no node has the bytes of `base`. That is no loss if the site has saved over it while this
+    /// node was behind, and the caller must then start again from the version that this catches up with.
+    pub async fn has_moved_on(&mut self, site: &Site, base: Content) -> bool {
+        self.observe(site, &site.confirmed().await);
+        self.base() != base
     }
 
     /// The unsaved writes have become `item`.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use hawser_model::{Body, Seen};
-use hawser_site::Family;
+use hawser_model::{Body, Content, Seen};
+use hawser_site::{BytesError, Family};
 use hawser_tree::Ino;
 use parking_lot::{Mutex, RwLock};
 
@@ -145,6 +145,16 @@ impl FileSystem {
         state.observe(site, &rows);
         // This node may have saved and closed the file since `rows`.
         state.observe(site, &site.view());
+        while !access.truncate && state.unsaved.is_none() && !site.keep_within_reach(state.base()).await {
+            let base = state.base();
+            match state.has_moved_on(site, base).await {
+                true => {}
+                // The bytes are damaged, which is for a read to say.
+                false if state.shown => break,
+                // The kernel then looks the name up again.
+                false => return Err(Errno::STALE),
+            }
+        }
 
         let view = rows.tree();
         let mut way = Way::default();
@@ -193,26 +203,51 @@ impl FileSystem {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         // Before a read through its cache the kernel asks for the attributes, which refreshes the view.
         let rows = if handle.access.append { site.fresh().await } else { site.view() };
-        let mut state = handle.file.state.lock().await;
-        state.observe(site, &rows);
-        let base = state.base();
-        let _pin = site.content().pin(base);
-        let Some(Unsaved { stage, .. }) = &state.unsaved else {
-            drop(state);
-            let len = len.min(base.size.saturating_sub(offset) as usize);
-            return if len == 0 {
-                Ok(Bytes::new())
-            } else {
-                site.read(base, offset, len).await.map_err(Cause::errno)
+        loop {
+            let mut state = handle.file.state.lock().await;
+            state.observe(site, &rows);
+            let base = state.base();
+            let _pin = site.content().pin(base);
+            let read = match &state.unsaved {
+                Some(unsaved) => self.read_staged(base, &unsaved.stage, offset, len).await?,
+                None if offset >= base.size => Ok(Bytes::new()),
+                None => {
+                    drop(state);
+                    match site.read(base, offset, len.min((base.size - offset) as usize)).await {
+                        Ok(bytes) => return Ok(bytes),
+                        failed => {
+                            state = handle.file.state.lock().await;
+                            failed
+                        }
+                    }
+                }
             };
-        };
+            if read == Err(BytesError::Lost) {
+                if state.has_moved_on(site, base).await {
+                    continue;
+                }
+                site.report_loss(base, offset, len).await;
+            }
+            return read.map_err(Cause::errno);
+        }
+    }
+
+    /// The inner error is about the bytes of `base`.
+    async fn read_staged(
+        &self,
+        base: Content,
+        stage: &Stage,
+        offset: u64,
+        len: usize,
+    ) -> Result<Result<Bytes, BytesError>> {
         let mut bytes = Vec::with_capacity(len);
         for piece in stage.pieces(base.size, offset..offset.saturating_add(len as u64)) {
             let filled = bytes.len();
             match piece {
-                Piece::Base(range) => bytes.extend_from_slice(
-                    &site.read(base, range.start, range.count()).await.map_err(Cause::errno)?,
-                ),
+                Piece::Base(range) => match self.0.site.read(base, range.start, range.count()).await {
+                    Ok(saved) => bytes.extend_from_slice(&saved),
+                    failed => return Ok(failed),
+                },
                 Piece::Staged(range) => {
                     bytes.resize((range.end - offset) as usize, 0);
                     stage.read(base.size, range.start, &mut bytes[filled..]).map_err(Cause::errno)?;
@@ -220,7 +255,7 @@ impl FileSystem {
                 Piece::Zeros(range) => bytes.resize((range.end - offset) as usize, 0),
             }
         }
-        Ok(bytes.into())
+        Ok(Ok(bytes.into()))
     }
 
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].

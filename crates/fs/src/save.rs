@@ -44,6 +44,12 @@ enum Attempt {
     Overtaken,
 }
 
+enum Unbuilt {
+    /// No node of the site has the version that the stage was to be applied to.
+    BaseIsGone,
+    Failed(Errno),
+}
+
 /// Proof that the caller has [`OpenFile::turn`].
 type Turn<'a> = MutexGuard<'a, ()>;
 
@@ -93,7 +99,19 @@ impl FileSystem {
         let _base_pin = built_on.map(|base| site.content().pin(base));
         drop(state);
 
-        let built = self.build(built_on.unwrap_or(Content::EMPTY), stage).await?;
+        let base = built_on.unwrap_or(Content::EMPTY);
+        let built = match self.build(base, stage).await {
+            Err(Unbuilt::BaseIsGone) => {
+                let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
+                if has_moved_on || file.is_unlinked() && occasion != Occasion::StageFull {
+                    return Ok(Attempt::Overtaken);
+                }
+                site.content().note_loss(base.into());
+                return Err(BytesError::Lost.errno());
+            }
+            Err(Unbuilt::Failed(errno)) => return Err(errno),
+            Ok(built) => built,
+        };
         let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
         let securing_since = Instant::now();
         let cargo = site.cargo(content);
@@ -139,7 +157,7 @@ impl FileSystem {
 
     /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room
     /// there, so that a file can be emptied on a full disk.
-    async fn build(&self, base: Content, stage: Arc<Stage>) -> Result<Option<Saved>> {
+    async fn build(&self, base: Content, stage: Arc<Stage>) -> Result<Option<Saved>, Unbuilt> {
         let site = &self.0.site;
         if stage.size(base.size) == 0 {
             return Ok(None);
@@ -153,18 +171,17 @@ impl FileSystem {
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
-            let held = site.hold(base).await;
-            if held == Err(BytesError::Lost) {
-                site.content().note_loss(base.into());
-            }
-            held.map_err(Cause::errno)?;
+            site.hold(base).await.map_err(|error| match error {
+                BytesError::Lost => Unbuilt::BaseIsGone,
+                BytesError::Full => Unbuilt::Failed(error.errno()),
+            })?;
             built = attempt().await;
         }
         let mut room = site.search_for_room(stage.room_needed());
         while matches!(built, Err(hawser_content::Error::Full)) && room.find().await {
             built = attempt().await;
         }
-        built.map(Some).map_err(Cause::errno)
+        built.map(Some).map_err(|error| Unbuilt::Failed(error.errno()))
     }
 
     async fn submit(

@@ -124,6 +124,30 @@ impl Group {
         }
     }
 
+    /// Keeps file bytes from reaching a node, or lets them again. It still follows the site log.
+    pub fn starve(&self, node: usize, starved: bool) {
+        self.running().for_each(Site::serve_bytes);
+        if !starved {
+            return;
+        }
+        for service in [Service::Site, Service::Pieces] {
+            self.net(node).serve(service, |_, _| async { Default::default() });
+        }
+        let node = self.site(node).node();
+        for site in self.running() {
+            let giver = site.clone();
+            site.0.net.serve(Service::Content, move |from, request| {
+                let giver = giver.clone();
+                async move { if from == node { Default::default() } else { giver.give(from, request).await } }
+            });
+        }
+    }
+
+    /// Has a node reclaim all that it can, as on a full disk.
+    pub async fn reclaim(&self, node: usize) {
+        self.site(node).reclaim(hawser_content::Effort::Thorough).await;
+    }
+
     /// Starts a node again, without waiting for it to catch up. Drop its old [`Site`]s first.
     pub async fn restart(&mut self, node: usize) {
         if self.nodes[node].1.is_some() {

@@ -4,5 +4,6 @@ mod attributes;
 mod files;
 mod listing;
 mod nodes;
+mod reclaiming;
 mod sites;
 mod support;

@@ -1,4 +1,5 @@
-//! Pins for the time between storing some bytes and applying the call that names them.
+//! Pins for the time between storing some bytes and applying the call that names them, and for bytes
+//! that a neighbour is [reading](super::reach).
 
 use std::collections::{HashSet, VecDeque};
 

@@ -9,6 +9,7 @@ mod awaiting;
 mod cargo;
 mod fill;
 mod pull;
+mod reach;
 mod room;
 mod search;
 mod secure;
@@ -107,6 +108,9 @@ impl Site {
     }
 
     /// Reads up to `length` bytes, from a neighbour if this node lacks them or finds them damaged.
+    ///
+    /// [`BytesError::Lost`] may only mean that the site has replaced `content`, and reclaimed it. If
+    /// not, [report the loss](Self::report_loss).
     pub async fn read(&self, content: Content, offset: u64, length: usize) -> Result<Bytes, BytesError> {
         if content.size <= DIRECT_READ_BYTES
             && let Ok(_direct) = self.0.keeper.direct_reads.try_acquire()
@@ -116,16 +120,11 @@ impl Site {
         }
         let mut mended = Vec::new();
         loop {
-            let mut missing = None;
             let outcome = match self.with_store(move |store| store.read(content, offset, length)).await {
                 Ok(bytes) => return Ok(bytes.into()),
                 // Blob by blob, since each node may have damage of its own in the range.
                 Err(content::Error::Damaged(blob)) if !mended.contains(&blob) => {
                     self.pull(vec![Goal::Repair(blob)], Vec::new(), None).await.map(|_| mended.push(blob))
-                }
-                Err(content::Error::Missing(blob)) => {
-                    missing = Some(blob);
-                    Err(Trouble::Unreachable)
                 }
                 Err(_) => Err(Trouble::Unreachable),
             };
@@ -136,13 +135,20 @@ impl Site {
             self.suspect(content);
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
-                Err(trouble) if let Some(error) = trouble.verdict() => {
-                    missing.into_iter().for_each(|blob| self.content().note_loss(blob));
-                    return Err(error);
-                }
+                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    /// Has what a [read](Self::read) could not find fetched from another site.
+    pub async fn report_loss(&self, content: Content, offset: u64, length: usize) {
+        let note = move |store: &Store| {
+            if let Err(content::Error::Missing(blob)) = store.read(content, offset, length) {
+                store.note_loss(blob);
+            }
+        };
+        self.with_store(note).await;
     }
 
     /// Makes this node hold all of `content`, replacing any blobs that have been found damaged.

@@ -229,7 +229,7 @@ impl Site {
     }
 
     /// Asks one neighbour after another, until one's reply is `useful`.
-    async fn ask_any<R: DeserializeOwned, T>(
+    pub(super) async fn ask_any<R: DeserializeOwned, T>(
         &self,
         first: Option<NodeId>,
         request: &Give,

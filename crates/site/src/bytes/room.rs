@@ -32,9 +32,6 @@ const IDLE_ROUND_EVERY: Duration = Duration::from_secs(10);
 /// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
 const PRESSED_FOR: Duration = Duration::from_secs(600);
 
-/// Whoever finds a content in a view has this long to pin it, even if it has left the tree meanwhile.
-const TIME_TO_PIN: Duration = Duration::from_millis(100);
-
 const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
 const DISCARDS_PER_COMMAND: usize = 256;
 const DISCARDS_PER_ROUND: usize = 1 << 18;
@@ -125,7 +122,7 @@ impl Site {
     }
 
     /// One round. It ends early for a call that needs a newer sweep, since the next finds the same waste.
-    async fn reclaim(&self, effort: Effort) {
+    pub(crate) async fn reclaim(&self, effort: Effort) {
         let room = &self.0.keeper.room;
         let (round, started) = (room.rounds.begin(), Instant::now());
         if effort == Effort::Thorough {
@@ -190,10 +187,11 @@ impl Site {
     }
 
     /// From one view, since a rename can hand a content from one object to another at any time.
+    ///
+    /// Whoever found a content in an older view may pin it too late, and must check that it is still held.
     fn name_roots(&self, keep: &mut dyn FnMut(Content)) {
-        let (view, started) = (self.view(), std::time::Instant::now());
+        let view = self.view();
         view.tree().retained(None).flat_map(|(_, needs)| needs).for_each(|(content, _)| keep(content));
-        std::thread::sleep(TIME_TO_PIN.saturating_sub(started.elapsed()));
     }
 
     /// Lets go early of what neighbours sent. A sender keeps its own pin until its call has been

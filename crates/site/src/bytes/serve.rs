@@ -29,12 +29,14 @@ pub(super) enum Keep {
 pub(super) enum Give {
     /// The reply is `Vec<Blob>`: those that it has, as many as fit a message.
     Blobs(Vec<BlobId>),
-    /// The reply is `Option<Bytes>`.
+    /// The reply is `Option<Bytes>`. It counts as a [`Give::Pin`] too.
     Range { content: Content, offset: u64, length: usize },
     /// The reply is `Vec<BlobId>`: those on which it has no pin.
     Unpinned(Vec<BlobId>),
     /// The reply is `bool`: whether it has room for other sites' work.
     Room,
+    /// Keep this for as long as I pin it. The reply is `bool`: whether it holds it.
+    Pin(Content),
 }
 
 impl Site {
@@ -44,7 +46,7 @@ impl Site {
             self.0.net.serve(service, move |from, request| site.clone().keep(from, request));
         }
         let site = self.clone();
-        self.0.net.serve(Service::Content, move |_, request| site.clone().give(request));
+        self.0.net.serve(Service::Content, move |from, request| site.clone().give(from, request));
     }
 
     async fn keep(self, from: NodeId, request: Bytes) -> Bytes {
@@ -81,10 +83,14 @@ impl Site {
         codec::encode(&reply).into()
     }
 
-    async fn give(self, request: Bytes) -> Bytes {
+    pub(crate) async fn give(self, from: NodeId, request: Bytes) -> Bytes {
+        let site = self.clone();
+        let lend =
+            move |content| site.0.keeper.awaiting_names.lock().keep(from, vec![site.content().pin(content)]);
         let answer = move |store: &Store| match codec::decode(&request) {
             Ok(Give::Blobs(ids)) => codec::encode(&load(store, &ids, MESSAGE_BYTES)),
             Ok(Give::Range { content, offset, length }) => {
+                lend(content);
                 codec::encode(&store.read(content, offset, length.min(MESSAGE_BYTES)).ok().map(Bytes::from))
             }
             Ok(Give::Unpinned(mut ids)) => {
@@ -92,6 +98,10 @@ impl Site {
                 codec::encode(&ids)
             }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
+            Ok(Give::Pin(content)) => {
+                lend(content);
+                codec::encode(&store.holds(content).unwrap_or(false))
+            }
             Err(_) => Vec::new(),
         };
         self.with_store(answer).await.into()
