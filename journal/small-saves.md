@@ -63,6 +63,9 @@ A save used to wait for a whole round of other sites' work, twice, since a node 
 For 10 s after any call it goes in slices of 64 entries or 24 landed files, and waits up to 12 ms for a lull, but never for more than half of
 its time, so that a busy office still catches up. The applier commits what people wait for before it starts on a slice.
 
+A slice used to be one batch. But a primary that is keeping up sends a commit or two in each, so under steady saves on starved cores a site
+took in its commits more slowly than it saved: 4,000 entries were tentative after 90 s. Small batches now share a slice, and the same test showed 24.
+
 Saves at p99 are [1.5 to 1.9 times quiet](../docs/performance.md#during-catch-up), so the target is still missed. A save that arrives during a slice
 waits for the rest of it, and a batch cannot be cut finer than its signature. What else is in the tail was not traced. The benchmark
 itself was part of the earlier figures: it ran `zstd -19` for its floors during the catch-up, and timed quiet opens from the page cache.

@@ -132,7 +132,7 @@ impl Batch {
     }
 
     /// How many entries and notices it has.
-    pub(crate) fn weight(&self) -> u64 {
+    pub fn weight(&self) -> u64 {
         let commits = self.commits.iter().flat_map(|commits| &commits.runs).map(CommitRun::count);
         commits.chain(self.tentative.iter().map(|run| run.entries.len() as u64)).fold(0, u64::saturating_add)
     }

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_model::Seen;
-use hawser_replica::{Batch, Command, EFFORT, Refusal, Reply};
+use hawser_replica::{Batch, Command, EFFORT, MAX_BATCHES, Refusal, Reply};
 use hawser_sitelog::Handling;
 use tokio::sync::Mutex;
 
@@ -25,13 +25,30 @@ const PATIENCE: Duration = Duration::from_millis(12);
 
 /// How much goes in one command.
 struct Slice {
-    batches: usize,
+    /// Entries and notices.
+    weight: u64,
     versions: usize,
     effort: u64,
 }
 
-const SMALL: Slice = Slice { batches: 1, versions: 24, effort: EFFORT / 8 };
-const LARGE: Slice = Slice { batches: 32, versions: 512, effort: EFFORT };
+const SMALL: Slice = Slice { weight: 64, versions: 24, effort: EFFORT / 8 };
+const LARGE: Slice = Slice { weight: 32 * 64, versions: 512, effort: EFFORT };
+
+/// A batch has a signature to check, however little is in it.
+const LEAST_WEIGHT: u64 = 4;
+
+impl Slice {
+    /// How many of `batches` it takes. A peer that commits as fast as people here save sends many small
+    /// ones, and with one to a slice a busy site would fall ever further behind.
+    fn takes(&self, batches: &[Batch]) -> usize {
+        let mut weight = 0;
+        let fits = |batch: &&Batch| {
+            weight += batch.weight().max(LEAST_WEIGHT);
+            weight <= self.weight
+        };
+        batches.iter().take(MAX_BATCHES).take_while(fits).count().max(1)
+    }
+}
 
 /// Held for each slice, so that they go one at a time. Says how long the next may wait for a lull: no
 /// longer than slices have worked, since in a full office none ever comes.
@@ -61,7 +78,7 @@ impl Site {
         let ingest =
             |batches: &[Batch]| Command::Ingest { batches: batches.to_vec(), effort: self.slice().effort };
         while !batches.is_empty() {
-            let (now, later) = batches.split_at(batches.len().min(self.slice().batches));
+            let (now, later) = batches.split_at(self.slice().takes(batches));
             let command = ingest(now);
             self.wait_for_room_for(&command).await;
             match self.execute_remote(command).await? {
@@ -88,5 +105,16 @@ impl Site {
 
     fn was_called_within(&self, span: Duration) -> bool {
         self.0.published.called_at.lock().is_some_and(|at| at.elapsed() < span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_batches_share_a_slice() {
+        let batches = vec![Batch::default(); 100];
+        assert_eq!([SMALL.takes(&batches), LARGE.takes(&batches)], [16, MAX_BATCHES]);
     }
 }
