@@ -76,3 +76,11 @@ them" for a loss. A pin keeps bytes only on its own node, which left three more 
 - A file that was open on a node without its bytes was reclaimed by the others once it was deleted. Such an open now pins it on a neighbour.
 - A sweep slept for 100 ms, so that whoever had found a content in an older view could pin it. A paused thread could miss that. The
   sleep is gone: whoever pins checks afterwards that the bytes are there, and an open that is too late has the kernel look the name up again.
+
+## After a refused save, and before the first
+
+- The kernel releases a file only after `close` has returned, and the release tries the save once more. In seed 9028 opens in that half
+  second read the refused bytes, and one was then told `EIO`. They now wait, and a descriptor that was open already gets `ENOSPC`.
+- The test for that found a wrong answer. When the writes were thrown away the kernel kept their size, and returned the saved bytes
+  padded with zeros. It is now told.
+- In seed 9031 a new node exited, because the disk filled before it had made its stores. It now waits for room.

@@ -43,6 +43,11 @@ impl From<io::Error> for Error {
 
 impl From<fjall::Error> for Error {
     fn from(error: fjall::Error) -> Self {
+        let mut causes =
+            std::iter::successors(Some::<&dyn std::error::Error>(&error), |error| error.source());
+        if causes.any(|cause| cause.downcast_ref().is_some_and(hawser_reserve::is_full)) {
+            return Self::Full;
+        }
         match error {
             fjall::Error::Io(error) => error.into(),
             other => Self::Io(io::Error::other(other)),

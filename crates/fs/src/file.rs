@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use hawser_content::Pin;
 use hawser_model::{Body, Content, Seen, Time};
@@ -14,6 +15,9 @@ use crate::open_files::OpenFiles;
 use crate::process::Process;
 use crate::stage::Stage;
 use crate::{Errno, HandleId, Metadata};
+
+/// If a release has not begun this long after a close, another descriptor is still open.
+const RELEASE_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct OpenFile {
     pub ino: Ino,
@@ -45,6 +49,8 @@ pub(crate) struct State {
     pub abandoned: HashMap<HandleId, Errno>,
     /// How often unsaved writes have been thrown away.
     pub discards: u64,
+    /// Why, the last time.
+    pub discarded_for: Errno,
     pub pages: PageCache,
 }
 
@@ -62,6 +68,8 @@ pub(crate) struct Unsaved {
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
     pub writers: HashMap<HandleId, Option<Process>>,
+    /// Why a close could not save them.
+    pub refused: Option<Errno>,
 }
 
 /// Whether the pages that the kernel has cached can be trusted.
@@ -102,6 +110,7 @@ impl OpenFile {
             holders: Vec::new(),
             abandoned: HashMap::new(),
             discards: 0,
+            discarded_for: Errno::IO,
             pages,
         };
         Self {
@@ -112,6 +121,20 @@ impl OpenFile {
             releasing: RwLock::new(()),
             unlinked: false.into(),
             table,
+        }
+    }
+
+    /// Refused writes go with their last descriptor, but the kernel tells of that only after `close` has
+    /// returned. Whoever opens the file next must not find them.
+    pub async fn outwait_refused_writes(&self) {
+        let until = Instant::now() + RELEASE_FOLLOWS_WITHIN;
+        while self.state.lock().await.unsaved.as_ref().is_some_and(|unsaved| unsaved.refused.is_some()) {
+            let is_last_look = Instant::now() > until;
+            drop(self.releasing.write().await);
+            if is_last_look {
+                break;
+            }
+            tokio::time::sleep(RELEASE_FOLLOWS_WITHIN / 50).await;
         }
     }
 
@@ -191,6 +214,7 @@ impl State {
         if let Some(unsaved) = self.unsaved.take() {
             self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
             self.discards += 1;
+            self.discarded_for = reason;
             self.pages.changes += 1;
         }
     }

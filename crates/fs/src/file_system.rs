@@ -1,6 +1,6 @@
 //! What all calls share, and how they reach the site.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use hawser_content::Space;
@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
+    /// Told of a file whose size and times have changed with no call to say so.
+    pub on_discard: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     _tasks: JoinSet<()>,
 }
 
@@ -72,6 +74,7 @@ impl FileSystem {
             site,
             files,
             creating,
+            on_discard: OnceLock::new(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
             threads: Threads::new(),

@@ -137,6 +137,7 @@ impl FileSystem {
             },
         };
         let process = self.0.threads.process_of(caller.thread);
+        file.outwait_refused_writes().await;
         let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
         if access.truncate {
             self.drop_privileges(caller.uid, &file, access.drop_set_id).await?;
@@ -282,7 +283,7 @@ impl FileSystem {
             Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),
             Edit::Append(_) => {}
             _ if handle.access.read && handle.discards.load(Ordering::Relaxed) != state.discards => {
-                return Err(Errno::IO);
+                return Err(state.discarded_for);
             }
             _ => {}
         }
@@ -327,6 +328,7 @@ impl FileSystem {
                     basis: None,
                     by_real_name: false,
                     writers,
+                    refused: None,
                 })
             }
         };
@@ -449,7 +451,17 @@ impl FileSystem {
         }
         if state.unsaved.as_ref().is_some_and(wrote) {
             drop(state);
-            self.save(&handle.file, &turn, Occasion::Close).await?;
+            if let Err(error) = self.save(&handle.file, &turn, Occasion::Close).await {
+                handle
+                    .file
+                    .state
+                    .lock()
+                    .await
+                    .unsaved
+                    .iter_mut()
+                    .for_each(|unsaved| unsaved.refused = Some(error));
+                return Err(error);
+            }
         }
         Ok(())
     }

@@ -122,7 +122,7 @@ impl FileSystem {
         let saved = self.save(file, &turn, Occasion::Close).await;
         if let Err(error) = saved {
             // Saved later, they would land on top of whatever the next holder of the lock has written.
-            file.state.lock().await.abandon_writes(error);
+            self.discard_writes(file, &mut *file.state.lock().await, error);
         }
         saved
     }

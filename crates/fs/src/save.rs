@@ -131,7 +131,7 @@ impl FileSystem {
                 .submit(&state, content, cargo.unwrap_or_default(), built_on, occasion)
                 .await
                 .map_err(|LockLost| {
-                    state.abandon_writes(Errno::IO);
+                    self.discard_writes(file, &mut state, Errno::IO);
                     broken("this node was taken for dead, and lost the lock under which a file was written")
                 })?,
         };
@@ -248,7 +248,8 @@ impl FileSystem {
             && !handle.file.is_unlinked()
         {
             // The save failed, and nobody is left to try again.
-            state.abandon_writes(Errno::IO);
+            let reason = unsaved.refused.unwrap_or(Errno::IO);
+            self.discard_writes(&handle.file, &mut state, reason);
         }
         state.abandoned.remove(&handle.id);
         let was_last = state.holders == [handle.id];
@@ -258,6 +259,12 @@ impl FileSystem {
         if was_last {
             self.end_hold(handle.uid, ino).await;
         }
+    }
+
+    /// Throws the unsaved writes away. A kernel that kept their size would pad the saved bytes with zeros.
+    pub(crate) fn discard_writes(&self, file: &OpenFile, state: &mut State, reason: Errno) {
+        state.abandon_writes(reason);
+        self.0.on_discard.get().inspect(|tell| tell(file.ino));
     }
 
     async fn end_hold(&self, uid: u32, ino: Ino) {

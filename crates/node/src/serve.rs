@@ -21,6 +21,8 @@ use crate::{Error, control, http, neighbours};
 /// How long a step of stopping may wait for a majority. Nothing that was saved depends on any of them.
 const STOP_STEP_LIMIT: Duration = Duration::from_secs(5);
 
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+
 /// Where a node runs.
 #[derive(Clone, Debug)]
 pub struct ServeOptions {
@@ -70,7 +72,23 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
         seeds = neighbours::find(&home, &identity, &net) => seeds,
         () = &mut stop => return Ok(()),
     };
-    let node = Arc::new(Node::open(&home, identity, &net, seeds, options.max_rate).await?);
+    let mut has_complained = false;
+    let node = loop {
+        match Node::open(&home, identity.clone(), &net, seeds.clone(), options.max_rate).await {
+            Ok(node) => break Arc::new(node),
+            Err(error) if error.is_for_lack_of_room() => {
+                if !std::mem::replace(&mut has_complained, true) {
+                    tracing::error!(
+                        "this node cannot start until there is room on its disk, and is waiting for that"
+                    );
+                }
+                if timeout(LOOK_FOR_ROOM_EVERY, &mut stop).await.is_ok() {
+                    return Ok(());
+                }
+            }
+            Err(error) => return Err(Error::Unusable { dir: home.dir().into(), reason: error.to_string() }),
+        }
+    };
     starting.get_or_init(|| node.clone());
     let doorman = node.clone();
     net.serve_joins(move |request| {
@@ -98,7 +116,7 @@ impl Node {
         net: &Net,
         seeds: Vec<hawser_net::NodeAddr>,
         max_rate: Option<NonZeroU64>,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self, hawser_site::StartError> {
         let Identity { credentials, addresses, genesis, primary_addresses, .. } = identity.clone();
         let config = hawser_site::Config {
             dir: home.dir().to_owned(),
@@ -107,11 +125,7 @@ impl Node {
             site: credentials.member(vec![addresses.advertise]),
             seeds,
         };
-        let unusable = |error: hawser_site::StartError| Error::Unusable {
-            dir: home.dir().into(),
-            reason: error.to_string(),
-        };
-        let site = Site::start(config, net.clone()).await.map_err(unusable)?;
+        let site = Site::start(config, net.clone()).await?;
         let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses, max_rate };
         Ok(Self {
             identity,

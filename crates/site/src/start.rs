@@ -61,6 +61,19 @@ pub enum StartError {
     Content(#[from] hawser_content::Error),
 }
 
+impl StartError {
+    /// Whether the node would start if its disk had room.
+    pub fn is_for_lack_of_room(&self) -> bool {
+        match self {
+            Self::Rows(hawser_store::OpenError::Io(_, error)) | Self::Log(sitelog::OpenError::Io(error)) => {
+                hawser_reserve::is_full(error)
+            }
+            Self::Content(hawser_content::Error::Full) => true,
+            _ => false,
+        }
+    }
+}
+
 /// Prepares `dir` for the first node of a new site. A node that joins a site needs no preparing.
 pub fn found(dir: &Path, node: &NodeAddr) -> Result<(), StartError> {
     Ok(sitelog::found(&dir.join(LOG_DIR), &member(node.clone()))?)

@@ -410,6 +410,48 @@ fn a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead() {
 }
 
 #[test]
+fn an_open_after_a_refused_close_finds_the_last_saved_version() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let path = lab.mount("skarv-1").join("plan");
+    save(&path, b"old").unwrap();
+    ["skarv-2", "skarv-3"].iter().for_each(|node| fill_from_outside(&lab, node));
+    in_time("the refusals", move || {
+        for number in 0..3 {
+            let mut refused = File::create(&path).unwrap();
+            refused.write_all(&numbered(number)).unwrap();
+            assert_full(nix::unistd::close(refused).map_err(io::Error::from));
+            let found = fs::read(&path).unwrap();
+            assert!(found == b"old", "{} bytes, from {:?}", found.len(), found.get(..8));
+        }
+    });
+}
+
+#[test]
+fn a_new_node_on_a_full_disk_waits_for_room() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    save(&lab.mount("skarv-1").join("0"), &numbered(0)).unwrap();
+    // It has its identity, and meets the full disk at one step or another of making its stores.
+    for free_kib in [0, 24, 100, 1000] {
+        lab.kill("skarv-3").unwrap();
+        sh(lab.data_dir("skarv-3"), "rm -r content rows log");
+        fill_from_outside(&lab, "skarv-3");
+        sh(lab.disk_dir("skarv-3"), &format!("truncate -s -{free_kib}K filler && sync -f ."));
+        lab.launch("skarv-3").unwrap();
+        std::thread::sleep(Duration::from_secs(2));
+        fs::remove_file(lab.disk_dir("skarv-3").join("filler")).unwrap();
+        lab.wait_ready("skarv-3", PATIENCE).unwrap();
+        assert_intact(&lab.mount("skarv-3"), 0..1);
+    }
+    converge(&lab);
+}
+
+#[test]
 fn a_save_goes_on_as_soon_as_reclaiming_has_made_room_for_it() {
     if !privileged() {
         return;

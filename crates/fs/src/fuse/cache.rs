@@ -104,7 +104,7 @@ impl KernelCache {
         }
     }
 
-    fn take_back(&self, ino: Ino) {
+    pub fn take_back(&self, ino: Ino) {
         // A negative offset leaves the pages alone: the kernel drops those on seeing new attributes.
         // This fails only once the mount is gone.
         let _ = self.notifier.wait().inval_inode(INodeNo(ino.0), -1, 0);

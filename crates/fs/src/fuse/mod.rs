@@ -81,6 +81,9 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let fs = FileSystem::new(site.clone());
     let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
+    let lender = Arc::downgrade(&cache);
+    fs.0.on_discard
+        .get_or_init(|| Box::new(move |ino| lender.upgrade().iter().for_each(|cache| cache.take_back(ino))));
     let adapter = Adapter {
         fs: fs.clone(),
         calls: Calls::new(site),
