@@ -56,3 +56,9 @@ A backup held a draft that had renamed `a` to `b`. The program went on to `c`, a
 sealed its own, and one of the two was skipped, with a `move-move` record although one program had done it all (seeds 9031 and 9038). The
 restored site now moves the file on to the later name if need be, and closes the record. A file that was renamed and then *deleted* in that
 draft still comes back, with a `move-delete` record.
+
+## A save that withdrawing lost
+
+Making busy backups common in the simulator found a lost save at seed 15606. A file had been closed twice and was still open at the backup, and only its
+first content was sealed before the disks were lost. When that came back, the restored site took it for a *later* save than its own copy of the second, and
+withdrew that. It now remembers what each draft would have sealed, and keeps both.

@@ -21,6 +21,8 @@ struct Interrupted {
     saved: Option<Seen>,
     /// If it is itself a draft's version, its body then. A draft can be saved over, and keep its id.
     body: Option<Body>,
+    /// The body that sealing would have given it. If the file was open, that is an older one.
+    public: Option<Body>,
 }
 
 impl View<'_> {
@@ -93,13 +95,14 @@ impl Tree<'_> {
             let slots = self.view().record(object).sketch.into_iter().flat_map(|sketch| sketch.slots);
             for slot in slots {
                 let Some(now) = &slot.now else { continue };
-                let drafted = Interrupted { body: Some(now.body.clone()), ..Interrupted::default() };
+                let (body, public) = (Some(now.body.clone()), slot.public().map(|face| face.body));
+                let drafted = Interrupted { body, public, ..Interrupted::default() };
                 self.txn.put(Table::Interrupted, key_of(now.seen), &drafted);
                 let Some(before) = slot.shown_before() else { continue };
                 let interrupted = Interrupted {
                     renamed: (!slot.vacancies.is_empty()).then(|| (before.place.clone(), now.place.clone())),
                     saved: (now.seen != before.seen).then_some(now.seen),
-                    body: None,
+                    ..Interrupted::default()
                 };
                 self.txn.put(Table::Interrupted, key_of(before.seen), &interrupted);
             }
@@ -182,7 +185,7 @@ impl Tree<'_> {
 
     /// Removes this life's copy of a version that has come back, unless it holds anything of its own.
     fn withdraw_twin(&mut self, returned: Seen, twin: Seen, journal: &mut dyn Journal) -> Option<Op> {
-        let drafted = load(self.rows(), Table::Interrupted, key_of(twin)).and_then(|it: Interrupted| it.body);
+        let drafted: Interrupted = load(self.rows(), Table::Interrupted, key_of(twin)).unwrap_or_default();
         let twin = self.view().reissued(twin);
         // After a second loss the copy may itself have come back, withdrawn, and the bytes are with a third.
         let next = |seen: &Seen| load(self.rows(), Table::Reissued, key_of(*seen));
@@ -198,7 +201,7 @@ impl Tree<'_> {
         }
         let branch = self.view().untouched(twin)?;
         if branch.head.body != body {
-            if drafted == Some(branch.head.body) {
+            if drafted.body == Some(branch.head.body) && drafted.public != Some(body) {
                 self.txn.put(Table::Outdone, key_of(twin), &(twin, returned));
             }
             return None;
