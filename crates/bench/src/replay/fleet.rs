@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
@@ -23,16 +23,15 @@ use crate::testbed::{PATIENCE, Testbed};
 use crate::workload::write_durably;
 
 const SHORE: &str = "shore";
+const OFFICE: &str = "office";
 const VESSEL: &str = "vessel";
-
-/// The vessel's last operation makes this directory. When that is committed there, so is all before it.
-const LAST: &str = "last";
 
 /// How often the person at each site saves.
 const SAVE_EVERY: Duration = Duration::from_millis(100);
 
 pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
-    let bed = Testbed::start(run, [SHORE, VESSEL].map(|name| Site::new(name).nodes(nodes)).into())?;
+    let sites = [SHORE, VESSEL].into_iter().chain(arguments.primary_away.then_some(OFFICE));
+    let bed = Testbed::start(run, sites.map(|name| Site::new(name).nodes(nodes)).collect())?;
     let lab = &bed.lab;
     let pool = (0..2_000).map(|n| (Path::new(POOL).join(n.to_string()), noise(n, 800))).collect();
     files::write_all(&bed.root(SHORE), &pool)?;
@@ -40,49 +39,80 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     stage("making the tree", || Desk::populate(&mut stop(lab, SHORE)?, arguments.files, run.seed))?;
     stage("copying it", || lab.start(SHORE).map_err(Into::into).and_then(|()| bed.deliver_all()))?;
 
-    lab.cut(VESSEL)?;
-    let (mut shore, mut vessel) = (stop(lab, SHORE)?, stop(lab, VESSEL)?);
-    arguments.work_apart(run, &mut shore, &mut vessel)?;
-    let (at, attrs) = (At { dir: Ino::ROOT, name: Name::new(LAST)? }, Attrs::new(0o755, 0, 0));
-    vessel.call(Call::Create { at, body: Body::Directory, attrs, held_by: None, basis: None })?;
-    vessel.rest()?;
-    let before_epoch = shore.log().csn().0;
-    drop((shore, vessel));
-    each_at_once([SHORE, VESSEL], |site| Ok(lab.start(site)?))?;
-    poll(PATIENCE, || Ok(lab.status(SHORE)?.committed_csn > before_epoch))?;
+    lab.sites().iter().try_for_each(|site| lab.cut(site))?;
+    let apart = [if arguments.primary_away { OFFICE } else { SHORE }, VESSEL];
+    let (mut ashore, mut vessel) = (stop(lab, apart[0])?, stop(lab, VESSEL)?);
+    arguments.work_apart(run, &mut ashore, &mut vessel)?;
+    make_last(&mut ashore, apart[0])?;
+    make_last(&mut vessel, VESSEL)?;
+    let (before_epoch, tentative) =
+        (ashore.log().csn().0, ashore.log().tentative_entries() + vessel.log().tentative_entries());
+    drop((ashore, vessel));
+    each_at_once(apart, |site| Ok(lab.start(site)?))?;
+    poll(PATIENCE, || Ok(arguments.primary_away || lab.status(SHORE)?.committed_csn > before_epoch))?;
     arguments.pause()?;
 
+    let at_both = |holds: &dyn Fn(&str) -> Result<bool>| Ok(holds(apart[0])? && holds(VESSEL)?);
+    if arguments.primary_away {
+        let holds_all = |site: &str| Ok(lab.status(site)?.tentative_entries >= tentative);
+        time(lab, arguments, &apart, &|| at_both(&holds_all))?;
+    }
+    let knows_all = |site: &str| Ok(lab.path_status(site, &last(site))?.state == "committed");
+    time(lab, arguments, &lab.sites(), &|| at_both(&knows_all))?;
+    stage("landing the versions", || bed.deliver_all())?;
+    ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
+    each_at_once(lab.sites(), |site| {
+        let (memory, start) = (peak_memory_mb(lab, &site)?, Instant::now());
+        lab.restart(&site)?;
+        println!("{site}: peak memory {memory} MB in all; serves {:.1?} after kill -9", start.elapsed());
+        Ok(())
+    })
+    .map(drop)
+}
+
+/// A site's last operation makes a directory. When that is committed there, so is all before it.
+fn make_last(replica: &mut Replica, site: &str) -> Result<()> {
+    let (at, attrs) = (At { dir: Ino::ROOT, name: Name::new(last(site))? }, Attrs::new(0o755, 0, 0));
+    replica.call(Call::Create { at, body: Body::Directory, attrs, held_by: None, basis: None })?;
+    replica.rest()
+}
+
+fn last(site: &str) -> String {
+    format!("last-{site}")
+}
+
+/// Brings `sites` together until they are `done`. The clock starts when the vessel first hears anything.
+fn time(
+    lab: &Lab,
+    arguments: &Arguments,
+    sites: &[impl AsRef<str> + Sync],
+    done: &dyn Fn() -> Result<bool>,
+) -> Result<()> {
+    let held = || anyhow::Ok(lab.status(VESSEL).map(|it| (it.committed_csn, it.tentative_entries))?);
+    let meet = || {
+        let (csn, tentative) = held()?;
+        sites.iter().try_for_each(|site| lab.heal(site.as_ref()))?;
+        // Saves at the vessel add a few tentative entries too.
+        let linking = poll(PATIENCE, || held().map(|now| now.0 > csn || now.1 > tentative + 1_000))?;
+        linking.zip(poll(PATIENCE, done)?).context("the vessel never caught up")
+    };
     let over = &AtomicBool::new(false);
     let (times, saves) = thread::scope(|scope| {
         let person = |site| scope.spawn(move || keep_saving(&lab.mount(site).join(site), over));
-        let people = [SHORE, VESSEL].map(|site| arguments.saving.then(|| person(site)));
-        let times = catch_up(lab);
+        let people = Vec::from_iter(sites.iter().map(|site| arguments.saving.then(|| person(site.as_ref()))));
+        let times = meet();
         over.store(true, Relaxed);
-        (times, people.map(|person| person.map(|person| person.join().expect("no panic"))))
+        (times, Vec::from_iter(people.into_iter().map(|it| it.map(|it| it.join().expect("no panic")))))
     });
-    for (site, saves) in [SHORE, VESSEL].into_iter().zip(saves) {
+    for (site, saves) in sites.iter().map(AsRef::as_ref).zip(saves) {
         println!("{site}: peak memory {} MB", peak_memory_mb(lab, site)?);
         if let Some(saves) = saves.transpose()? {
             println!("{site}: saves {saves} {}", at_most(saves.quantile_ms(1.0), 250.0));
         }
     }
     let (linking, trading) = times?;
-    println!(
-        "exchange and replay {:.2} s, from the first commit {linking:.1?} after link-up",
-        trading.as_secs_f64()
-    );
-    stage("landing the versions", || bed.deliver_all())?;
-    ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
+    println!("exchange and replay {:.2} s, beginning {linking:.1?} after link-up", trading.as_secs_f64());
     Ok(())
-}
-
-/// Returns how long it took until the vessel had its first commit, and from then until it had its last.
-fn catch_up(lab: &Lab) -> Result<(Duration, Duration)> {
-    let csn = lab.status(VESSEL)?.committed_csn;
-    lab.heal_all()?;
-    let linking = poll(PATIENCE, || Ok(lab.status(VESSEL)?.committed_csn > csn))?;
-    let trading = poll(PATIENCE, || Ok(lab.path_status(VESSEL, LAST)?.state == "committed"))?;
-    linking.zip(trading).context("the vessel never caught up")
 }
 
 fn stop(lab: &Lab, site: &str) -> Result<Replica> {

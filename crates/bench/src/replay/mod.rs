@@ -38,7 +38,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = hawser_replica::MAX_BATCHES)]
     batches: usize,
     /// Runs on real nodes, so many at each site, over an unshaped link.
-    #[arg(long, conflicts_with_all = ["primary_away", "batches"])]
+    #[arg(long, conflicts_with = "batches")]
     nodes: Option<usize>,
     /// Someone saves ten times a second at each site meanwhile.
     #[arg(long, requires = "nodes")]
