@@ -76,7 +76,7 @@ impl Syncthing {
         format!(
             r#"<configuration version="36">
                 <folder id="tree" path="{}" rescanIntervalS="0" fsWatcherEnabled="false" fsWatcherDelayS="1">
-                    {sharers}<maxConflicts>-1</maxConflicts>
+                    {sharers}<maxConflicts>-1</maxConflicts><disableFsync>true</disableFsync>
                 </folder>
                 {devices}
                 <gui enabled="true"><address>127.0.0.1:{API_PORT}</address><apikey>{API_KEY}</apikey></gui>
