@@ -160,17 +160,17 @@ pub fn is_started(rows: &dyn Rows) -> bool {
 
 /// Works out what `command` does to `rows`. `now` is only ever shown to people.
 pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
-    let rows = &Remembered::new(rows);
-    let mut tree = match (command, is_started(rows)) {
+    let remembered = &Remembered::new(rows);
+    let mut tree = match (command, is_started(remembered)) {
         (Command::Start { genesis, site, nonce }, false) => {
-            Tree::create(rows, now, genesis, Origin { site: site.id, nonce: *nonce })
+            Tree::create(remembered, now, genesis, Origin { site: site.id, nonce: *nonce })
         }
         (Command::Start { .. }, true) => return Executed::unchanged(Ok(Reply::Done)),
         (_, false) => return Executed::unchanged(Err(Refusal::NotStarted)),
         (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
-        (_, true) => Tree::open(rows, now),
+        (_, true) => Tree::open(remembered, now),
     };
     let mut writer = Writer::open(&tree);
     match run(&mut tree, &mut writer, command) {

@@ -7,69 +7,29 @@ use hawser_model::{
     Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
 };
 use hawser_tree::rules::Inapplicable;
-use hawser_tree::{Need, Tree, Version, View};
+use hawser_tree::{Need, Tree, View};
 
-use crate::MAX_MESSAGE_BYTES;
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
 use crate::chain::Statement;
-use crate::log::OriginRow;
-use crate::log::segment::{Held, Reader};
-use crate::replay::{Ahead, Replay};
+use crate::log::segment::Reader;
+use crate::replay::Expect;
 use crate::writer::Writer;
 
-/// Adds batches to the logs. The tree shows them once replay has folded what they disturb.
+/// Adds batches to the logs. What they name is checked, and they are shown, from the writer's agenda.
 pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) -> Result<Arrived, BatchError> {
     if batches.len() > MAX_BATCHES || batches.iter().any(|batch| batch.weight() > MAX_ENTRIES) {
         return Err(BatchError::Size);
     }
-    let runs = || batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
-    let mut reader = Reader::up_to(runs().map(CommitRun::last));
-    let noticed = &read_noticed(tree, &mut reader, runs());
-    let mut unlisted = noticed.iter().map(|(id, (_, entry))| (*id, entry)).collect();
-    let mut ahead = Ahead::new(batches.iter().map(|batch| operations(batch, &mut unlisted)).collect());
-
+    let runs = batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
+    let reader = Reader::up_to(runs.map(CommitRun::last));
     let (genesis, members, arrived) = (tree.view().genesis().clone(), BTreeSet::new(), Arrived::default());
-    let mut intake = Intake { tree, writer, genesis, members, reader, noticed, arrived };
-    for (index, batch) in batches.iter().enumerate() {
-        ahead.prepare(intake.tree, &mut intake.writer.replay, index);
+    let mut intake = Intake { tree, writer, genesis, members, reader, arrived };
+    for batch in batches {
         batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
         batch.tentative.iter().try_for_each(|run| intake.run(run))?;
         intake.writer.tail.flush(intake.tree.txn());
     }
     Ok(intake.arrived)
-}
-
-/// Held entries that have been read before their notices' turn.
-type Noticed = HashMap<EntryId, (Held, Entry)>;
-
-/// Those of a batch, each with whether it is held already. A notice that is repeated finds nothing.
-fn operations<'b>(batch: &'b Batch, noticed: &mut HashMap<EntryId, &'b Entry>) -> Vec<(&'b Op, bool)> {
-    let runs = batch.commits.iter().flat_map(|commits| &commits.runs);
-    let ids = runs
-        .flat_map(|run| (0..run.held).map(|n| EntryId { seq: run.first.seq.saturating_add(n), ..run.first }));
-    let held = ids.filter_map(|id| noticed.remove(&id)).flat_map(|entry| &entry.ops).map(|op| (op, true));
-    held.chain(batch.entries().flat_map(|entry| &entry.ops).map(|op| (op, false))).collect()
-}
-
-/// The tentative entries that `runs` commit by name alone, or as many of them as a message could hold.
-fn read_noticed<'b>(tree: &Tree, reader: &mut Reader, runs: impl Iterator<Item = &'b CommitRun>) -> Noticed {
-    let (mut noticed, mut bytes, mut nexts) = (Noticed::default(), 0, HashMap::default());
-    for CommitRun { first, held, .. } in runs.filter(|run| run.held > 0) {
-        let origin = OriginRow::load(tree.rows(), first.origin);
-        // Nothing has been verified yet, and each jump in an origin's log would read whole segments again.
-        let next = nexts.entry(first.origin).or_insert(origin.committed + 1);
-        while (first.seq..first.seq.saturating_add(*held).min(origin.held + 1)).contains(next) {
-            if bytes > MAX_MESSAGE_BYTES {
-                return noticed;
-            }
-            let held = reader.read(tree.rows(), EntryId { seq: *next, ..*first });
-            *next += 1;
-            bytes += held.encoded.len();
-            let entry = held.entry();
-            noticed.insert(held.id, (held, entry));
-        }
-    }
-    noticed
 }
 
 /// The versions that a command's batches have brought.
@@ -108,7 +68,6 @@ struct Intake<'t, 'a> {
     /// The sites that have been found to be members.
     members: BTreeSet<SiteId>,
     reader: Reader,
-    noticed: &'t Noticed,
     arrived: Arrived,
 }
 
@@ -140,9 +99,6 @@ impl Intake<'_, '_> {
             let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
             match sent {
                 _ if id.seq != origin.committed + 1 => return Err(BatchError::OutOfOrder(id)),
-                _ if let Some((held, entry)) = self.noticed.get(&id) => {
-                    self.writer.commit(self.tree, entry, held)?
-                }
                 _ if id.seq <= origin.held => {
                     let held = self.reader.read(self.tree.rows(), id);
                     self.writer.commit(self.tree, &held.entry(), &held)?;
@@ -220,24 +176,50 @@ impl Intake<'_, '_> {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
-            let known = Known {
-                tree: self.tree,
-                replay: &self.writer.replay,
-                made: &self.arrived.made,
-                serial: origin.serial,
-            };
-            let made = follows(&known, entry, op).map_err(|error| BatchError::Inapplicable(id, error))?;
-            self.arrived.made.extend(
-                made.map(|(seen, body)| {
-                    (seen, Made { entry: id, lamport: entry.lamport, body: body.clone() })
-                }),
-            );
+            self.follows(entry, op, origin.serial).map_err(|error| BatchError::Inapplicable(id, error))?;
             let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
             self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
         }
-        if id.origin.site == view.site() {
+        if id.origin.site == self.tree.view().site() {
             self.arrived.returned.extend_from_slice(&entry.ops);
         }
+        Ok(())
+    }
+
+    /// Checks that all that `op` names exists and sorts before `entry`, and that any version that it makes is
+    /// new. Neither depends on the order in which entries arrive, so every site decides this alike.
+    /// No earlier entry of its origin has made a version with a greater `serial`.
+    fn follows(&mut self, entry: &Entry, op: &Op, serial: u64) -> Result<(), Inapplicable> {
+        let mut check = |seen: Seen, expect: Expect| {
+            if let Some(made) = self.arrived.made.get(&seen) {
+                let lamport = if made.entry == entry.id { Lamport(0) } else { made.lamport };
+                expect.check(Some((made.body.is_directory(), lamport)))
+            } else if seen.version.origin == entry.id.origin && seen.version.serial > serial {
+                expect.check(None)
+            } else {
+                self.writer.agenda.check(entry.id, seen, expect);
+                Ok(())
+            }
+        };
+        let earlier = |directory| Expect::Before(entry.lamport, directory);
+        let first_of = |object: ObjectId| Seen { object, version: object.0 };
+        let (made, body) = match &op.action {
+            Action::Create { place, body, .. } => {
+                check(first_of(place.parent), earlier(Some(true)))?;
+                (op.seen, body)
+            }
+            Action::Write { version, body, .. } => {
+                check(op.seen, earlier(Some(false)))?;
+                (Seen { version: *version, ..op.seen }, body)
+            }
+            Action::Move { to, .. } => {
+                check(op.seen, earlier(None))?;
+                return check(first_of(to.parent), earlier(Some(true)));
+            }
+            _ => return check(op.seen, earlier(None)),
+        };
+        check(made, Expect::New)?;
+        self.arrived.made.insert(made, Made { entry: entry.id, lamport: entry.lamport, body: body.clone() });
         Ok(())
     }
 }
@@ -249,52 +231,4 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
         if old.id == new.id { old.key == new.key && same_name } else { !same_name }
     };
     new.id == new.key.site_id() && view.members().iter().all(compatible)
-}
-
-/// Where to look for a version.
-struct Known<'k> {
-    tree: &'k Tree<'k>,
-    replay: &'k Replay,
-    made: &'k HashMap<Seen, Made>,
-    /// No earlier entry of this origin has made a version with a greater one.
-    serial: u64,
-}
-
-/// Checks that all that `op` names exists and sorts before `entry`, and returns the version that it
-/// makes. Neither depends on the order in which entries arrive, so every site decides this alike.
-fn follows<'o>(known: &Known, entry: &Entry, op: &'o Op) -> Result<Option<(Seen, &'o Body)>, Inapplicable> {
-    let find = |seen: Seen| {
-        if let Some(made) = known.made.get(&seen) {
-            return Some((made.body.is_directory(), made.entry == entry.id || made.lamport < entry.lamport));
-        } else if seen.version.origin == entry.id.origin && seen.version.serial > known.serial {
-            return None;
-        }
-        let describe = |version: &Version| (version.body.is_directory(), version.lamport < entry.lamport);
-        // Replay may be half-way through moving a version to another branch, so its place says nothing.
-        let head = known.replay.inspect_head(known.tree, seen, |head| head.map(describe))?;
-        head.or_else(|| Some(describe(&known.tree.view().old_version(seen)?.version)))
-    };
-    let is_directory = |seen: Seen| match find(seen) {
-        Some((is_directory, true)) => Ok(is_directory),
-        _ => Err(Inapplicable::Unknown),
-    };
-    let expect = |seen: Seen, directory: bool| {
-        (is_directory(seen)? == directory).then_some(()).ok_or(Inapplicable::WrongKind)
-    };
-    let parent = |object: ObjectId| expect(Seen { object, version: object.0 }, true);
-    let fresh =
-        |seen: Seen, body| find(seen).map_or(Ok(Some((seen, body))), |_| Err(Inapplicable::Duplicate));
-    match &op.action {
-        Action::Create { place, body, .. } => parent(place.parent).and_then(|()| fresh(op.seen, body)),
-        Action::Write { version, body, .. } => {
-            expect(op.seen, false).and_then(|()| fresh(Seen { version: *version, ..op.seen }, body))
-        }
-        action => {
-            is_directory(op.seen)?;
-            if let Action::Move { to, .. } = action {
-                parent(to.parent)?;
-            }
-            Ok(None)
-        }
-    }
 }

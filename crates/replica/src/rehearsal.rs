@@ -10,7 +10,7 @@
 
 use hawser_model::Time;
 use hawser_tree::Tree;
-use hawser_tree::storage::{Changes, Rows, Table, Txn, load};
+use hawser_tree::storage::{Changes, Remembered, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Executed, FleetError, Refusal, Reply};
@@ -37,9 +37,10 @@ enum Stage {
 
 /// Executes [`Command::Ingest`] or [`Command::OpenEpoch`], or a slice of the one that is in its way.
 pub(crate) fn execute(rows: &dyn Rows, now: Time, command: &Command, effort: u64) -> Executed {
-    let mut tree = Tree::open(rows, now);
+    let remembered = Remembered::new(rows);
+    let mut tree = Tree::open(&remembered, now);
     let next = match load(rows, Table::Meta, STAGE_KEY) {
-        None => match attempt(&mut tree, command, effort, false) {
+        None => match attempt(rows, &mut tree, command, effort, false) {
             Ok(Ok(log_grew)) => return Executed::new(tree, Reply::Done, log_grew),
             Ok(Err(Unfinished)) => return set_aside(rows, command),
             Err(refusal) => return Executed::unchanged(Err(refusal)),
@@ -76,8 +77,9 @@ fn set_aside(rows: &dyn Rows, command: &Command) -> Executed {
 
 fn rehearse(rows: &dyn Rows, now: Time, effort: u64) -> Executed {
     let command = load(rows, Table::Folds, COMMAND_KEY).expect("it was set aside");
-    let mut tree = Tree::open(rows, now);
-    match attempt(&mut tree, &command, effort, true) {
+    let remembered = Remembered::new(rows);
+    let mut tree = Tree::open(&remembered, now);
+    match attempt(rows, &mut tree, &command, effort, true) {
         Ok(Ok(log_grew)) => {
             tree.txn().put(Table::Meta, STAGE_KEY, &Stage::Forgetting(Vec::new()));
             Executed::new(tree, Reply::Again, log_grew)
@@ -94,6 +96,7 @@ fn rehearse(rows: &dyn Rows, now: Time, effort: u64) -> Executed {
 
 /// Returns whether the log grew.
 fn attempt(
+    rows: &dyn Rows,
     tree: &mut Tree,
     command: &Command,
     operations: u64,
@@ -108,16 +111,11 @@ fn attempt(
         }
         _ => return Err(FleetError::NotPrimary.into()),
     };
-    if rehearsing {
-        tree.begin_rehearsal();
-    }
-    if let Err(unfinished) = writer.replay.fold(tree, Effort { operations, horizon }) {
+    if let Err(unfinished) =
+        std::mem::take(&mut writer.agenda).show(rows, tree, Effort { operations, horizon })?
+    {
         return Ok(Err(unfinished));
     }
-    if rehearsing {
-        tree.end_rehearsal();
-    }
-    writer.replay.show(tree);
     if let Some(arrived) = arrived {
         let here = arrived.already_here(&tree.view());
         writer.land(tree, &here);

@@ -11,7 +11,7 @@ use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::log::segment::{Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow};
-use crate::replay::{Replay, committed_state};
+use crate::replay::{Agenda, committed_state};
 
 /// An entry ends with the operation that takes it past this.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
@@ -20,7 +20,7 @@ const MAX_ENTRY_BYTES: usize = 1 << 20;
 pub(crate) struct Writer {
     pub head: Head,
     pub tail: Tail,
-    pub replay: Replay,
+    pub agenda: Agenda,
     pub is_primary: bool,
     loaded: Head,
     /// The primary has committed all that it had held back.
@@ -38,7 +38,7 @@ impl Writer {
             opens_epoch: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
-            replay: Replay::default(),
+            agenda: Agenda::default(),
             is_primary: view.site() == view.genesis().primary.id,
         }
     }
@@ -80,7 +80,7 @@ impl Writer {
         debug_assert_eq!(entry.check(), Ok(()), "{entry:?}");
 
         if self.head.committing {
-            self.add_committed(tree, &entry).expect("an entry made from what is shown applies to it");
+            self.add_committed(tree, &entry).expect("it is the next of its origin");
         } else {
             // Entries made here with nothing arriving between them are one run.
             let newest = self.head.next_run.checked_sub(1);
@@ -90,8 +90,7 @@ impl Writer {
             self.add_tentative(tree, &entry, run);
             self.end_run(tree, run, id, None);
         }
-        // It sorts after all that is held, so there is nothing to redo.
-        self.replay.show(tree);
+        std::mem::take(&mut self.agenda).show_own(tree);
     }
 
     /// Logs operations that no user asked for, and that do not depend on each other.
@@ -123,7 +122,7 @@ impl Writer {
 
     /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.
     pub fn add_tentative(&mut self, tree: &mut Tree, entry: &Entry, run: u64) {
-        self.replay.add_tentative(tree, entry);
+        self.agenda.add_tentative(entry);
         self.head.tentative_entries += 1;
         self.hold(tree, entry, Some(run));
     }
@@ -160,8 +159,8 @@ impl Writer {
         if let Some(run) = held.run {
             self.leave_run(tree, run, id);
         }
-        let applied = self.replay.commit(tree, entry, self.head.csn, held.run.is_some());
-        applied.map_err(|error| BatchError::Inapplicable(id, error))
+        self.agenda.commit(entry, self.head.csn, held.run.is_some());
+        Ok(())
     }
 
     /// Commits one slice of what gathered while the primary was not committing, and once that is

@@ -1,6 +1,6 @@
 //! Rows that count how many of them are read.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hawser_tree::storage::{Rows, Scan, Table};
 
@@ -10,22 +10,22 @@ const MAX_READS: u64 = 200_000;
 /// Counts reads, and turns a walk round a cycle into a failure that has a seed.
 pub struct Metered<'a> {
     rows: &'a dyn Rows,
-    reads: Cell<u64>,
+    reads: AtomicU64,
 }
 
 impl<'a> Metered<'a> {
     /// Nothing has been read yet.
     pub fn new(rows: &'a dyn Rows) -> Self {
-        Self { rows, reads: Cell::new(0) }
+        Self { rows, reads: 0.into() }
     }
 
     /// How many rows have been looked up or scanned.
     pub fn reads(&self) -> u64 {
-        self.reads.get()
+        self.reads.load(Relaxed)
     }
 
     fn count(&self) {
-        self.reads.update(|reads| reads + 1);
+        self.reads.fetch_add(1, Relaxed);
         assert!(self.reads() <= MAX_READS, "a command never stops reading rows");
     }
 }

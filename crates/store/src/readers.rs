@@ -1,7 +1,8 @@
-//! Threads that read rows before they are wanted.
+//! Threads that help the one that executes commands: they read rows before they are wanted, and take parts of its work.
 //!
 //! A read passes several levels and often decompresses a block, and one thread's would limit catching up.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use hawser_tree::storage::Reads;
@@ -9,17 +10,19 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Snapshot;
 
-const READERS: usize = 4;
+const MAX_READERS: usize = 8;
 
 /// Fewer are not worth waking a thread for.
 const ROWS_FOR_A_READER: usize = 12;
 
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    ThreadPoolBuilder::new().num_threads(READERS).thread_name(|_| "reader".into()).build().ok()
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_READERS);
+    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "reader".into()).build().ok()
 });
 
 pub(crate) fn begin(rows: &Snapshot, reads: &Arc<Reads>) {
-    for pool in (0..READERS.min(reads.count() / ROWS_FOR_A_READER)).flat_map(|_| POOL.as_ref()) {
+    let Some(pool) = POOL.as_ref() else { return };
+    for _ in 0..pool.current_num_threads().min(reads.count() / ROWS_FOR_A_READER) {
         // One that starts late must not keep the store open.
         let (rows, reads) = (rows.downgrade(), Arc::downgrade(reads));
         pool.spawn_fifo(move || {
@@ -28,4 +31,15 @@ pub(crate) fn begin(rows: &Snapshot, reads: &Arc<Reads>) {
             }
         });
     }
+}
+
+pub(crate) fn share_out(count: usize, job: &(dyn Fn(usize) + Sync)) {
+    let Some(pool) = POOL.as_ref().filter(|_| count > 1) else { return (0..count).for_each(job) };
+    let taken = AtomicUsize::new(0);
+    let work =
+        || std::iter::repeat_with(|| taken.fetch_add(1, Relaxed)).take_while(|&n| n < count).for_each(job);
+    pool.in_place_scope(|scope| {
+        (1..pool.current_num_threads().min(count)).for_each(|_| scope.spawn(|_| work()));
+        work();
+    });
 }

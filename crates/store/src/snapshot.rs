@@ -147,6 +147,10 @@ impl Rows for Snapshot {
         readers::begin(self, reads);
     }
 
+    fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        readers::share_out(count, job);
+    }
+
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         let Some(taken) = self.0.as_ref().filter(|_| Resident::TABLES.contains(&table)) else {
             return self.scan_disk(table as u8, prefix, from);

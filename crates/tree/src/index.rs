@@ -241,6 +241,13 @@ impl Touched {
         self.events.push(event);
     }
 
+    /// Adds what a [`crate::Part`] has touched, which is no place and no face.
+    pub fn absorb(&mut self, part: Self) {
+        debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
+        self.events.extend(part.events);
+        self.conflicts |= part.conflicts;
+    }
+
     /// If all members of a merged directory leave at once, no place shows afterwards that they parted.
     fn depart(&mut self, name: Vec<u8>, directory: ObjectId, any_merged: bool) {
         if self.departed.get(&name).is_some_and(|other| *other != directory) {

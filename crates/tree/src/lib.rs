@@ -18,6 +18,7 @@ mod header;
 mod index;
 mod local;
 mod object;
+mod part;
 mod record;
 pub mod rules;
 mod sketch;
@@ -32,6 +33,7 @@ pub use local::{Imported, Journal, Shipment};
 pub use object::{
     Arrival, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
 };
+pub use part::Part;
 pub use sketch::DraftId;
 pub use tree::Tree;
 pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, View, Want};

@@ -1,6 +1,6 @@
 //! The tree while one command changes it.
 
-use hawser_model::{Action, Genesis, Member, ObjectId, Op, Origin, Place, Seen, SiteId, Time};
+use hawser_model::{Genesis, Member, ObjectId, Origin, Place, Seen, SiteId, Time};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::index::{Touched, name_key};
@@ -88,29 +88,6 @@ impl<'a> Tree<'a> {
         self.txn.put(Table::Members, member_key(member.id), member);
     }
 
-    /// Asks for most of the rows that showing `ops` will need. Each comes with whether it is held already,
-    /// and is now being committed.
-    pub fn read_ahead(&self, ops: &[(&Op, bool)]) {
-        let (mut keys, mut later) = (Vec::new(), Vec::new());
-        for &(Op { seen, action }, is_held) in ops {
-            keys.push((Table::Objects, Key::of(seen.object)));
-            let places = match action {
-                Action::Create { place, .. } | Action::Delete { from: place } => [Some(place), None],
-                Action::Move { from, to, .. } => [Some(from), Some(to)],
-                _ => continue,
-            };
-            for place in places.into_iter().flatten() {
-                later.push((Table::Objects, Key::of(place.parent)));
-                // A new file takes its name only when its bytes land.
-                if is_held || !matches!(action, Action::Create { body, .. } if body.bytes_apart().is_some()) {
-                    later.push(self.name_row(place));
-                }
-            }
-        }
-        keys.append(&mut later);
-        self.txn.expect(keys);
-    }
-
     /// Asks for most of the rows that landing `versions` will need.
     pub fn read_ahead_of_landing(&self, versions: &[Seen]) {
         self.txn.expect(versions.iter().map(|seen| (Table::Objects, Key::of(seen.object))).collect());
@@ -124,12 +101,18 @@ impl<'a> Tree<'a> {
     }
 
     /// The row that lists what wants a place, for [`Rows::expect`].
-    pub fn name_row(&self, place: &Place) -> (Table, Key) {
+    pub(crate) fn name_row(&self, place: &Place) -> (Table, Key) {
         (Table::Names, name_key(place.parent, &self.header.names.key(place.name.as_bytes())))
     }
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.
     pub fn replace(&mut self, id: ObjectId, object: Object, tentative: bool) {
+        let (old, new) = self.replacement(id, object, tentative);
+        self.exchange(id, old, new);
+    }
+
+    /// The record before and after [`Self::replace`].
+    pub(crate) fn replacement(&self, id: ObjectId, object: Object, tentative: bool) -> (Record, Record) {
         let view = self.view();
         let old = view.record(id);
         let shown = if object.has_forked() { old.faces(id) } else { Vec::new() };
@@ -147,7 +130,7 @@ impl<'a> Tree<'a> {
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         refresh_arrivals(id, &mut record);
-        self.exchange(id, old, record);
+        (old, record)
     }
 
     /// Notes that the bytes of a version are here. Returns the version, unless it is unknown.

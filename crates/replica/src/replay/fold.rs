@@ -23,6 +23,7 @@ const JOINT_KEY: &[u8] = b"joint";
 const READ_AHEAD: usize = 128;
 
 /// What one command may spend on folds.
+#[derive(Clone, Copy)]
 pub(crate) struct Effort {
     /// How many more operations it may redo.
     pub operations: u64,
@@ -70,11 +71,18 @@ struct Joint {
 }
 
 impl Replay {
-    /// Folds the stale objects again, and the directories that depend on them.
-    pub fn fold(&mut self, tree: &mut Tree, mut effort: Effort) -> Result<(), Unfinished> {
-        let stale = self.work.iter().filter(|(_, work)| work.stale).map(|(id, _)| *id);
+    /// Folds the stale objects again, none of which is a directory.
+    pub(super) fn fold_files(&mut self, tree: &mut Tree, mut effort: Effort) -> Result<(), Unfinished> {
+        effort.begin(tree);
+        let outcome = self.fold_alone(tree, &self.stale(), &mut effort);
+        self.end_folds(tree, outcome)
+    }
+
+    /// Folds the stale objects again, and the directories that depend on them. That ends any rehearsal.
+    pub(super) fn fold(&mut self, tree: &mut Tree, mut effort: Effort) -> Result<(), Unfinished> {
+        effort.begin(tree);
         let (moved, unmoved): (Vec<_>, Vec<_>) =
-            sorted(stale).into_iter().partition(|id| self.work[id].has_moves());
+            self.stale().into_iter().partition(|id| self.work[id].has_moves());
         let mut joint: Option<Joint> = saved(tree, JOINT_KEY);
 
         let mut outcome = self.fold_alone(tree, &unmoved, &mut effort);
@@ -90,11 +98,24 @@ impl Replay {
 
         if outcome.is_err() {
             joint.inspect(|joint| tree.txn().put(Table::Folds, JOINT_KEY, joint));
+        } else if tree.is_rehearsing() {
+            tree.end_rehearsal();
+        }
+        self.end_folds(tree, outcome)
+    }
+
+    fn stale(&self) -> Vec<ObjectId> {
+        sorted(self.work.iter().filter(|(_, work)| work.stale).map(|(id, _)| *id))
+    }
+
+    fn end_folds(&mut self, tree: &mut Tree, outcome: Result<(), Halt>) -> Result<(), Unfinished> {
+        // Even folds that have ended leave their progress, since another part of the command may not have.
+        if tree.is_rehearsing() {
             for (id, work) in &mut self.work {
                 work.fold.iter_mut().for_each(|fold| fold.save(tree, *id));
             }
-            return Err(Unfinished);
         }
+        outcome.map_err(|_| Unfinished)?;
         for work in self.work.values_mut() {
             if let (Some(fold), Some(base)) = (work.fold.take(), &mut work.base) {
                 let progress = fold.progress;
@@ -171,6 +192,10 @@ impl Replay {
 }
 
 impl Effort {
+    fn begin(&self, tree: &mut Tree) {
+        self.horizon.inspect(|_| tree.begin_rehearsal());
+    }
+
     fn can_keep(&self, rank: Rank) -> bool {
         self.horizon.is_none_or(|horizon| rank.lamport() <= horizon)
     }

@@ -8,24 +8,25 @@
 //! - a save that commutes with all that it passes, either way, is treated like those two;
 //! - anything else makes the object *stale*: it is folded again from its base, once for the batch.
 //!
-//! Only the [`moves`] of directories depend on other objects, and may have to be folded together.
+//! Only the [`moves`] of directories depend on other objects, and may have to be folded together. All else
+//! on a command's [`agenda`] can be done side by side.
 //!
 //! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
 //! for one command is rehearsed beside what they see.
 
-mod ahead;
+mod agenda;
 mod base;
 mod fold;
 mod moves;
 mod queue;
 
 use foldhash::HashMap;
-use hawser_model::{Action, Csn, Entry, ObjectId, Op, Seen, VersionId};
+use hawser_model::{Action, ObjectId, Op, Seen};
 use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table};
-use hawser_tree::{Object, OldVersion, Tree, Version, View};
+use hawser_tree::{Object, OldVersion, Tree, View};
 
-pub(crate) use ahead::Ahead;
+pub(crate) use agenda::{Agenda, Expect};
 use base::Base;
 use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};
@@ -34,7 +35,7 @@ use queue::{Line, Rank};
 
 /// The objects that a command has touched, until they are shown.
 #[derive(Default)]
-pub(crate) struct Replay {
+struct Replay {
     work: HashMap<ObjectId, Work>,
     moves: Moves,
 }
@@ -74,57 +75,52 @@ struct Step {
 }
 
 impl Replay {
-    /// Adds a tentative entry at its place in timestamp order.
-    pub fn add_tentative(&mut self, tree: &mut Tree, entry: &Entry) {
-        for (index, op) in entry.ops.iter().enumerate() {
-            let (id, context) = (op.seen.object, Context::new(entry, index, None));
-            let rank = Rank::of(&context);
-            let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
-            work.changed = true;
-            let is_move = work.is_moved_by(op);
-            let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone(), op));
-            let is_last = base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
-            work.stale |= !is_last && !base.marks.allow_on_top(work.shown.as_ref(), op, &context.arrival);
-            if is_move {
-                base.moves += 1;
-                work.stale |= !self.moves.insert(tree, rank, id);
-            }
-            if work.stale {
-                self.note_stale(id);
-            } else {
-                self.apply_on_top(tree, op, &context);
-            }
+    /// Adds a tentative operation at its place in timestamp order.
+    fn add_tentative(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
+        let (id, rank) = (op.seen.object, Rank::of(context));
+        let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+        work.changed = true;
+        let is_move = work.is_moved_by(op);
+        let base = work.base.get_or_insert_with(|| Base::new(work.shown.clone(), op));
+        let is_last = base.queue.insert(tree.txn(), Line::Object(id), rank, &(op, context));
+        work.stale |= !is_last && !base.marks.allow_on_top(work.shown.as_ref(), op, &context.arrival);
+        if is_move {
+            base.moves += 1;
+            work.stale |= !self.moves.insert(tree, rank, id);
+        }
+        if work.stale {
+            self.note_stale(id);
+        } else {
+            self.apply_on_top(tree, op, context);
         }
     }
 
-    /// Adds an entry at the end of the committed order, taking it out of the tentative one if it was there.
-    pub fn commit(
+    /// Adds an operation at the end of the committed order, taking it out of the tentative one if it was there.
+    fn commit(
         &mut self,
         tree: &mut Tree,
-        entry: &Entry,
-        csn: Csn,
+        op: &Op,
+        context: &Context,
         was_tentative: bool,
     ) -> Result<(), Inapplicable> {
-        for (index, op) in entry.ops.iter().enumerate() {
-            let (id, context) = (op.seen.object, Context::new(entry, index, Some(csn)));
-            self.work.entry(id).or_insert_with(|| Work::load(tree, id)).changed = true;
-            let step = self.apply(tree, Layer::Committed, op, &context)?;
-            let work = self.work.get_mut(&id).expect("just read");
-            let is_move = work.is_moved_by(op);
-            match &mut work.base {
-                Some(base) if was_tentative => {
-                    let may_overtake = base.marks.allow_to_overtake(op, &context.arrival, &step);
-                    self.retire(tree, id, &context, is_move, may_overtake);
-                }
-                Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
-                    self.apply(tree, Layer::Shown, op, &context)?;
-                }
-                Some(_) => self.note_stale(id),
-                None => {}
+        let id = op.seen.object;
+        self.work.entry(id).or_insert_with(|| Work::load(tree, id)).changed = true;
+        let step = self.apply(tree, Layer::Committed, op, context)?;
+        let work = self.work.get_mut(&id).expect("just read");
+        let is_move = work.is_moved_by(op);
+        match &mut work.base {
+            Some(base) if was_tentative => {
+                let may_overtake = base.marks.allow_to_overtake(op, &context.arrival, &step);
+                self.retire(tree, id, context, is_move, may_overtake);
             }
-            if is_move && !was_tentative {
-                self.moves.disturb(id);
+            Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
+                self.apply(tree, Layer::Shown, op, context)?;
             }
+            Some(_) => self.note_stale(id),
+            None => {}
+        }
+        if is_move && !was_tentative {
+            self.moves.disturb(id);
         }
         Ok(())
     }
@@ -163,9 +159,9 @@ impl Replay {
         }
     }
 
-    /// Has the tree show the result. Stale objects must have been folded.
-    pub fn show(&mut self, tree: &mut Tree) {
-        let Self { work, moves } = std::mem::take(self);
+    /// Has the tree show the result, by means of `replace`. Stale objects must have been folded.
+    fn show<'t>(self, tree: &mut Tree<'t>, mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Object, bool)) {
+        let Self { work, moves } = self;
         moves.finish(tree);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
         work.sort_by_cached_key(|(id, _)| *id);
@@ -177,19 +173,9 @@ impl Replay {
                 None => {}
             }
             if let Some(object) = work.shown {
-                tree.replace(id, object, work.base.is_some());
+                replace(tree, id, object, work.base.is_some());
             }
         }
-    }
-
-    /// Looks at a version if it is a head, committed or shown. `None` if there is no such object.
-    pub fn inspect_head<T>(
-        &self,
-        tree: &Tree,
-        seen: Seen,
-        look: impl FnOnce(Option<&Version>) -> T,
-    ) -> Option<T> {
-        self.inspect(tree, seen.object, |work| work.shown.is_some().then(|| look(work.head(seen.version))))
     }
 
     fn apply_on_top(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
@@ -245,11 +231,6 @@ impl Work {
         let (shown, tentative) = tree.view().object_and_status(id);
         let base = tentative.then(|| Base::load(tree.rows(), id).expect("what is tentative has a base"));
         Self { shown, had_base: tentative, base, changed: false, stale: false, fold: None }
-    }
-
-    fn head(&self, version: VersionId) -> Option<&Version> {
-        let states = self.shown.iter().chain(self.base.iter().flat_map(|base| &base.object));
-        states.flat_map(|object| &object.branches).map(|branch| &branch.head).find(|head| head.id == version)
     }
 
     /// Whether `op` moves this, and so could close a cycle.

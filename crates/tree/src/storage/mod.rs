@@ -132,7 +132,7 @@ impl Table {
 pub type Scan<'a> = Box<dyn Iterator<Item = (Vec<u8>, Vec<u8>)> + 'a>;
 
 /// A consistent state of all tables.
-pub trait Rows {
+pub trait Rows: Sync {
     /// The value of one row.
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
 
@@ -141,6 +141,11 @@ pub trait Rows {
 
     /// Has other threads start on `reads`, if these rows have any to spare.
     fn begin(&self, _reads: &Arc<Reads>) {}
+
+    /// Does `job` once for each number below `count`: in any order, and side by side if there are threads to spare.
+    fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(job);
+    }
 
     /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
     /// `from` itself starts with `prefix`.

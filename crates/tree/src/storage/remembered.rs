@@ -1,10 +1,10 @@
 //! Rows that are read from the store only once.
 
-use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 
 use super::{Key, Reads, Rows, Scan, Table};
 
@@ -12,8 +12,8 @@ use super::{Key, Reads, Rows, Scan, Table};
 /// simpler to make that cheap than to hand each row from step to step.
 pub struct Remembered<'a> {
     rows: &'a dyn Rows,
-    known: RefCell<[HashMap<Key, Known>; Table::ALL.len()]>,
-    expected: RefCell<Vec<Arc<Reads>>>,
+    known: Mutex<[HashMap<Key, Known>; Table::ALL.len()]>,
+    expected: Mutex<Vec<Arc<Reads>>>,
 }
 
 enum Known {
@@ -25,16 +25,16 @@ enum Known {
 impl<'a> Remembered<'a> {
     /// Its memory grows with what is read, so use it for one bounded piece of work.
     pub fn new(rows: &'a dyn Rows) -> Self {
-        Self { rows, known: RefCell::default(), expected: RefCell::default() }
+        Self { rows, known: Mutex::default(), expected: Mutex::default() }
     }
 }
 
 impl Rows for Remembered<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        let known = &mut self.known.borrow_mut()[table as usize];
+        let known = &mut self.known.lock()[table as usize];
         match known.get(key) {
             Some(Known::Read(value)) => value.clone(),
-            Some(&Known::Expected(reads, row)) => self.expected.borrow()[reads].get(row, self.rows),
+            Some(&Known::Expected(reads, row)) => self.expected.lock()[reads].get(row, self.rows),
             None => {
                 let value = self.rows.get(table, key);
                 known.insert(key.into(), Known::Read(value.clone()));
@@ -44,8 +44,7 @@ impl Rows for Remembered<'_> {
     }
 
     fn expect(&self, keys: Vec<(Table, Key)>) {
-        let (mut known, mut expected, mut new) =
-            (self.known.borrow_mut(), self.expected.borrow_mut(), Vec::new());
+        let (mut known, mut expected, mut new) = (self.known.lock(), self.expected.lock(), Vec::new());
         for (table, key) in keys {
             if let Entry::Vacant(row) = known[table as usize].entry(key.clone()) {
                 row.insert(Known::Expected(expected.len(), new.len()));

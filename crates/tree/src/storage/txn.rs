@@ -94,6 +94,10 @@ impl Rows for Txn<'_> {
         self.below.begin(reads);
     }
 
+    fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.below.share_out(count, job);
+    }
+
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         let mut below = self.below.scan(table, prefix, from).peekable();
         let prefix = prefix.to_vec();

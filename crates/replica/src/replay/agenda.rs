@@ -1,0 +1,214 @@
+//! What the entries of one command ask of objects, and sharing that out among threads.
+//!
+//! An operation on a file reads no other object. So the logs are extended first, without looking at any,
+//! and the files are then replayed in independent *parts*. Directories, whose moves read each other,
+//! come last and in log order. How the work is cut depends on the command alone, never on the machine.
+
+use std::sync::OnceLock;
+
+use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Seen};
+use hawser_tree::rules::{Context, Inapplicable};
+use hawser_tree::storage::{Key, Remembered, Rows, Table};
+use hawser_tree::{Part, Tree, Version};
+
+use super::{Effort, Replay, Unfinished, Work};
+use crate::BatchError;
+
+/// A part ends with the object that takes it past this many items. Fewer are not worth a thread.
+const PART_ITEMS: u64 = 256;
+
+/// In log order.
+#[derive(Default)]
+pub(crate) struct Agenda(Vec<Item>);
+
+struct Item {
+    entry: EntryId,
+    object: ObjectId,
+    task: Task,
+}
+
+enum Task {
+    Check(Seen, Expect),
+    Add(Op, Context),
+    Commit { op: Op, context: Context, was_tentative: bool },
+}
+
+/// What an entry takes for granted about a version.
+#[derive(Clone, Copy)]
+pub(crate) enum Expect {
+    /// Nothing has made it.
+    New,
+    /// An entry before this timestamp made it, and if it matters, as a directory or not.
+    Before(Lamport, Option<bool>),
+}
+
+/// What became of one part.
+struct Replayed {
+    part: Part,
+    /// The items that it has left, by their places in the agenda.
+    on_directories: Vec<usize>,
+    folded: Result<(), Unfinished>,
+}
+
+/// The place of an item in the agenda, and what is wrong with it.
+type Fault = (usize, Inapplicable);
+
+impl Expect {
+    /// `found` says whether the version is a directory, and gives the timestamp of its entry.
+    pub fn check(self, found: Option<(bool, Lamport)>) -> Result<(), Inapplicable> {
+        match (self, found) {
+            (Self::New, None) => Ok(()),
+            (Self::New, Some(_)) => Err(Inapplicable::Duplicate),
+            (Self::Before(limit, wanted), Some((directory, lamport))) if lamport < limit => {
+                wanted.is_none_or(|wanted| wanted == directory).then_some(()).ok_or(Inapplicable::WrongKind)
+            }
+            (Self::Before(..), _) => Err(Inapplicable::Unknown),
+        }
+    }
+}
+
+impl Agenda {
+    /// Has `entry` refused unless `seen` was as expected before this command.
+    pub fn check(&mut self, entry: EntryId, seen: Seen, expect: Expect) {
+        self.0.push(Item { entry, object: seen.object, task: Task::Check(seen, expect) });
+    }
+
+    /// Adds a tentative entry at its place in timestamp order.
+    pub fn add_tentative(&mut self, entry: &Entry) {
+        self.add(entry, None, Task::Add);
+    }
+
+    /// Adds an entry at the end of the committed order, taking it out of the tentative one if it was there.
+    pub fn commit(&mut self, entry: &Entry, csn: Csn, was_tentative: bool) {
+        self.add(entry, Some(csn), |op, context| Task::Commit { op, context, was_tentative });
+    }
+
+    fn add(&mut self, entry: &Entry, csn: Option<Csn>, task: impl Fn(Op, Context) -> Task) {
+        self.0.extend(entry.ops.iter().enumerate().map(|(index, op)| Item {
+            entry: entry.id,
+            object: op.seen.object,
+            task: task(op.clone(), Context::new(entry, index, csn)),
+        }));
+    }
+
+    /// Shows an entry that was made here. It sorts after all that is held, so there is nothing to redo.
+    pub fn show_own(self, tree: &mut Tree) {
+        let mut replay = Replay::default();
+        let applied = self.0.iter().try_for_each(|item| replay.take(tree, &item.task));
+        applied.expect("an entry made from what is shown applies to it");
+        replay.show(tree, Tree::replace);
+    }
+
+    /// Shows other sites' entries. `tree` must not yet differ from `rows` in any object.
+    pub fn show(
+        self,
+        rows: &dyn Rows,
+        tree: &mut Tree,
+        effort: Effort,
+    ) -> Result<Result<(), Unfinished>, BatchError> {
+        let refuse = |(place, error): Fault| BatchError::Inapplicable(self.0[place].entry, error);
+        let mut order: Vec<(ObjectId, usize)> = self.0.iter().map(|item| item.object).zip(0..).collect();
+        order.sort_unstable();
+        let parts = cut(&order, PART_ITEMS.min(effort.operations) as usize);
+
+        let (now, alone) = (tree.now(), parts.len() == 1);
+        let share = Effort { operations: effort.operations.div_ceil(if alone { 1 } else { 4 }), ..effort };
+        let outcomes = Vec::from_iter(parts.iter().map(|_| OnceLock::new()));
+        rows.share_out(parts.len(), &|index| {
+            let (rows, items) = (Remembered::new(rows), parts[index]);
+            if alone {
+                rows.expect(items.iter().map(|(object, _)| (Table::Objects, Key::of(*object))).collect());
+            }
+            outcomes[index].get_or_init(|| self.replay_files(Tree::open(&rows, now), items, share));
+        });
+
+        let (mut parts, mut on_directories, mut folded) = (Vec::new(), Vec::new(), Ok(()));
+        for outcome in outcomes {
+            let replayed = outcome.into_inner().expect("every part has been run").map_err(refuse)?;
+            parts.push(replayed.part);
+            on_directories.extend(replayed.on_directories);
+            folded = folded.and(replayed.folded);
+        }
+        tree.absorb(parts);
+
+        let mut replay = Replay::default();
+        on_directories.sort_unstable();
+        for place in on_directories {
+            replay.take(tree, &self.0[place].task).map_err(|error| refuse((place, error)))?;
+        }
+        Ok(folded.and_then(|()| replay.fold(tree, effort)).map(|()| replay.show(tree, Tree::replace)))
+    }
+
+    fn replay_files(
+        &self,
+        mut tree: Tree,
+        items: &[(ObjectId, usize)],
+        effort: Effort,
+    ) -> Result<Replayed, Fault> {
+        let (mut replay, mut on_directories, mut part) = (Replay::default(), Vec::new(), Part::of(&tree));
+        for items in items.chunk_by(|a, b| a.0 == b.0) {
+            let (id, tasks) = (items[0].0, items.iter().map(|&(_, place)| (place, &self.0[place].task)));
+            let work = Work::load(&tree, id);
+            let mut is_directory = work.shown.as_ref().is_some_and(|object| object.is_directory());
+            for (place, task) in tasks.clone() {
+                match task {
+                    Task::Check(seen, expect) => {
+                        expect.check(work.find(&tree, *seen)).map_err(|error| (place, error))?
+                    }
+                    Task::Add(op, _) | Task::Commit { op, .. } => {
+                        is_directory |=
+                            matches!(&op.action, Action::Create { body, .. } if body.is_directory());
+                    }
+                }
+            }
+            let mut changes = tasks.filter(|(_, task)| !matches!(task, Task::Check(..)));
+            if is_directory {
+                on_directories.extend(changes.map(|(place, _)| place));
+            } else {
+                replay.work.insert(id, work);
+                changes.try_for_each(|(place, task)| {
+                    replay.take(&mut tree, task).map_err(|error| (place, error))
+                })?;
+            }
+        }
+        let folded = replay.fold_files(&mut tree, effort);
+        if folded.is_ok() {
+            replay.show(&mut tree, |tree, id, object, tentative| part.replace(tree, id, object, tentative));
+        }
+        Ok(Replayed { part: part.end(tree), on_directories, folded })
+    }
+}
+
+impl Replay {
+    fn take(&mut self, tree: &mut Tree, task: &Task) -> Result<(), Inapplicable> {
+        match task {
+            Task::Check(..) => {}
+            Task::Add(op, context) => self.add_tentative(tree, op, context),
+            Task::Commit { op, context, was_tentative } => self.commit(tree, op, context, *was_tentative)?,
+        }
+        Ok(())
+    }
+}
+
+impl Work {
+    /// For [`Expect::check`].
+    fn find(&self, tree: &Tree, seen: Seen) -> Option<(bool, Lamport)> {
+        let describe = |version: &Version| (version.body.is_directory(), version.lamport);
+        let states =
+            std::iter::once(self.shown.as_ref()?).chain(self.base.iter().flat_map(|base| &base.object));
+        let mut heads = states.flat_map(|object| &object.branches).map(|branch| &branch.head);
+        let head = heads.find(|head| head.id == seen.version).map(describe);
+        head.or_else(|| Some(describe(&tree.view().old_version(seen)?.version)))
+    }
+}
+
+/// Cuts `items` between objects, into stretches of at least `size`, and a last one.
+fn cut(mut items: &[(ObjectId, usize)], size: usize) -> Vec<&[(ObjectId, usize)]> {
+    let mut parts = Vec::new();
+    while let Some((last, _)) = items.get(size - 1).or(items.last()) {
+        let part;
+        (part, items) = items.split_at(items.partition_point(|(object, _)| object <= last));
+        parts.push(part);
+    }
+    parts
+}
