@@ -68,6 +68,18 @@ pub fn peak_memory_of(pid: u32) -> Result<u64> {
     Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
 }
 
+/// The processor time that a site's nodes have used since they started, in seconds. Unlike the time that
+/// they took, it depends little on what else the machine is doing.
+pub fn processor_seconds(lab: &Lab, site: &str) -> Result<f64> {
+    let ticks = |node: &String| {
+        let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let user_and_system = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(2);
+        anyhow::Ok(user_and_system.map(str::parse::<f64>).sum::<Result<f64, _>>()?)
+    };
+    Ok(lab.nodes(site).iter().map(ticks).sum::<Result<f64>>()? / 100.0)
+}
+
 /// Runs `task` for all of `items` at the same time.
 pub fn each_at_once<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,

@@ -18,7 +18,7 @@ use super::replica::Replica;
 use super::work::{Desk, POOL};
 use crate::Run;
 use crate::files::{self, noise};
-use crate::measure::{Latencies, at_most, each_at_once, peak_memory_mb, poll, stage};
+use crate::measure::{Latencies, at_most, each_at_once, peak_memory_mb, poll, processor_seconds, stage};
 use crate::testbed::{PATIENCE, Testbed};
 use crate::workload::write_durably;
 
@@ -63,7 +63,10 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
     each_at_once(lab.sites(), |site| {
         let (memory, start) = (peak_memory_mb(lab, &site)?, Instant::now());
-        lab.restart(&site)?;
+        lab.kill(&site)?;
+        lab.launch(&site)?;
+        // Not its role, which it regains only after checking that it holds the bytes of every file.
+        poll(PATIENCE, || Ok(lab.mount(&site).join(POOL).exists()))?;
         println!("{site}: peak memory {memory} MB in all; serves {:.1?} after kill -9", start.elapsed());
         Ok(())
     })
@@ -96,6 +99,8 @@ fn time(
         let linking = poll(PATIENCE, || held().map(|now| now.0 > csn || now.1 > tentative + 1_000))?;
         linking.zip(poll(PATIENCE, done)?).context("the vessel never caught up")
     };
+    let used = || sites.iter().map(|site| processor_seconds(lab, site.as_ref())).collect::<Result<Vec<_>>>();
+    let used_before = used()?;
     let over = &AtomicBool::new(false);
     let (times, saves) = thread::scope(|scope| {
         let person = |site| scope.spawn(move || keep_saving(&lab.mount(site).join(site), over));
@@ -104,8 +109,9 @@ fn time(
         over.store(true, Relaxed);
         (times, Vec::from_iter(people.into_iter().map(|it| it.map(|it| it.join().expect("no panic")))))
     });
-    for (site, saves) in sites.iter().map(AsRef::as_ref).zip(saves) {
-        println!("{site}: peak memory {} MB", peak_memory_mb(lab, site)?);
+    let used = used()?.into_iter().zip(used_before).map(|(after, before)| after - before);
+    for ((site, saves), used) in sites.iter().map(AsRef::as_ref).zip(saves).zip(used) {
+        println!("{site}: {used:.0} s of processor time, peak memory {} MB", peak_memory_mb(lab, site)?);
         if let Some(saves) = saves.transpose()? {
             println!("{site}: saves {saves} {}", at_most(saves.quantile_ms(1.0), 250.0));
         }

@@ -112,6 +112,7 @@ impl Agenda {
         let parts = cut(&order, PART_ITEMS.min(effort.operations) as usize);
 
         let (now, alone) = (tree.now(), parts.len() == 1);
+        // One long queue should not need a rehearsal, and many must not add up to a long step.
         let share = Effort { operations: effort.operations.div_ceil(if alone { 1 } else { 4 }), ..effort };
         let outcomes = Vec::from_iter(parts.iter().map(|_| OnceLock::new()));
         rows.share_out(parts.len(), &|index| {
