@@ -1,11 +1,14 @@
 //! The work for a call or a batch does not grow with the tree, or with the tentative log.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use hawser_model::{Attrs, Body, EntryId, Name, Time};
-use hawser_replica::{Batch, Command, CommitRun, Commits, Log, Message, Signature, execute};
+use hawser_replica::{Batch, Command, CommitRun, Commits, EFFORT, Log, Message, Signature, execute};
 use hawser_sim::Metered;
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, Replica, VICTIM};
 use hawser_sim::shown::content;
+use hawser_tree::storage::{MemoryRows, Rows, Scan, Table};
 use hawser_tree::{At, Call, Ino, RenameMode, View};
 
 fn at(dir: Ino, name: &str) -> At {
@@ -78,4 +81,56 @@ fn notices_that_repeat_or_skip_cost_no_more_reads_than_one() {
         rows.reads()
     };
     assert_eq!([reads(200, 0), reads(200, 2)], [reads(2, 0), reads(2, 2)]);
+}
+
+/// Rows that give each part of a command a thread of its own, the last first.
+struct Threaded<'a>(&'a MemoryRows, AtomicUsize);
+
+impl Rows for Threaded<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(table, key)
+    }
+
+    fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.1.fetch_max(count, Relaxed);
+        std::thread::scope(|scope| (0..count).rev().for_each(|part| drop(scope.spawn(move || job(part)))));
+    }
+
+    fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
+        self.0.scan(table, prefix, from)
+    }
+}
+
+#[test]
+fn a_large_command_gives_the_same_on_many_threads_as_on_one_and_as_its_batches_do_singly() {
+    let (mut site, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
+    site.trade(&mut primary);
+    for n in 0..1_500 {
+        let (name, attrs) = (format!("new {n}"), Attrs::default());
+        let body = if n % 5 == 0 { Body::Directory } else { Body::File(content(&name)) };
+        let mut calls =
+            vec![Call::Create { at: at(Ino::ROOT, &name), body, attrs, held_by: None, basis: None }];
+        if n % 7 == 6 {
+            let (from, to) = (at(Ino::ROOT, &format!("new {}", n - 3)), at(Ino::ROOT, &format!("moved {n}")));
+            calls.push(Call::Rename { from, to, mode: RenameMode::Replace, basis: None });
+        }
+        calls.into_iter().for_each(|call| _ = primary.execute(&Command::Call { uid: 0, call }).unwrap());
+        primary.execute(&Command::Seal).unwrap();
+    }
+    let mut singly = site.clone();
+    let said = singly.trade(&mut primary).into_iter();
+    let batches = said.filter_map(|said| if let Message::Batch(batch) = said { Some(batch) } else { None });
+    let command = Command::Ingest { batches: batches.collect(), effort: EFFORT };
+
+    let threaded = Threaded(&site.rows, 0.into());
+    let (on_many, on_one) = (execute(&threaded, Time(0), &command), execute(&site.rows, Time(0), &command));
+    assert!(threaded.1.into_inner() > 3, "the command was not shared out");
+    assert!((on_many.changes, on_many.events) == (on_one.changes, on_one.events));
+
+    site.execute(&command).unwrap();
+    let state = |site: &Replica| {
+        let view = View::new(&site.rows);
+        (view.totals().digest, view.totals().incoming_bytes, Vec::from_iter(view.wants(None)))
+    };
+    assert!(state(&site) == state(&singly));
 }
