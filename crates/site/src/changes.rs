@@ -1,7 +1,7 @@
 //! How what the state machine has applied reaches the rest of the node.
 
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hawser_model::NodeId;
 use hawser_tree::Event;
@@ -66,6 +66,8 @@ pub(crate) struct Published {
     pub called_at: Mutex<Option<Instant>>,
     /// When the log last brought time with it.
     pub time_passed_at: Mutex<Instant>,
+    /// How much it has brought in this run. It falls behind the clock whenever the site stalls.
+    pub time_passed: Mutex<Duration>,
 }
 
 impl Published {
@@ -78,6 +80,7 @@ impl Published {
             locks_changed: Notify::new(),
             called_at: Mutex::default(),
             time_passed_at: Instant::now().into(),
+            time_passed: Mutex::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_content::{Pin, Purpose};
@@ -92,6 +92,7 @@ impl StateMachine for Machine {
     fn pass_time(&mut self, elapsed_ms: u64) {
         self.with_executor(|executor| executor.pass_time(elapsed_ms));
         *self.published.time_passed_at.lock() = Instant::now();
+        *self.published.time_passed.lock() += Duration::from_millis(elapsed_ms);
     }
 
     fn recall(&mut self, command: &[u8]) -> io::Result<()> {

@@ -452,6 +452,27 @@ fn a_new_node_on_a_full_disk_waits_for_room() {
 }
 
 #[test]
+fn a_save_waits_for_a_delete_to_free_its_space_however_the_node_stalls() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let mount = lab.mount("bergen");
+    (0..15).for_each(|number| save(&mount.join(number.to_string()), &numbered(number)).unwrap());
+    fill_from_outside(&lab, "bergen-1");
+    remove(&mount, 0..15);
+    let saver = std::thread::spawn(move || {
+        hawser_e2e::with_own_descriptors(|| save(&mount.join("15"), &numbered(15)))
+    });
+    std::thread::sleep(Duration::from_millis(700));
+    lab.pause("bergen").unwrap();
+    std::thread::sleep(Duration::from_secs(4));
+    lab.resume("bergen").unwrap();
+    eventually("the save", || saver.is_finished());
+    saver.join().unwrap().unwrap();
+}
+
+#[test]
 fn a_save_goes_on_as_soon_as_reclaiming_has_made_room_for_it() {
     if !privileged() {
         return;

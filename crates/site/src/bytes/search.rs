@@ -26,6 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Less than this would not bring a pack to be rewritten, or let a chunk be saved.
 const LEAST_BYTES: u64 = 64 << 10;
 
+/// By the site's own time, in which drafts fall due.
 const LONGEST_DRAFT: Duration = Duration::from_secs(3);
 
 /// What the task that reclaims and the calls that wait for it tell each other.
@@ -158,11 +159,12 @@ impl Site {
 
     /// A file that has just been deleted keeps its bytes while the delete is a draft. Sealing that
     /// early could split somebody's save by replacement, so this waits for it.
-    async fn outlast(&self, drafts: &BTreeSet<DraftId>) {
-        let until = Instant::now() + LONGEST_DRAFT;
+    async fn outlast(&self, drafts: &BTreeSet<DraftId>, until: Instant) {
+        let site_time = || *self.0.published.time_passed.lock();
+        let due = site_time() + LONGEST_DRAFT;
         let is_left =
             || self.view().tree().drafts().iter().any(|draft| draft.timed && drafts.contains(&draft.id));
-        while is_left() && Instant::now() < until {
+        while is_left() && site_time() < due && Instant::now() < until {
             sleep(LOOK_EVERY).await;
         }
     }
@@ -203,7 +205,7 @@ impl RoomSearch<'_> {
                     {
                         break;
                     }
-                    site.outlast(&waiting.deletes).await;
+                    site.outlast(&waiting.deletes, waiting.until).await;
                     waiting.round = rounds.next();
                     continue;
                 }
