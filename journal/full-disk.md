@@ -26,7 +26,7 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 - We stopped giving up deleted files once half the disk was free. That looked thrifty, but whoever had deleted everything
   saw half the space come back. Now all go, for ten minutes after the disk was last full.
 - It waited three seconds for them by the clock, but drafts fall due by the site's time, which stands still during a stall. On
-  overloaded cores one save in some 300 test runs was refused for that. It now counts the site's time.
+  overloaded cores one save in some 500 test runs was refused for that. It now counts the site's time.
 - The promise checker saw saves, and a read of the file being saved, wait 10 to 12 s on a full disk. Every round of reclaiming
   waited for all drafts, also those held by open files, which do not end; a call waited for up to two rounds, and a save is
   several calls. Now rounds never wait, and a call waits only for drafts that will free 64 KiB or more.

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_model::Seen;
+use hawser_model::{Seen, codec};
 use hawser_replica::{Batch, Command, EFFORT, MAX_BATCHES, Refusal, Reply};
 use hawser_sitelog::Handling;
 use tokio::sync::Mutex;
@@ -37,13 +37,22 @@ const LARGE: Slice = Slice { weight: 32 * 64, versions: 512, effort: EFFORT };
 /// A batch has a signature to check, however little is in it.
 const LEAST_WEIGHT: u64 = 4;
 
+const BYTES_PER_WEIGHT: u64 = 256;
+
+fn weight_of(batch: &Batch) -> u64 {
+    match batch.weight() {
+        full if full >= SMALL.weight => full,
+        entries => entries.max(LEAST_WEIGHT).max(codec::encode(batch).len() as u64 / BYTES_PER_WEIGHT),
+    }
+}
+
 impl Slice {
     /// How many of `batches` it takes. A peer that commits as fast as people here save sends many small
     /// ones, and with one to a slice a busy site would fall ever further behind.
     fn takes(&self, batches: &[Batch]) -> usize {
         let mut weight = 0;
         let fits = |batch: &&Batch| {
-            weight += batch.weight().max(LEAST_WEIGHT);
+            weight += weight_of(batch);
             weight <= self.weight
         };
         batches.iter().take(MAX_BATCHES).take_while(fits).count().max(1)
@@ -100,7 +109,9 @@ impl Site {
     }
 
     fn slice(&self) -> Slice {
-        if self.was_called_within(AT_WORK_FOR) { SMALL } else { LARGE }
+        // On a disk that is nearly full, a large one would overshoot into the room that is kept for saves.
+        let is_cramped = self.content().space().is_ok_and(|space| space.incoming_bytes == 0);
+        if is_cramped || self.was_called_within(AT_WORK_FOR) { SMALL } else { LARGE }
     }
 
     fn was_called_within(&self, span: Duration) -> bool {
