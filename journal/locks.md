@@ -19,3 +19,8 @@ that had been cut off is void.
 the lock was taken, and the log refuses it if that life has ended; the program gets `EIO`. This is the one case in which a save is
 refused with room on the disk. The alternatives were to hold a dead node's locks for ever, or to let SQLite corrupt a database.
 Taking further locks does not clear the fault, since the program still trusts what it read under the first.
+
+## Every node counts
+
+A lock's holder died, the leadership then changed twice for a full disk, and each new leader began its ten seconds afresh: waiters waited 17 s (seed 9204).
+Followers now count missed roll calls too, for a node that has also lost its lease, and a node that has been removed is given up in a second.

@@ -62,3 +62,6 @@ draft still comes back, with a `move-delete` record.
 Making busy backups common in the simulator found a lost save at seed 15606. A file had been closed twice and was still open at the backup, and only its
 first content was sealed before the disks were lost. When that came back, the restored site took it for a *later* save than its own copy of the second, and
 withdrew that. It now remembers what each draft would have sealed, and keeps both.
+
+Two more came from the same seeds. The first fix for a rename sealed twice looked only at the first move to come back, and the record appears when a *later* one does
+(seed 9206). And a site restored twice over could show neither a save nor its twin until it had fetched bytes that it already had (19187).

@@ -1,4 +1,4 @@
-//! What only the leader does: keep time for drafts, give up dead nodes, and publish addresses.
+//! What the leader does: keep time for drafts, give up dead nodes, and publish addresses.
 //!
 //! All of it runs on the monotonic clock, and none of it does harm if the node has in fact been
 //! deposed.
@@ -11,6 +11,7 @@ use hawser_replica::Command;
 use hawser_sitelog::Handling;
 use tokio::time::sleep;
 
+use crate::leases::tenants;
 use crate::order::{self, Life, Order, Row};
 use crate::{Cargo, Site, or_wait};
 
@@ -24,8 +25,16 @@ const ROLL_CALL: Duration = Duration::from_millis(250);
 /// Counting rather than timing means that a leader which was itself paused does not find everyone dead.
 const MISSED_ROLL_CALLS: u32 = 32;
 
+/// A new leader calls the roll this often itself, whatever it had counted before. So many are also
+/// enough for a node that is no longer a member.
+const OWN_ROLL_CALLS: u32 = 4;
+
 impl Site {
-    pub(crate) async fn lead_when_elected(&self) {
+    pub(crate) async fn do_duties(&self) {
+        tokio::join!(self.lead_when_elected(), self.call_the_roll());
+    }
+
+    async fn lead_when_elected(&self) {
         let mut group = self.0.log.group();
         let leads = |leader| leader == Some(self.node());
         loop {
@@ -42,7 +51,7 @@ impl Site {
     async fn lead(&self) {
         self.submit(Order::Nothing).await;
         self.0.leading.send_replace(true);
-        tokio::join!(self.tick_drafts(), self.call_the_roll(), self.publish_addresses());
+        tokio::join!(self.tick_drafts(), self.publish_addresses());
     }
 
     async fn tick_drafts(&self) {
@@ -55,20 +64,33 @@ impl Site {
         }
     }
 
+    /// Followers count too, or each change of leader would give a dead node's locks another ten seconds.
     async fn call_the_roll(&self) {
-        let era = order::era(&self.view());
         let mut missed = HashMap::<NodeId, u32>::new();
         loop {
             sleep(ROLL_CALL).await;
-            let nodes = self.nodes();
-            let present = |id: NodeId| nodes.iter().any(|node| node.member.id == id && node.applying);
+            let (nodes, leads) = (self.nodes(), *self.0.leading.borrow());
+            let (lives, tenants, era) = {
+                let view = self.view();
+                (Row::Life.all::<Life>(&view), tenants(&view), order::era(&view))
+            };
+            let status = |id: NodeId| nodes.iter().find(|node| node.member.id == id);
+            // A follower that cannot hear a tenant is the one with the fault: the leader still renews it.
+            let present = |id: NodeId| {
+                status(id).is_some_and(|node| node.applying) || !leads && tenants.contains_key(&id)
+            };
             missed.retain(|&node, _| !present(node));
-            let absent = Row::Life.all::<Life>(&self.view()).into_iter().map(|(node, _)| NodeId(node));
-            for node in absent.filter(|&node| !present(node)) {
+            for node in lives.into_iter().map(|(node, _)| NodeId(node)).filter(|&node| !present(node)) {
+                tenants.get(&node).into_iter().for_each(|(tenancy, _)| self.evict(*tenancy));
                 let count = missed.entry(node).or_default();
-                *count += 1;
-                if *count >= MISSED_ROLL_CALLS {
-                    tracing::warn!(%node, "a node is down or stuck: releasing its locks and open files");
+                *count = (*count + 1).min(if leads {
+                    MISSED_ROLL_CALLS
+                } else {
+                    MISSED_ROLL_CALLS - OWN_ROLL_CALLS
+                });
+                let patience = if status(node).is_some() { MISSED_ROLL_CALLS } else { OWN_ROLL_CALLS };
+                if leads && *count >= patience {
+                    tracing::warn!(%node, "a node is down, stuck or removed: releasing its locks and open files");
                     self.submit(Order::GiveUp { node, era }).await;
                     missed.remove(&node);
                 }

@@ -147,7 +147,7 @@ impl Site {
         self.0.ready.send_replace(true);
         self.spawn(self.clone().keep_lease());
         self.spawn(self.clone().keep_bytes());
-        self.lead_when_elected().await;
+        self.do_duties().await;
     }
 
     /// Releases this node's locks and drafts, hands on the leadership, and stops. Calls that are

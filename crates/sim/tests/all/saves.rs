@@ -347,3 +347,17 @@ fn a_rename_on_a_backup_that_was_renamed_again_leaves_the_last_name_and_no_recor
         story.step(Step::Wait(SKARV, pause_ms)).commit(&[SKARV, TERNE]).ends_with(&["c=old"], &[]);
     }
 }
+
+#[test]
+fn nor_does_one_whose_later_renames_come_back_one_by_one() {
+    for heard_by in [BERGEN, TERNE] {
+        let story =
+            Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
+        let mut story = story.at(SKARV, &[]).meet(SKARV, LUNDE);
+        for (from, to) in [("b", "c"), ("c", "d")] {
+            story = story.at(SKARV, &[mv(from, to)]);
+        }
+        let story = story.meet(SKARV, heard_by).step(Step::Restore(SKARV)).at(SKARV, &[]);
+        story.meet(SKARV, LUNDE).commit(&[SKARV, TERNE]).ends_with(&["d=old"], &[]);
+    }
+}

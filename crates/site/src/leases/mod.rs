@@ -27,8 +27,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::order::Order;
 use crate::{Position, Site, View, address_of, or_wait};
-use table::{Standing, Tenancy, tenants};
-pub(crate) use table::{Step, apply};
+use table::{Standing, Tenancy};
+pub(crate) use table::{Step, apply, tenants};
 
 /// The longest that a dead node can delay a save.
 const LEASE: Duration = Duration::from_millis(300);
@@ -140,7 +140,7 @@ impl Site {
         }
     }
 
-    fn evict(&self, tenancy: Tenancy) {
+    pub(crate) fn evict(&self, tenancy: Tenancy) {
         if !self.0.leases.evicting.lock().insert(tenancy) {
             return;
         }

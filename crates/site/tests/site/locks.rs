@@ -116,3 +116,21 @@ async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
     site.lock(posix(ALL, Mode::Exclusive)).await;
     site.call_under_locks(FILE, 0, creation("b", Content::EMPTY), Default::default()).await.unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_node_loses_its_locks_however_often_the_leader_changes() {
+    let mut group = Group::start(3).await;
+    group.site(2).lock(flock(Mode::Exclusive)).await;
+    group.stop(2).await;
+    let [a, b] = [0, 1].map(|node| group.site(node));
+    let trade_places = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+            _ = a.log().hand_over_to(b.node()).await || b.log().hand_over_to(a.node()).await;
+        }
+    };
+    tokio::select! {
+        _ = soon(a.lock(flock(Mode::Exclusive))) => {}
+        () = trade_places => {}
+    }
+}

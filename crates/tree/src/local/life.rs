@@ -17,6 +17,8 @@ use crate::{Branch, Note, NoteKind, Tree, View};
 struct Interrupted {
     /// The place that it had left, and where it was instead.
     renamed: Option<(Place, Place)>,
+    /// Where it was sealed to, once the rename has turned out to be one, and not the start of a save.
+    moved_to: Option<Place>,
     /// The version saved on top of it.
     saved: Option<Seen>,
     /// If it is itself a draft's version, its body then. A draft can be saved over, and keep its id.
@@ -131,9 +133,17 @@ impl Tree<'_> {
                 }));
                 self.txn.delete(Table::Interrupted, key);
             }
-            (Action::Move { .. }, Some((_, interim))) => {
-                ops.extend(self.withdraw_rename(returned.seen, &interim, journal));
-                self.txn.put(Table::Interrupted, key, &interrupted);
+            // Later moves may come back in later batches, and only they may be what skips this life's.
+            (Action::Move { .. }, renamed)
+                if let Some(mut interim) =
+                    renamed.clone().map(|(_, to)| to).or(interrupted.moved_to.take()) =>
+            {
+                ops.extend(self.withdraw_rename(returned.seen, &mut interim, journal));
+                self.txn.put(
+                    Table::Interrupted,
+                    key,
+                    &Interrupted { moved_to: Some(interim), ..interrupted },
+                );
             }
             _ => {}
         }
@@ -161,7 +171,7 @@ impl Tree<'_> {
 
     /// The draft had taken the file to `interim`, and went on renaming it before it was sealed. Whichever
     /// of the two moves was skipped, the later name holds, and nobody needs to hear of it.
-    fn withdraw_rename(&mut self, seen: Seen, interim: &Place, journal: &mut dyn Journal) -> Vec<Op> {
+    fn withdraw_rename(&mut self, seen: Seen, interim: &mut Place, journal: &mut dyn Journal) -> Vec<Op> {
         self.seal_object(seen.object, journal);
         let (view, mut actions) = (self.view(), Vec::new());
         let Some(object) = view.object(seen.object) else { return Vec::new() };
@@ -171,8 +181,9 @@ impl Tree<'_> {
             let NoteKind::MoveMetMove(wanted) = kind else { continue };
             if place == interim {
                 actions.push(Action::Move { from: place.clone(), to: wanted.clone(), pin: false });
+                *interim = wanted.clone();
             }
-            if place == interim || wanted == interim {
+            if wanted == interim {
                 actions.push(Action::Close { site: by.site, seconds: by.seconds });
             }
         }
@@ -196,7 +207,7 @@ impl Tree<'_> {
         let has_bytes = |copy: &Seen| {
             view.record(copy.object).landed_versions().any(|(here, _)| here.version.body == body)
         };
-        if copies[1..].iter().any(has_bytes) {
+        if copies.iter().any(has_bytes) {
             self.land(returned);
         }
         let branch = self.view().untouched(twin)?;

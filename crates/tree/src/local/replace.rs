@@ -109,7 +109,9 @@ impl Edit<'_, '_> {
             self.yield_number(copy, &inode);
             inode.hold.iter_mut().for_each(|hold| hold.public = None);
             // The holder is another inode, so even a save from this site is not the caller's to overwrite.
-            return match self.has_seen(&holder, basis, &inode) {
+            // Nor is a backup, though it has the very bytes that the caller read.
+            let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
+            return match same_file && self.has_seen(&holder, basis, &inode) {
                 true => self.put(&holder, &inode),
                 false => self.keep_both(dir, &holder, inode, basis),
             };
