@@ -1,22 +1,23 @@
 //! Sizes, modes, owners, times and extended attributes.
 
-use hawser_model::{AttrChange, Attrs, Body, Kind, Time};
+use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Time};
 use hawser_site::View;
 use hawser_tree::{Call, CallError, Ino, Item};
 
 use crate::error::Cause;
 use crate::file::OpenFile;
 use crate::file_system::now;
+use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
 /// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
 pub const STATE_XATTR: &[u8] = b"user.hawser.state";
 const CAPABILITY_XATTR: &[u8] = b"security.capability";
-/// `system.` is left out: an access control list would be stored but not enforced.
 const XATTR_NAMESPACES: [&[u8]; 3] = [b"user.", b"security.", b"trusted."];
 
 const SET_UID: u16 = 0o4000;
 pub(crate) const SET_GID: u16 = 0o2000;
+pub(crate) const STICKY: u16 = 0o1000;
 const GROUP_EXECUTES: u16 = 0o010;
 
 /// What `stat` reports.
@@ -210,10 +211,14 @@ impl FileSystem {
 
     /// The value of an extended attribute.
     pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        if let Some(name) = name.strip_prefix(REAL_NAME_XATTR) {
+            return self.real_name(ino, name).await;
+        }
         check_namespace(name)?;
         if name != STATE_XATTR {
-            let rows = self.0.site.fresh().await;
-            return self.current(&rows, ino).await?.attrs.xattrs.remove(name).ok_or(Errno::NODATA);
+            let mut attrs = self.current(&self.0.site.fresh().await, ino).await?.attrs;
+            let acl = (name == ACCESS_ACL).then(|| attrs.acl()).flatten();
+            return acl.map(|acl| acl.encode()).or_else(|| attrs.xattrs.remove(name)).ok_or(Errno::NODATA);
         }
         // Once any node has said `committed`, none may say otherwise.
         self.0.site.confirmed().await;
@@ -247,6 +252,9 @@ impl FileSystem {
         if name == STATE_XATTR {
             return Err(Errno::PERM);
         }
+        if is_acl(&name) {
+            return self.set_acl(caller, ino, name, value, false).await;
+        }
         if let Some(must_exist) = must_exist
             && self.current(&self.0.site.fresh().await, ino).await?.attrs.xattrs.contains_key(&name)
                 != must_exist
@@ -255,10 +263,36 @@ impl FileSystem {
         }
         self.set_attrs(caller.uid, ino, vec![AttrChange::Xattr { name, value }], None).await
     }
+
+    /// Sets or removes an access control list, and the mode with it. The kernel enforces them.
+    pub(crate) async fn set_acl(
+        &self,
+        caller: Caller,
+        ino: Ino,
+        name: Vec<u8>,
+        value: Option<Vec<u8>>,
+        drop_set_gid: bool,
+    ) -> Result<()> {
+        let acl = value.as_deref().map(|value| Acl::decode(value).ok_or(Errno::INVAL)).transpose()?;
+        let attrs = self.current(&self.0.site.fresh().await, ino).await?.attrs;
+        let changes = match acl {
+            Some(acl) if name == ACCESS_ACL => {
+                acl.changes(if drop_set_gid { attrs.mode & !SET_GID } else { attrs.mode }).into()
+            }
+            None if !attrs.xattrs.contains_key(&name) => return Ok(()),
+            _ => vec![AttrChange::Xattr { name, value }],
+        };
+        self.set_attrs(caller.uid, ino, changes, None).await
+    }
+}
+
+fn is_acl(name: &[u8]) -> bool {
+    [ACCESS_ACL, DEFAULT_ACL].contains(&name)
 }
 
 fn check_namespace(name: &[u8]) -> Result<()> {
-    XATTR_NAMESPACES.iter().any(|space| name.starts_with(space)).then_some(()).ok_or(Errno::OPNOTSUPP)
+    let is_known = is_acl(name) || XATTR_NAMESPACES.iter().any(|space| name.starts_with(space));
+    is_known.then_some(()).ok_or(Errno::OPNOTSUPP)
 }
 
 fn without_privileges(attrs: &Attrs, drop_set_id: bool) -> Vec<AttrChange> {

@@ -18,6 +18,7 @@ use crate::listing::DirHandle;
 use crate::open_files::OpenFiles;
 use crate::process::Threads;
 use crate::recent::Recent;
+use crate::samba::Documents;
 use crate::stage::StagingSpace;
 use crate::strays::release_strays;
 use crate::{Errno, Result};
@@ -32,6 +33,8 @@ pub struct Caller {
     pub uid: u32,
     /// The group that new files get.
     pub gid: u32,
+    /// The rights that new files do not get, unless their directory has a default access list.
+    pub umask: u16,
     /// The calling thread's id, or 0 if it is not known.
     pub thread: u32,
 }
@@ -52,6 +55,7 @@ pub(crate) struct Shared {
     pub handles: Handles<Handle>,
     pub dir_handles: Handles<DirHandle>,
     pub editors: Mutex<Editors>,
+    pub documents: Mutex<Documents>,
     pub threads: Threads,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
@@ -77,6 +81,7 @@ impl FileSystem {
             on_discard: OnceLock::new(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
+            documents: Mutex::default(),
             threads: Threads::new(),
             editors: Mutex::new(Editors::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),

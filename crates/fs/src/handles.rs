@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use hawser_model::{Body, Content, Seen};
@@ -15,6 +15,7 @@ use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
+use crate::lock_files::is_lock_name;
 use crate::process::Process;
 use crate::save::Occasion;
 use crate::stage::{Piece, Stage};
@@ -76,8 +77,16 @@ pub enum Seek {
 /// How a process came to a file that it opens.
 #[derive(Default)]
 pub(crate) struct Way {
+    name: Option<NameKey>,
     by_conflict_name: bool,
     basis: Option<Seen>,
+    unread: bool,
+}
+
+impl Way {
+    pub fn to_new(name: NameKey) -> Self {
+        Self { name: Some(name), ..Self::default() }
+    }
 }
 
 pub(crate) struct Handle {
@@ -89,6 +98,10 @@ pub(crate) struct Handle {
     by_real_name: bool,
     /// What the process had seen before it opened the file blind. The first write uses it up.
     basis: Mutex<Option<Seen>>,
+    /// If the process is Samba's: that client, and the name that it opened.
+    document: Option<(Process, NameKey)>,
+    /// Samba opened a version that is new to its client, and has yet to read it.
+    unread: AtomicBool,
     /// The kernel was last told through this handle to drop its pages after this many changes.
     pub dropping_pages: AtomicU64,
     /// The file's [`State::discards`] when this handle last knew what is in it.
@@ -163,17 +176,26 @@ impl FileSystem {
             way.by_conflict_name = by_conflict_name;
             let name = NameKey::new(view.genesis().names, &at);
             let mut editors = self.0.editors.lock();
-            if access.read && !access.truncate {
+            let (reads, basis) = (access.read && !access.truncate, editors.basis(process, name));
+            // Samba opens a file for reading even to overwrite it, so only a read counts.
+            way.unread = reads
+                && process.is_some_and(Process::is_samba)
+                && state.size() > 0
+                && basis.is_some_and(|basis| basis != state.item.seen);
+            way.name = Some(name);
+            if reads && !way.unread {
                 editors.saw(process, name, state.item.seen);
             } else if access.truncate || !access.append {
-                way.basis = editors.basis(process, name);
+                way.basis = basis;
             }
         }
+        // A read from the kernel's cache would go unnoticed.
+        let unchanged = state.pages.is_current() && !way.unread;
         let handle = self.add_handle(caller, process, &file, &state, access, way);
         if access.truncate {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
-        Ok(Opened { handle: handle.id, metadata: state.metadata(ino), unchanged: state.pages.is_current() })
+        Ok(Opened { handle: handle.id, metadata: state.metadata(ino), unchanged })
     }
 
     pub(crate) fn add_handle(
@@ -183,8 +205,9 @@ impl FileSystem {
         file: &Arc<OpenFile>,
         state: &State,
         access: Access,
-        Way { by_conflict_name, basis }: Way,
+        Way { name, by_conflict_name, basis, unread }: Way,
     ) -> Arc<Handle> {
+        let document = process.filter(|process| process.is_samba()).zip(name);
         let handle = |id| Handle {
             id,
             file: file.clone(),
@@ -193,10 +216,14 @@ impl FileSystem {
             process,
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
+            document,
+            unread: unread.into(),
             dropping_pages: state.pages.changes.into(),
             discards: state.discards.into(),
         };
-        self.0.handles.add(handle).1
+        let (id, handle) = self.0.handles.add(handle);
+        document.inspect(|document| self.0.documents.lock().opened(*document, id, file.ino));
+        handle
     }
 
     /// Up to `len` bytes; fewer only at the end of the file.
@@ -204,6 +231,12 @@ impl FileSystem {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         // Before a read through its cache the kernel asks for the attributes, which refreshes the view.
         let rows = if handle.access.append { site.fresh().await } else { site.view() };
+        if let Some(document) = handle.document
+            && handle.unread.swap(false, Ordering::Relaxed)
+            && handle.basis.lock().take().is_some()
+        {
+            self.first_read(&handle, document, handle.file.state.lock().await.item.seen);
+        }
         loop {
             let mut state = handle.file.state.lock().await;
             state.observe(site, &rows);
@@ -406,6 +439,7 @@ impl FileSystem {
     /// if it was written through this handle, but keeps it from other sites until the release.
     pub async fn close(&self, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
+        self.close_document(&handle);
         let saved = self.save_writes_of(&handle).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
@@ -428,12 +462,24 @@ impl FileSystem {
                 "a file was closed, and its last writes could not be saved: {error}"
             );
         }
+        self.close_document(&handle);
         if handle.may_have_written() {
+            if handle.document.is_some() && handle.by_real_name {
+                let item = file.state.lock().await.item.clone();
+                if is_lock_name(&item.place.name) {
+                    self.remove_displaced_lock(handle.uid, item.ino).await;
+                }
+            }
             self.let_go(&handle, &file.turn.lock().await).await;
         }
         self.unlock_all(&handle).await;
         handle.pages_were_dropped(&mut *file.state.lock().await);
         saved
+    }
+
+    /// Already at the close, since the client may open the name again before the release arrives.
+    fn close_document(&self, handle: &Handle) {
+        handle.document.inspect(|document| self.0.documents.lock().closed(*document, handle.id));
     }
 
     /// A reader's close neither saves nor waits for a save.

@@ -15,6 +15,7 @@ mod fuse;
 mod handles;
 mod listing;
 mod locate;
+mod lock_files;
 mod locks;
 mod names;
 mod open_files;
@@ -22,8 +23,10 @@ mod process;
 mod recent;
 mod recovery;
 mod respelling;
+mod samba;
 mod save;
 mod stage;
+mod stand_ins;
 mod strays;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};

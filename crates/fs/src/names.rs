@@ -1,28 +1,26 @@
 //! Looking up, making, moving and removing names.
 
 use bytes::Bytes;
-use hawser_model::{Attrs, Body, Content, Kind, Name};
+use hawser_model::{ACCESS_ACL, Attrs, Body, Content, Kind, Name};
 use hawser_tree::{At, Call, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
 use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::handles::Way;
+use crate::lock_files::is_lock_name;
 use crate::process::Process;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
-
-fn at(dir: Ino, name: &[u8]) -> Result<At> {
-    Ok(At { dir, name: Name::new(name).map_err(Cause::errno)? })
-}
 
 /// About what a new name adds to the metadata.
 const NAME_BYTES: u64 = 4096;
 
 /// The caller's other groups are not known here, so a stranger needs both the group's and others' bits.
-fn surely_may_open(caller: Caller, file: &Metadata, access: Access) -> bool {
+fn surely_may_open(caller: Caller, file: &Metadata, has_acl: bool, access: Access) -> bool {
     let granted = match caller {
         Caller { uid: 0, .. } => 0o7,
         Caller { uid, .. } if uid == file.uid => file.mode >> 6,
+        _ if has_acl => 0,
         Caller { gid, .. } if gid == file.gid => file.mode >> 3,
         _ => file.mode >> 3 & file.mode,
     };
@@ -38,11 +36,12 @@ impl FileSystem {
 
     /// Like [`Self::lookup`], but hides the name from a `caller` that is about to respell it.
     pub(crate) async fn lookup_for(&self, caller: Option<Caller>, dir: Ino, name: &[u8]) -> Result<Metadata> {
-        let at = at(dir, name)?;
+        let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
+        let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
         let rows = self.0.site.fresh().await;
         let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
         if let Some(caller) = caller
-            && self.is_respelling(caller, &at, &item).await
+            && self.needs_true_spelling(caller, &rows, &at, &item).await
         {
             return Err(Errno::NOENT);
         }
@@ -60,7 +59,7 @@ impl FileSystem {
         mode: u16,
     ) -> Result<Metadata> {
         let process = (!body.is_directory()).then(|| self.0.threads.process_of(caller.thread)).flatten();
-        let item = self.make_item(caller, process, at(dir, name)?, body, mode, false).await?;
+        let item = self.make_item(caller, process, self.at(caller, dir, name)?, body, mode, false).await?;
         Ok(Metadata::of(&item, true))
     }
 
@@ -77,21 +76,16 @@ impl FileSystem {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
-        let item =
-            self.make_item(caller, process, at(dir, name)?, Body::File(Content::EMPTY), mode, true).await?;
+        let at = self.at(caller, dir, name)?;
+        let way = Way::to_new(self.name_key(&at));
+        let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
         let file = self.0.files.get_or_open(site, item, before);
         let _turn = file.turn.lock().await;
         let mut state = file.state.lock().await;
         state.observe(site, &site.view());
         // Creating a file writes it, whatever the handle may do later.
-        let handle = self.add_handle(
-            caller,
-            process,
-            &file,
-            &state,
-            Access { truncate: true, ..access },
-            Way::default(),
-        );
+        let handle =
+            self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
         state.holders.push(handle.id);
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
@@ -119,12 +113,15 @@ impl FileSystem {
                 Err(Errno::EXIST) => {}
                 result => return result,
             }
-            match self.lookup(dir, name).await {
-                Ok(file) if surely_may_open(caller, &file, access) => {
-                    return self.open(caller, file.ino, access).await;
-                }
+            match self.lookup(dir, &self.name_from(caller, name)).await {
                 Ok(file) if file.kind == Kind::Directory => return Err(Errno::ISDIR),
-                Ok(_) => return Err(Errno::STALE),
+                Ok(file) => {
+                    let has_acl = self.xattr(file.ino, ACCESS_ACL).await != Err(Errno::NODATA);
+                    return match surely_may_open(caller, &file, has_acl, access) {
+                        true => self.open(caller, file.ino, access).await,
+                        false => Err(Errno::STALE),
+                    };
+                }
                 Err(Errno::NOENT) => {}
                 Err(error) => return Err(error),
             }
@@ -144,10 +141,12 @@ impl FileSystem {
         // A name takes room too, and the reserve is kept for deleting.
         site.admit(NAME_BYTES).await.map_err(Cause::errno)?;
         let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
-        if let Ok(parent) = site.view().tree().stat(at.dir)
-            && parent.attrs.mode & SET_GID != 0
-        {
-            attrs.gid = parent.attrs.gid;
+        let parent = site.view().tree().stat(at.dir).map(|parent| parent.attrs).unwrap_or_default();
+        if body.kind() != Kind::Symlink {
+            attrs.inherit(&parent, caller.umask, body.is_directory());
+        }
+        if parent.mode & SET_GID != 0 {
+            attrs.gid = parent.gid;
             attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
         }
         let name = self.name_key(&at);
@@ -163,12 +162,21 @@ impl FileSystem {
 
     /// Removes anything but a directory. Its handles go on working.
     pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
-        self.0.site.call(caller.uid, Call::Unlink(at(dir, name)?)).await.map(drop).map_err(Cause::errno)
+        let at = self.at(caller, dir, name)?;
+        if is_lock_name(&at.name) {
+            self.remove_copies_of_lock(caller.uid, &at).await;
+        }
+        self.0.site.call(caller.uid, Call::Unlink(at)).await.map(drop).map_err(Cause::errno)
     }
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
-        self.0.site.call(caller.uid, Call::RemoveDir(at(dir, name)?)).await.map(drop).map_err(Cause::errno)
+        self.0
+            .site
+            .call(caller.uid, Call::RemoveDir(self.at(caller, dir, name)?))
+            .await
+            .map(drop)
+            .map_err(Cause::errno)
     }
 
     /// Moves or renames, atomically for the whole site.
@@ -179,7 +187,7 @@ impl FileSystem {
         to: (Ino, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
-        let (from, to) = (at(from.0, from.1)?, at(to.0, to.1)?);
+        let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
         let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
@@ -196,6 +204,10 @@ impl FileSystem {
             self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);
         }
         Ok(())
+    }
+
+    fn at(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<At> {
+        Ok(At { dir, name: Name::new(self.name_from(caller, name)).map_err(Cause::errno)? })
     }
 
     fn name_key(&self, at: &At) -> NameKey {

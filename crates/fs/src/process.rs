@@ -19,6 +19,7 @@ const REMEMBERED_THREADS: usize = 256;
 pub(crate) struct Process {
     pid: u32,
     started_ticks: u64,
+    is_samba: bool,
 }
 
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
@@ -48,7 +49,16 @@ impl Process {
     fn of_thread(thread: u32) -> Option<Self> {
         let status = read_proc(thread, "status")?;
         let pid = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
-        Some(Self { pid, started_ticks: started_ticks(pid)? })
+        // The second field is the program's name, which may itself hold spaces and brackets.
+        let stat = read_proc(pid, "stat")?;
+        let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let started_ticks = rest.split_whitespace().nth(19)?.parse().ok()?;
+        Some(Self { pid, started_ticks, is_samba: name == "smbd" || name.starts_with("smbd[") })
+    }
+
+    /// By its name, which any process may take: this gives it no right that it lacked.
+    pub fn is_samba(self) -> bool {
+        self.is_samba
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
@@ -58,12 +68,7 @@ impl Process {
     }
 }
 
-fn started_ticks(pid: u32) -> Option<u64> {
-    // The 22nd field. The second is the program's name, which may itself hold spaces and brackets.
-    read_proc(pid, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()
-}
-
-/// The start of the file, which is where both fields are.
+/// The start of the file, which is where the fields that matter are.
 fn read_proc(pid: u32, file: &str) -> Option<String> {
     let mut start = [0; 512];
     let len = File::open(format!("/proc/{pid}/{file}")).ok()?.read(&mut start).ok()?;

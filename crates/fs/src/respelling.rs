@@ -7,33 +7,53 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use hawser_model::NameRules;
+use hawser_model::{Name, NameRules};
+use hawser_site::View;
 use hawser_tree::{At, Item};
 
+use crate::attributes::STICKY;
 use crate::{Caller, FileSystem};
 
-const STICKY: u16 = 0o1000;
 const MAX_PATH_BYTES: usize = 4096;
 
 /// A thread that has just sent its request may not be asleep yet, and until then `/proc` will not say.
 const TRIES: usize = 1000;
 
 impl FileSystem {
-    /// Whether `caller` is looking `found` up by `at` only in order to give it that spelling.
-    pub(crate) async fn is_respelling(&self, caller: Caller, at: &At, found: &Item) -> bool {
-        if found.place.name == at.name || found.is_copy {
+    /// Whether `caller`, which has looked `found` up by `at`, must find it only by its true spelling.
+    pub(crate) async fn needs_true_spelling(
+        &self,
+        caller: Caller,
+        rows: &View,
+        at: &At,
+        found: &Item,
+    ) -> bool {
+        if found.place.name == at.name || spelling(rows, found) == at.name {
             return false;
         }
         // The kernel checks no right to replace what it does not see, and a caller can forge its arguments.
-        let rows = self.0.site.view();
         let Ok(dir) = rows.tree().stat(at.dir) else { return false };
         if dir.attrs.mode & STICKY != 0 && ![0, dir.attrs.uid, found.attrs.uid].contains(&caller.uid) {
+            return false;
+        }
+        // Samba folds case by itself, and takes any name that it finds for the true one. It would report
+        // names as they were typed, and refuse this rename as a collision.
+        if self.is_samba(caller) {
+            return true;
+        }
+        if found.is_copy {
             return false;
         }
         let rules = rows.tree().genesis().names;
         let paths = tokio::task::spawn_blocking(move || paths_of_rename(caller.thread)).await;
         paths.is_ok_and(|paths| paths.is_some_and(|paths| is_new_spelling(rules, at.name.as_bytes(), &paths)))
     }
+}
+
+/// The name that a listing gives `item`.
+pub(crate) fn spelling(rows: &View, item: &Item) -> Name {
+    let shown = item.is_copy.then(|| rows.tree().locate(item.ino)).flatten();
+    shown.map_or_else(|| item.place.name.clone(), |at| at.name)
 }
 
 /// Whether the last part of the new path is `name`, that of the old is another spelling of it, and no

@@ -57,6 +57,8 @@ pub(crate) enum Command {
     /// Nothing is deleted. If this is its site's only node, saves that had not reached another site
     /// will be missing from the tree.
     Reset(Reset),
+    /// Print a share for smb.conf, through which Windows machines can use the tree
+    SambaConfig(crate::samba::Share),
     /// Run a whole fleet on this machine, over shaped links
     Lab(hawser_lab::Command),
 }

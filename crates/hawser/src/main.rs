@@ -6,6 +6,7 @@ mod import;
 mod print;
 mod retention;
 mod run;
+mod samba;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -35,6 +36,7 @@ fn main() -> ExitCode {
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
         Command::Recover(args) => ask::recover(args),
+        Command::SambaConfig(args) => samba::print_config(args),
         Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
     };
     outcome.map_or_else(fail, |()| ExitCode::SUCCESS)

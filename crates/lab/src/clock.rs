@@ -2,13 +2,13 @@
 //!
 //! Time namespaces shift only the monotonic clocks, so the lab preloads a small library instead.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::error::{Doing, Result};
-use crate::launcher::{Launcher, command};
+use crate::launcher::Launcher;
 
 /// One machine's wall clock.
 pub struct Clock {
@@ -18,12 +18,7 @@ pub struct Clock {
 
 /// Compiles the library into `dir`, and returns its path.
 pub fn build_library(dir: &Path, launcher: &Launcher) -> Result<PathBuf> {
-    let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
-    fs::write(&source, include_str!("clock.c")).doing("write the clock library's source")?;
-    let mut compile = command("cc", ["-O2", "-shared", "-fPIC", "-o"]);
-    compile.args([&library, &source]).arg("-ldl");
-    launcher.run(compile)?;
-    Ok(library)
+    launcher.compile(&dir.join("clock.c"), include_str!("clock.c"))
 }
 
 impl Clock {

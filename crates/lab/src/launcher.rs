@@ -8,7 +8,7 @@
 
 use std::fs::OpenOptions;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, Command, Output, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
@@ -78,6 +78,15 @@ impl Launcher {
     pub fn run(&self, command: Command) -> Result<()> {
         let what = describe(&command);
         succeeded(what, self.output(command)?).map(drop)
+    }
+
+    /// Writes C code to `source`, and makes a library to preload beside it.
+    pub fn compile(&self, source: &Path, code: &str) -> Result<PathBuf> {
+        let library = source.with_extension("so");
+        std::fs::write(source, code).doing(format_args!("write {}", source.display()))?;
+        let mut compile = command("cc", ["-O2", "-shared", "-fPIC", "-o"]);
+        compile.args([&library, source]).arg("-ldl");
+        self.run(compile).map(|()| library)
     }
 
     fn submit<T: Send + 'static>(

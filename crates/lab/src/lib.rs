@@ -32,6 +32,7 @@ mod launcher;
 mod lifecycle;
 mod net;
 mod node;
+mod samba;
 mod sys;
 mod topology;
 
@@ -40,4 +41,5 @@ pub use client::{Conflict, NodeStatus, PathStatus, PeerStatus, Status};
 pub use error::{Error, Result};
 pub use lab::{Lab, Options};
 pub use net::Wire;
+pub use samba::{SAMBA_GROUP, SAMBA_USERS};
 pub use topology::{Link, Site, Topology};

@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::nt_acl::{NT_ACL, without_time};
+use crate::{ACCESS_ACL, Time};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
 /// The longest value of an extended attribute.
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
-
-/// The extended attributes that decide who may read a file.
-const ACCESS_XATTRS: [&[u8]; 2] = [b"system.posix_acl_access", b"security.NTACL"];
 
 /// The attributes that outlive a version. The modification time belongs to the version instead,
 /// so that old bytes are never shown with a new time.
@@ -57,7 +55,12 @@ impl Attrs {
     /// Whether both grant the same rights to the same people, so that merging them reveals nothing.
     pub fn same_access(&self, other: &Self) -> bool {
         (self.mode, self.uid, self.gid) == (other.mode, other.uid, other.gid)
-            && ACCESS_XATTRS.iter().all(|name| self.xattrs.get(*name) == other.xattrs.get(*name))
+            && self.xattrs.get(ACCESS_ACL) == other.xattrs.get(ACCESS_ACL)
+            && self.nt_acl() == other.nt_acl()
+    }
+
+    fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
+        self.xattrs.get(NT_ACL).map(|value| without_time(value))
     }
 
     /// Makes `change`. A modification time is handed back, for the caller to put on its version.

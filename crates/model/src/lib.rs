@@ -3,6 +3,7 @@
 //! Everything here is plain data. A value that decodes is well formed by itself; whether it makes
 //! sense against a tree is for `hawser-tree` to say.
 
+mod acl;
 mod attrs;
 mod body;
 pub mod codec;
@@ -10,9 +11,11 @@ mod entry;
 mod fleet;
 mod id;
 mod name;
+mod nt_acl;
 mod op;
 mod time;
 
+pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
 pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY};

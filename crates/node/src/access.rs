@@ -56,19 +56,7 @@ impl Caller {
     }
 
     fn may(&self, attrs: &Attrs, rights: u16) -> bool {
-        let granted = if self.is_administrator() {
-            0o7
-        } else if self.uid == attrs.uid {
-            attrs.mode >> 6
-        } else if attrs.xattrs.contains_key(&b"system.posix_acl_access"[..]) {
-            // An access list may take away what the mode seems to give.
-            0
-        } else if self.groups.contains(&attrs.gid) {
-            attrs.mode >> 3
-        } else {
-            attrs.mode
-        };
-        granted & rights == rights
+        self.is_administrator() || attrs.grants(self.uid, &self.groups, rights)
     }
 }
 

@@ -22,9 +22,7 @@ pub(crate) struct Label<'a> {
 /// The name for a copy of `wanted`. If it is taken, the next `attempt` gives another.
 pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u32) -> Name {
     let wanted = wanted.as_bytes();
-    let dot = wanted.iter().rposition(|&byte| byte == b'.');
-    let dot = dot.filter(|&dot| dot > 0 && wanted.len() - dot <= MAX_EXTENSION_BYTES);
-    let (stem, extension) = wanted.split_at(dot.unwrap_or(wanted.len()));
+    let (stem, extension) = split_extension(wanted);
 
     let tag = digits(&codec::encode(&(label.line, attempt)), TAG_DIGITS);
     let label = format!("{} {} ", label.site, label.time.date());
@@ -41,6 +39,16 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
         [&stem[..cut.unwrap_or(0)], b"~", &digits(&key, HASH_DIGITS), &tail].concat()
     };
     Name::new(name).expect("it was cut to fit, and all its parts come from valid names")
+}
+
+/// How the keys of the copies of `key` begin, unless they are shortened.
+pub(crate) fn start_of_copies(key: &[u8]) -> Vec<u8> {
+    [split_extension(key).0, MARKER].concat()
+}
+
+fn split_extension(name: &[u8]) -> (&[u8], &[u8]) {
+    let dot = name.iter().rposition(|&byte| byte == b'.');
+    name.split_at(dot.filter(|&dot| dot > 0 && name.len() - dot <= MAX_EXTENSION_BYTES).unwrap_or(name.len()))
 }
 
 /// The key of the name that a conflict name was derived from.

@@ -1,5 +1,6 @@
 //! Real fleets, used through their mounts and the `hawser` command.
 
+mod access_lists;
 mod by_hand;
 mod commit;
 mod conflicts;
@@ -20,6 +21,7 @@ mod programs;
 mod reference;
 mod relaying;
 mod restores;
+mod samba;
 mod save_patterns;
 mod seeds;
 mod signals;

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use super::cache::KernelCache;
 use super::calls::Nature::{Change, Irrevocable, LockWait, Query};
 use super::calls::{Calls, Nature};
-use super::convert::{self, attr, bytes, caller, errno};
+use super::convert::{self, attr, bytes, caller, errno, maker};
 use super::node_ids::{Directories, Place, ino, is_second};
 use crate::{Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
@@ -38,6 +38,8 @@ const MAX_BACKGROUND: u16 = 1024;
 /// Without these the mount would give wrong answers. Linux has had them all since 5.11.
 const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
@@ -95,10 +97,10 @@ impl Adapter {
         parent: INodeNo,
         name: &OsStr,
         body: Result<Body>,
-        mode: u16,
+        (mode, umask): (u16, Mode),
         reply: ReplyEntry,
     ) {
-        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
         let work = async move { fs.make(caller, ino(parent), &name, body?, mode).await };
         self.run(req, Change, work, reply, move |reply, made| {
@@ -254,13 +256,13 @@ impl fuser::Filesystem for Adapter {
         name: &OsStr,
         kind: FileType,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         device: u32,
         _: Owner,
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.make(req, parent, name, convert::body(kind, device), mode.bits(), reply)
+        self.make(req, parent, name, convert::body(kind, device), (mode.bits(), umask), reply)
     }
 
     fn mkdir(
@@ -269,12 +271,12 @@ impl fuser::Filesystem for Adapter {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         _: Owner,
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.make(req, parent, name, Ok(Body::Directory), mode.bits(), reply)
+        self.make(req, parent, name, Ok(Body::Directory), (mode.bits(), umask), reply)
     }
 
     fn symlink(
@@ -287,7 +289,14 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.make(req, parent, name, Ok(Body::Symlink(bytes(target.as_os_str()))), 0o777, reply)
+        self.make(
+            req,
+            parent,
+            name,
+            Ok(Body::Symlink(bytes(target.as_os_str()))),
+            (0o777, Mode::empty()),
+            reply,
+        )
     }
 
     fn unlink(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -349,14 +358,14 @@ impl fuser::Filesystem for Adapter {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         flags: OpenFlags,
         drop_set_id: bool,
         _: Owner,
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
         let access = convert::access(flags, drop_set_id);
         let coherent = self.bypass_is_coherent;
         let work = async move {
@@ -497,15 +506,15 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readdir(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
-        let fs = self.fs.clone();
-        let work = async move { fs.read_dir(HandleId(fh.0), offset).await };
-        self.run(req, Query, work, reply, move |mut reply, page| {
+        let (fs, caller) = (self.fs.clone(), caller(req));
+        let work = async move { Ok((fs.read_dir(HandleId(fh.0), offset).await?, fs)) };
+        self.run(req, Query, work, reply, move |mut reply, (page, fs)| {
             for (next, item) in page.items() {
                 if reply.add(
                     INodeNo(item.ino.0),
                     next,
                     convert::file_type(item.kind),
-                    OsStr::from_bytes(&item.name),
+                    OsStr::from_bytes(&fs.name_for(caller, &item.name)),
                 ) {
                     break;
                 }
@@ -556,13 +565,19 @@ impl fuser::Filesystem for Adapter {
         value: &[u8],
         flags: XattrFlags,
         _: u32,
-        _: bool,
+        drop_set_gid: bool,
         reply: ReplyEmpty,
     ) {
         let (caller, name, value) = (caller(req), bytes(name), value.to_vec());
         let must_exist = (!flags.is_empty()).then(|| flags.contains(XattrFlags::XATTR_REPLACE));
         let fs = self.fs.clone();
-        let work = async move { fs.set_xattr(caller, ino(id), name, Some(value), must_exist).await };
+        let work = async move {
+            // The kernel asks for that only with an access list.
+            match drop_set_gid {
+                true => fs.set_acl(caller, ino(id), name, Some(value), true).await,
+                false => fs.set_xattr(caller, ino(id), name, Some(value), must_exist).await,
+            }
+        };
         self.run(req, Change, work, reply, done)
     }
 

@@ -16,7 +16,11 @@ const IO_BYTES: u32 = 128 << 10;
 pub(super) fn caller(request: &Request) -> Caller {
     // Only an idmapped mount withholds ids, and this one never asks to be.
     let id = |id: Option<u32>| id.unwrap_or(u32::MAX);
-    Caller { uid: id(request.uid()), gid: id(request.gid()), thread: request.pid() }
+    Caller { uid: id(request.uid()), gid: id(request.gid()), umask: 0, thread: request.pid() }
+}
+
+pub(super) fn maker(request: &Request, umask: fuser::Mode) -> Caller {
+    Caller { umask: umask.bits(), ..caller(request) }
 }
 
 pub(super) fn bytes(name: &OsStr) -> Vec<u8> {

@@ -60,7 +60,8 @@ async fn extended_attributes_are_kept_and_the_state_is_neither_listed_nor_writab
     assert_eq!(set(b"user.a", Some(false)).await, Ok(()));
     assert_eq!(set(b"user.a", Some(false)).await, Err(Errno::EXIST));
     assert_eq!(set(b"trusted.b", None).await, Ok(()));
-    assert_eq!(set(b"system.posix_acl_access", None).await, Err(Errno::OPNOTSUPP));
+    assert_eq!(set(b"system.nfs4_acl", None).await, Err(Errno::OPNOTSUPP));
+    assert_eq!(set(b"system.posix_acl_access", None).await, Err(Errno::INVAL));
     assert_eq!(set(STATE_XATTR, None).await, Err(Errno::PERM));
     assert_eq!(node.xattr(ino, b"user.a").await.unwrap(), b"v");
     assert_eq!(node.xattr_names(USER, ino).await.unwrap(), b"user.a\0");

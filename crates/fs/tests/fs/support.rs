@@ -5,7 +5,7 @@ use hawser_fs::{Access, Caller, Edit, FileSystem, HandleId, Metadata};
 use hawser_site::testing::Group;
 use hawser_tree::Ino;
 
-pub const USER: Caller = Caller { uid: 1000, gid: 100, thread: 0 };
+pub const USER: Caller = Caller { uid: 1000, gid: 100, umask: 0, thread: 0 };
 pub const READ: Access =
     Access { read: true, write: false, append: false, truncate: false, drop_set_id: false };
 pub const UPDATE: Access = Access { write: true, ..READ };

@@ -57,6 +57,13 @@ pub enum Request {
     RollBack { who: String, label: String },
     /// Kills, and loses all writes that were not synced (needs disk_mib)
     PowerLoss { who: String },
+    /// Starts Samba on a node or site, sharing the mount as //ADDRESS/tree
+    Share {
+        who: String,
+        /// Further arguments for `hawser samba-config`
+        #[arg(last = true)]
+        args: Vec<String>,
+    },
     /// Sets the wall clock so many seconds ahead of the true time (needs adjustable_clocks)
     Clock {
         who: String,
@@ -90,6 +97,7 @@ impl Request {
             Self::Snapshot { who, label } => lab.snapshot_disk(&who, &label),
             Self::RollBack { who, label } => lab.roll_back(&who, &label),
             Self::PowerLoss { who } => lab.power_loss(&who),
+            Self::Share { who, args } => lab.share(&who, &Vec::from_iter(args.iter().map(String::as_str))),
             Self::Clock { who, seconds } => lab.set_clock(&who, seconds),
         };
         done.map(|()| String::new())

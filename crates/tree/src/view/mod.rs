@@ -1,6 +1,7 @@
 //! Reading the tree as this site shows it.
 
 mod conflicts;
+mod copies;
 mod findings;
 mod names;
 mod progress;

@@ -1,0 +1,70 @@
+//! What Samba needs that other programs do not. `journal/samba.md` has the reasons.
+//!
+//! One `smbd` process acts for one client machine: for all of its programs, and in its own idiom.
+
+use std::collections::HashMap;
+
+use hawser_model::{Name, NameRules, Seen};
+use hawser_tree::{CallError, Ino};
+
+use crate::editors::NameKey;
+use crate::error::Cause;
+use crate::handles::Handle;
+use crate::process::Process;
+use crate::respelling::spelling;
+use crate::stand_ins::{with_stand_ins, without_stand_ins};
+use crate::{Caller, Errno, FileSystem, HandleId, Result};
+
+/// Samba's `glusterfs_fuse` module asks a directory for this extended attribute, followed by a name,
+/// where it would otherwise read the whole directory for another spelling.
+pub(crate) const REAL_NAME_XATTR: &[u8] = b"glusterfs.get_real_filename:";
+
+/// The files that each client has open, by the name that it opened. One entry for each descriptor.
+#[derive(Default)]
+pub(crate) struct Documents(HashMap<(Process, NameKey), Vec<(HandleId, Ino)>>);
+
+impl Documents {
+    pub fn opened(&mut self, document: (Process, NameKey), handle: HandleId, ino: Ino) {
+        self.0.entry(document).or_default().push((handle, ino));
+    }
+
+    pub fn closed(&mut self, document: (Process, NameKey), handle: HandleId) {
+        let mut others = self.0.remove(&document).unwrap_or_default();
+        others.retain(|(other, _)| *other != handle);
+        self.0.extend((!others.is_empty()).then_some((document, others)));
+    }
+
+    fn has_another_version(&self, document: (Process, NameKey), ino: Ino) -> bool {
+        self.0.get(&document).is_some_and(|open| open.iter().any(|(_, other)| *other != ino))
+    }
+}
+
+impl FileSystem {
+    pub(crate) fn is_samba(&self, caller: Caller) -> bool {
+        self.0.threads.process_of(caller.thread).is_some_and(Process::is_samba)
+    }
+
+    /// How `name` is spelt in `dir`. In a fleet that minds case, Samba has to search for itself.
+    pub(crate) async fn real_name(&self, dir: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        let rows = self.0.site.fresh().await;
+        let view = rows.tree();
+        if view.genesis().names == NameRules::Exact {
+            return Err(Errno::OPNOTSUPP);
+        }
+        let name = without_stand_ins(name).unwrap_or_else(|| name.to_vec());
+        let found = match view.lookup(dir, &Name::new(name).map_err(|_| Errno::NODATA)?) {
+            Err(CallError::NotFound) => return Err(Errno::NODATA),
+            found => found.map_err(Cause::errno)?,
+        };
+        // Samba takes the value for a C string.
+        Ok([with_stand_ins(spelling(&rows, &found).as_bytes()), vec![0]].concat())
+    }
+
+    /// A client reads a version that is newer than the last that it saw. That is its new basis, unless
+    /// it still has the old one open: then the reader is a preview or a virus scanner, not the editor.
+    pub(crate) fn first_read(&self, handle: &Handle, document: (Process, NameKey), seen: Seen) {
+        if !self.0.documents.lock().has_another_version(document, handle.file.ino) {
+            self.0.editors.lock().saw(Some(document.0), document.1, seen);
+        }
+    }
+}

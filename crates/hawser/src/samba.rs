@@ -1,0 +1,50 @@
+//! `hawser samba-config`: a share for `smb.conf`. `docs/windows.md` explains it.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::args::BadUsage;
+
+#[derive(clap::Args)]
+pub(crate) struct Share {
+    /// The node's mount point, as given to `hawser serve`
+    #[arg(long, value_name = "DIR")]
+    mount: PathBuf,
+    /// What Windows users see after the server's name
+    #[arg(long, value_name = "NAME", default_value = "hawser", value_parser = share_name)]
+    share: String,
+    /// Keep Windows access lists exactly. Every site's Samba must then be in the same domain
+    #[arg(long)]
+    windows_acls: bool,
+}
+
+pub(crate) fn print_config(Share { mount, share, windows_acls }: Share) -> Result<()> {
+    let mount = std::path::absolute(mount)?;
+    // Samba expands `%`, squeezes spaces, and hands the path to a shell as root.
+    let is_plain = |text: &&str| {
+        text.chars().all(|c| c.is_alphanumeric() || "/-_.+@ ".contains(c))
+            && !text.contains("  ")
+            && !text.ends_with(' ')
+    };
+    let Some(mount) = mount.to_str().filter(is_plain) else {
+        let advice = "use only letters, digits, single spaces and -_.+@";
+        return Err(BadUsage(format!("Samba cannot be given the path {}; {advice}", mount.display())).into());
+    };
+    let acl_module = if windows_acls { "acl_xattr " } else { "" };
+    Ok(write!(
+        std::io::stdout(),
+        include_str!("samba.conf"),
+        share = share,
+        mount = mount,
+        acl_module = acl_module
+    )?)
+}
+
+fn share_name(text: &str) -> Result<String, &'static str> {
+    let is_reserved = ["global", "homes", "printers", "ipc$"].contains(&text.to_lowercase().as_str());
+    let valid =
+        (1..=80).contains(&text.len()) && text.chars().all(|c| c.is_alphanumeric() || "-_$".contains(c));
+    (valid && !is_reserved).then(|| text.to_owned()).ok_or("expected letters, digits, - and _, such as ships")
+}

@@ -1,0 +1,174 @@
+//! POSIX access control lists, kept as extended attributes in Linux's own encoding.
+//!
+//! A list repeats the mode in its entries for the owner, the mask and others. Sites may change the
+//! list and the mode at the same time, so those three entries are always taken from the mode.
+
+use crate::{AttrChange, Attrs};
+
+/// The extended attribute that says who may use a file or directory.
+pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+/// The extended attribute of a directory from which new things in it take their lists.
+pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
+
+const VERSION: [u8; 4] = 2u32.to_le_bytes();
+const RIGHTS: u16 = 0o777;
+
+const OWNER: u16 = 0x01;
+const USER: u16 = 0x02;
+const OWN_GROUP: u16 = 0x04;
+const GROUP: u16 = 0x08;
+const MASK: u16 = 0x10;
+const OTHERS: u16 = 0x20;
+
+/// A list that Linux would accept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Acl(Vec<Rule>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Rule {
+    tag: u16,
+    rights: u16,
+    id: u32,
+}
+
+impl Acl {
+    /// `None` if `bytes` are not a list.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (rules, []) = bytes.strip_prefix(&VERSION)?.as_chunks::<8>() else { return None };
+        let rule = |&[t0, t1, r0, r1, id @ ..]: &[u8; 8]| Rule {
+            tag: u16::from_le_bytes([t0, t1]),
+            rights: u16::from_le_bytes([r0, r1]),
+            id: u32::from_le_bytes(id),
+        };
+        let rules: Vec<Rule> = rules.iter().map(rule).collect();
+        let count = |tag| rules.iter().filter(|rule| rule.tag == tag).count();
+        let (named, masks) = (count(USER) + count(GROUP), count(MASK));
+        let valid = [OWNER, OWN_GROUP, OTHERS].map(count) == [1; 3]
+            && rules.len() == 3 + named + masks
+            && (masks == 1 || masks + named == 0)
+            && rules.is_sorted_by_key(|rule| rule.tag)
+            && rules.iter().all(|rule| rule.rights <= 0o7);
+        valid.then_some(Self(rules))
+    }
+
+    /// The value of the extended attribute.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = VERSION.to_vec();
+        for Rule { tag, rights, id } in &self.0 {
+            bytes.extend(tag.to_le_bytes().into_iter().chain(rights.to_le_bytes()).chain(id.to_le_bytes()));
+        }
+        bytes
+    }
+
+    /// What gives this list to something that has `mode`. A list that a mode can express is not kept.
+    pub fn changes(&self, mode: u16) -> [AttrChange; 2] {
+        let value = (self.0.len() > 3).then(|| self.encode());
+        [
+            AttrChange::Mode(mode & !RIGHTS | self.mode()),
+            AttrChange::Xattr { name: ACCESS_ACL.to_vec(), value },
+        ]
+    }
+
+    /// Where in the mode the rules with `tag` are repeated.
+    fn shift(&self, tag: u16) -> Option<u16> {
+        match tag {
+            OWNER => Some(6),
+            MASK => Some(3),
+            OWN_GROUP if self.0.len() == 3 => Some(3),
+            OTHERS => Some(0),
+            _ => None,
+        }
+    }
+
+    fn mode(&self) -> u16 {
+        self.0.iter().filter_map(|rule| Some(rule.rights << self.shift(rule.tag)?)).sum()
+    }
+
+    fn with_mode(&self, mode: u16) -> Self {
+        let rights = |rule: &Rule| self.shift(rule.tag).map_or(rule.rights, |shift| mode >> shift & 0o7);
+        Self(self.0.iter().map(|rule| Rule { rights: rights(rule), ..*rule }).collect())
+    }
+}
+
+impl Attrs {
+    /// Its access list, if it has a valid one.
+    pub fn acl(&self) -> Option<Acl> {
+        Some(Acl::decode(self.xattrs.get(ACCESS_ACL)?)?.with_mode(self.mode))
+    }
+
+    /// Narrows the mode that a program asked for: by the parent's default list, or else by the umask.
+    pub fn inherit(&mut self, parent: &Self, umask: u16, is_directory: bool) {
+        let Some(default) = parent.xattrs.get(DEFAULT_ACL).and_then(|bytes| Acl::decode(bytes)) else {
+            self.mode &= !umask;
+            return;
+        };
+        for change in default.with_mode(default.mode() & self.mode).changes(self.mode) {
+            let _ = self.apply(&change);
+        }
+        self.xattrs.extend(is_directory.then(|| (DEFAULT_ACL.to_vec(), default.encode())));
+    }
+
+    /// Whether Linux would give all of `rights` (4 read, 2 write, 1 execute) to a user without privileges.
+    pub fn grants(&self, uid: u32, groups: &[u32], rights: u16) -> bool {
+        let enough = |granted: u16| granted & rights == rights;
+        let (mask, in_own_group) = (self.mode >> 3 & 0o7, groups.contains(&self.gid));
+        if uid == self.uid {
+            return enough(self.mode >> 6);
+        }
+        if mask == 0 || !self.xattrs.contains_key(ACCESS_ACL) {
+            return enough(if in_own_group { mask } else { self.mode });
+        }
+        let Some(Acl(rules)) = self.acl() else { return false };
+        if let Some(rule) = rules.iter().find(|rule| rule.tag == USER && rule.id == uid) {
+            return enough(rule.rights & mask);
+        }
+        let applies = |rule: &&Rule| {
+            rule.tag == OWN_GROUP && in_own_group || rule.tag == GROUP && groups.contains(&rule.id)
+        };
+        let by_group = rules.iter().filter(applies).map(|rule| enough(rule.rights & mask));
+        by_group.reduce(|one, other| one || other).unwrap_or(enough(self.mode))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list(rules: &[(u16, u16, u32)]) -> Vec<u8> {
+        Acl(rules.iter().map(|&(tag, rights, id)| Rule { tag, rights, id }).collect()).encode()
+    }
+
+    const SHARED: [(u16, u16, u32); 7] = [
+        (OWNER, 7, 0),
+        (USER, 0, 11),
+        (USER, 7, 12),
+        (OWN_GROUP, 0, 0),
+        (GROUP, 5, 30),
+        (MASK, 7, 0),
+        (OTHERS, 4, 0),
+    ];
+
+    #[test]
+    fn only_whole_lists_in_order_decode() {
+        assert!(Acl::decode(&list(&SHARED)).is_some());
+        let without = |tag| list(&Vec::from_iter(SHARED.into_iter().filter(|rule| rule.0 != tag)));
+        let mut reversed = SHARED;
+        reversed.reverse();
+        for bad in [without(MASK), without(OWNER), list(&reversed), list(&SHARED)[..59].to_vec(), Vec::new()]
+        {
+            assert_eq!(Acl::decode(&bad), None);
+        }
+    }
+
+    #[test]
+    fn the_most_specific_rule_decides_within_the_mode() {
+        let mut attrs = Attrs::new(0o774, 10, 20);
+        attrs.xattrs.insert(ACCESS_ACL.to_vec(), list(&SHARED));
+        assert!(attrs.grants(12, &[], 7) && attrs.grants(13, &[20, 30], 5) && attrs.grants(13, &[], 4));
+        assert!(!attrs.grants(11, &[30], 4) && !attrs.grants(13, &[20], 4) && !attrs.grants(13, &[30], 2));
+        attrs.mode = 0o740;
+        assert!(attrs.grants(12, &[], 4) && !attrs.grants(12, &[], 2) && !attrs.grants(13, &[], 4));
+        attrs.xattrs.insert(ACCESS_ACL.to_vec(), b"damaged".to_vec());
+        assert!(attrs.grants(10, &[], 7) && !attrs.grants(13, &[20], 4));
+    }
+}
