@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test bench demo demo-stop
+.PHONY: setup test bench package demo demo-stop
 
 setup:
 	scripts/setup
@@ -15,6 +15,9 @@ test: setup
 bench: setup
 	cargo build --release
 	target/release/hawser-bench catch-up
+
+package:
+	scripts/package
 
 demo: setup
 	cargo build --release --bin hawser

@@ -32,7 +32,7 @@ mod strays;
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
-pub use fuse::{Mount, MountError, MountOptions, mount};
+pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
 pub use handles::{Access, HandleId, Opened, Seek};
 pub use listing::{DirItem, Listing};
 pub use locate::{Located, locate};

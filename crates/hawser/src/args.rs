@@ -59,6 +59,14 @@ pub(crate) enum Command {
     Reset(Reset),
     /// Print a share for smb.conf, through which Windows machines can use the tree
     SambaConfig(crate::samba::Share),
+    /// Print the script with which a shell completes these commands
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write the manual pages into a directory
+    #[command(hide = true)]
+    Manual { dir: PathBuf },
     /// Run a whole fleet on this machine, over shaped links
     Lab(hawser_lab::Command),
 }
@@ -168,6 +176,9 @@ pub(crate) struct Serve {
     /// Where the tree appears
     #[arg(long, value_name = "DIR")]
     pub(crate) mount: PathBuf,
+    /// Start as root, mount, and then run as this user, who must own the data directory
+    #[arg(long, value_name = "NAME")]
+    pub(crate) user: Option<String>,
     /// Serve /health and /metrics here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) http: Option<String>,

@@ -2,8 +2,10 @@
 
 mod args;
 mod ask;
+mod help;
 mod import;
 mod print;
+mod privileges;
 mod retention;
 mod run;
 mod samba;
@@ -37,6 +39,8 @@ fn main() -> ExitCode {
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
         Command::Recover(args) => ask::recover(args),
         Command::SambaConfig(args) => samba::print_config(args),
+        Command::Completions { shell } => help::completions(shell),
+        Command::Manual { dir } => help::manual(&dir),
         Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
     };
     outcome.map_or_else(fail, |()| ExitCode::SUCCESS)

@@ -14,6 +14,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::args::{self, BadUsage, LogFormat, Port};
+use crate::privileges::mount_and_become;
 
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
@@ -71,6 +72,9 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 
+    let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
+    let early_mount = early_mount.transpose()?.map(Into::into);
+
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
@@ -84,6 +88,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
         let options = ServeOptions {
             data: args.node.data,
             mount: args.mount,
+            early_mount,
             http: args.http,
             max_rate: args.max_rate,
         };

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hawser_fs::{Mount, MountOptions};
+use hawser_fs::{EarlyMount, Mount, MountOptions};
 use hawser_net::Net;
 use hawser_site::Site;
 use hawser_wan::Wan;
@@ -30,6 +30,8 @@ pub struct ServeOptions {
     pub data: PathBuf,
     /// Where the tree appears.
     pub mount: PathBuf,
+    /// That mount, if it was made before root was given up.
+    pub early_mount: Option<Arc<EarlyMount>>,
     /// `HOST:PORT` for health checks and metrics.
     pub http: Option<String>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
@@ -98,7 +100,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
 
     let mut mount = None;
     let outcome = tokio::select! {
-        error = node.run(&home, options.mount, &mut mount, &mut tasks) => Err(error),
+        error = node.run(&home, options.mount, options.early_mount, &mut mount, &mut tasks) => Err(error),
         stopped = node.site.log().stopped() => Err(Error::Refused(stopped.to_string())),
         () = stop => Ok(()),
     };
@@ -146,11 +148,12 @@ impl Node {
         self: &Arc<Self>,
         home: &Arc<Home>,
         mountpoint: PathBuf,
+        early: Option<Arc<EarlyMount>>,
         mount: &mut Option<Mount>,
         tasks: &mut JoinSet<()>,
     ) -> Error {
         // Mounting first makes programs wait for the site, where they would find an empty directory.
-        let options = MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned() };
+        let options = MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned(), early };
         let mount = match hawser_fs::mount(self.site.clone(), options).await {
             Ok(mounted) => mount.insert(mounted),
             Err(error) => return error.into(),

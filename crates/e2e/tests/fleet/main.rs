@@ -24,6 +24,7 @@ mod restores;
 mod samba;
 mod save_patterns;
 mod seeds;
+mod service;
 mod signals;
 mod suites;
 mod trust;

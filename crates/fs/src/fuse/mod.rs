@@ -4,8 +4,11 @@ mod adapter;
 mod cache;
 mod calls;
 mod convert;
+mod early;
 mod node_ids;
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Weak};
@@ -23,12 +26,13 @@ use tokio::time::{Instant, sleep};
 use self::adapter::Adapter;
 use self::cache::KernelCache;
 use self::calls::Calls;
+pub use self::early::EarlyMount;
 use crate::{Errno, FileSystem, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
 const MAX_THREADS: usize = 16;
 /// As much as the kernel reads ahead on a fast disk of its own.
-const READ_AHEAD_KIB: u32 = 8192;
+const READ_AHEAD_KIB: &str = "8192";
 /// How long a node that is stopping waits for open files, whose releases may be on their way.
 const LAST_RELEASES: Duration = Duration::from_secs(1);
 
@@ -39,6 +43,8 @@ pub struct MountOptions {
     pub mountpoint: PathBuf,
     /// The node's data directory, which [`locate`] reports. Large unsaved writes are kept under it.
     pub data_dir: PathBuf,
+    /// The mount, if it has been made already. It then outlasts the node, and answers `ENOTCONN`.
+    pub early: Option<Arc<EarlyMount>>,
 }
 
 /// Why the tree could not be mounted or unmounted.
@@ -76,7 +82,7 @@ pub struct Mount {
 
 /// Mounts `site`'s tree, after clearing any mount that a killed node left there.
 pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountError> {
-    let MountOptions { mountpoint, data_dir } = options;
+    let MountOptions { mountpoint, data_dir, early } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
     let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
@@ -94,13 +100,23 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     };
     let mounting = spawn_blocking(move || {
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
-        clear_dead_mounts(&mountpoint)?;
-        fs::create_dir_all(&mountpoint).map_err(failed)?;
-        let mut session = Session::new(adapter, &mountpoint, &config(&data_dir)).map_err(failed)?;
+        let config = config(&data_dir, early.is_some() || may_allow_others());
+        let session = match &early {
+            Some(early) => {
+                early.device().and_then(|device| Session::from_fd(adapter, device, config.acl, config))
+            }
+            None => {
+                clear_dead_mounts(&mountpoint)?;
+                fs::create_dir_all(&mountpoint).and_then(|()| Session::new(adapter, &mountpoint, &config))
+            }
+        };
+        let mut session = session.map_err(failed)?;
         cache.notifier.get_or_init(|| session.notifier());
         let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
-        if let Err(error) = read_far_ahead(&mountpoint) {
+        let setting =
+            early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
+        if let Err(error) = setting.and_then(|mut setting| setting.write_all(READ_AHEAD_KIB.as_bytes())) {
             tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
         }
         Ok(Mount { fs, mountpoint, session, unmounter, ended })
@@ -129,7 +145,7 @@ impl Mount {
     }
 }
 
-fn config(data_dir: &Path) -> Config {
+fn config(data_dir: &Path, is_shared: bool) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName(data_dir.to_string_lossy().into_owned()),
@@ -141,7 +157,7 @@ fn config(data_dir: &Path) -> Config {
         MountOption::NoDev,
     ];
     config.n_threads = Some(thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS));
-    if may_allow_others() {
+    if is_shared {
         config.acl = SessionACL::All;
     } else {
         tracing::warn!(
@@ -152,11 +168,11 @@ fn config(data_dir: &Path) -> Config {
 }
 
 /// The kernel's 128 KiB keep one processor busy at most. Only root may ask for more.
-fn read_far_ahead(mountpoint: &Path) -> io::Result<()> {
+fn read_ahead_setting(mountpoint: &Path) -> io::Result<File> {
     // Asking the node could wait for a majority.
     let root = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", root.stx_dev_major, root.stx_dev_minor);
-    fs::write(setting, READ_AHEAD_KIB.to_string())
+    File::options().write(true).open(setting)
 }
 
 fn may_allow_others() -> bool {

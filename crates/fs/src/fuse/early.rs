@@ -1,0 +1,48 @@
+//! Mounting before the node starts, so that it can give up root before it reads anything.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+
+use rustix::mount::MountFlags;
+
+use super::{MountError, clear_dead_mounts, read_ahead_setting};
+use crate::locate::SUBTYPE;
+
+/// A mount that nothing serves yet. Calls on it wait, and fail once this process has ended.
+#[derive(Debug)]
+pub struct EarlyMount {
+    device: File,
+    /// It can be opened only by root, and set only once the mount is served.
+    read_ahead: Option<File>,
+}
+
+impl EarlyMount {
+    /// Needs `CAP_SYS_ADMIN`. The options are those of an ordinary [`super::mount`] by root.
+    pub fn new(mountpoint: &Path, data_dir: &Path, uid: u32, gid: u32) -> Result<Self, MountError> {
+        let source = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir.into(), error))?;
+        clear_dead_mounts(mountpoint)?;
+        let mount = || {
+            fs::create_dir_all(mountpoint)?;
+            let device = File::options().read(true).write(true).open("/dev/fuse")?;
+            let fd = device.as_raw_fd();
+            let options = format!(
+                "fd={fd},rootmode=40000,user_id={uid},group_id={gid},default_permissions,allow_other"
+            );
+            let flags = MountFlags::NOATIME | MountFlags::NOSUID | MountFlags::NODEV;
+            let options = std::ffi::CString::new(options)?;
+            rustix::mount::mount(&source, mountpoint, format!("fuse.{SUBTYPE}"), flags, Some(&*options))?;
+            Ok(Self { device, read_ahead: read_ahead_setting(mountpoint).ok() })
+        };
+        mount().map_err(|error| MountError::Mount(mountpoint.into(), error))
+    }
+
+    pub(super) fn device(&self) -> io::Result<OwnedFd> {
+        Ok(self.device.try_clone()?.into())
+    }
+
+    pub(super) fn read_ahead_setting(&self) -> io::Result<File> {
+        self.read_ahead.as_ref().ok_or(io::ErrorKind::PermissionDenied)?.try_clone()
+    }
+}
