@@ -15,6 +15,7 @@ mod measure;
 mod replay;
 mod sequential;
 mod size;
+mod soak;
 mod testbed;
 mod workload;
 
@@ -64,6 +65,8 @@ enum Benchmark {
     Blobs(blobs::Arguments),
     /// How fast a site takes in small files when the link is not the limit.
     Intake(intake::Arguments),
+    /// Overwrites, makes and deletes the same files many times over, and watches disk and memory.
+    Soak(soak::Arguments),
     /// Imports a large tree, and measures a node's disk, memory and restart with it.
     Size(size::Arguments),
     /// Opens and saves all over trees of several sizes, side by side.
@@ -99,6 +102,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
         Benchmark::Intake(arguments) => intake::run(&run, &arguments),
+        Benchmark::Soak(arguments) => soak::run(&run, &arguments),
         Benchmark::Sizes(stocks) => size::compare(&run, &stocks),
         Benchmark::Size(arguments) => size::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),

@@ -38,6 +38,7 @@ pub(crate) fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         0 => writeln!(out, "Conflicts  none")?,
         open => writeln!(out, "Conflicts  {open} open; see `hawser conflicts`")?,
     }
+    crate::retention::print(out, report)?;
     writeln!(out, "Digest     {}", report.tree_digest)?;
 
     let names =
@@ -110,7 +111,7 @@ pub(crate) fn conflicts(out: &mut dyn Write, conflicts: &[ConflictReport]) -> io
 }
 
 /// Anybody can name a file, and a name must not be able to drive the reader's terminal.
-fn plain(path: &str) -> String {
+pub(crate) fn plain(path: &str) -> String {
     path.replace(char::is_control, "?")
 }
 

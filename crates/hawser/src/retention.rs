@@ -1,13 +1,14 @@
-//! `hawser retention`.
+//! `hawser retention`, and what `hawser status` says about reclaiming.
 
-use std::io::{Write, stdout};
+use std::io::{self, Write, stdout};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use hawser_node::{Request, Response};
+use hawser_node::{Request, Response, SiteReport};
 
 use crate::args::Running;
 use crate::ask::{ask, find, unexpected};
+use crate::print::plain;
 
 #[derive(clap::Args)]
 pub(crate) struct Retention {
@@ -40,6 +41,26 @@ pub(crate) fn retention(args: Retention) -> Result<()> {
     }
     let period = spell(args.period.unwrap_or(old));
     Ok(writeln!(stdout(), "Old versions and deleted files are kept for {period}.")?)
+}
+
+/// The lines of `hawser status` about reclaiming, and about trees that differ. Usually there are none.
+pub(crate) fn print(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
+    if report.transferring {
+        writeln!(
+            out,
+            "Behind     the log that the fleet keeps; catching up needs a link to {}",
+            report.primary
+        )?;
+    }
+    if !report.reclaiming_waits_for.is_empty() {
+        let sites = report.reclaiming_waits_for.join(", ");
+        writeln!(out, "Reclaiming waits for {sites} to catch up; until then old history keeps growing")?;
+    }
+    for peer in report.peers.iter().filter(|peer| peer.diverged) {
+        writeln!(out, "ALARM      {} shows another tree after the same commits", peer.site)?;
+        peer.differing_paths.iter().try_for_each(|path| writeln!(out, "           {}", plain(path)))?;
+    }
+    Ok(())
 }
 
 fn spell(period: Duration) -> String {

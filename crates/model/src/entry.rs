@@ -93,6 +93,7 @@ impl Entry {
             | Action::Dropped
             | Action::Lack { .. }
             | Action::Abandon
+            | Action::Forget
             | Action::Close { .. }
             | Action::Claim { .. } => Ok(()),
         }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NameRules, SiteId};
+use crate::{Csn, NameRules, SiteId};
 
 const MAX_ADDRESSES: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -105,6 +105,15 @@ pub enum FleetChange {
         /// The period.
         seconds: u64,
     },
+    /// The author's site shows all that the commits up to here give, and so names nothing that they outdate.
+    Acknowledge {
+        /// The last of those commits.
+        csn: Csn,
+        /// The commit chain after it.
+        chain: [u8; 32],
+    },
+    /// The primary lets every site drop the commits up to here from its log.
+    Truncate(Csn),
 }
 
 impl FleetChange {

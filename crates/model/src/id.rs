@@ -51,6 +51,9 @@ pub struct ObjectId(pub VersionId);
 impl ObjectId {
     /// The root directory, which no entry creates.
     pub const ROOT: Self = Self(VersionId { origin: Origin { site: SiteId(0), nonce: 0 }, serial: 0 });
+
+    /// `Recovered/`, for saves to files that have been forgotten. No entry creates it either.
+    pub const RECOVERED: Self = Self(VersionId { serial: 1, ..Self::ROOT.0 });
 }
 
 /// An object as somebody saw it. After a fork the object's id is ambiguous, and the version is not.

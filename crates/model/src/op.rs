@@ -84,6 +84,8 @@ pub enum Action {
         /// When, by that site's clock.
         seconds: i64,
     },
+    /// The primary has every site forget a version that was superseded or deleted long ago.
+    Forget,
 }
 
 impl Op {

@@ -24,6 +24,12 @@ pub struct SiteReport {
     pub open_conflicts: u64,
     /// With nothing incoming, equal at two sites exactly when their trees are.
     pub tree_digest: String,
+    /// Its log no longer has the commits up to this one.
+    pub truncated_csn: u64,
+    /// The sites that have not acknowledged commits which are old enough to be reclaimed. It may be among them.
+    pub reclaiming_waits_for: Vec<String>,
+    /// It is older than the log that the fleet keeps, and is catching up from another site's state.
+    pub transferring: bool,
     /// Its nodes.
     pub nodes: Vec<NodeReport>,
     /// The other sites.
@@ -56,6 +62,10 @@ pub struct PeerReport {
     pub on_demand: bool,
     /// An alarm: its commit log contradicts this site's.
     pub forked: bool,
+    /// An alarm: it showed another tree than this site after the same commits.
+    pub diverged: bool,
+    /// Up to a hundred or so paths that differ there, once they have been found. Only for administrators.
+    pub differing_paths: Vec<String>,
 }
 
 /// How safe a file is.

@@ -28,6 +28,13 @@ impl Node {
             connected: contact.connected.contains(&member.id),
             on_demand: contact.on_demand.contains(&member.id),
             forked: contact.forked.contains(&member.id),
+            diverged: contact.diverged.contains_key(&member.id),
+            differing_paths: contact
+                .diverged
+                .get(&member.id)
+                .filter(|_| caller.is_administrator())
+                .cloned()
+                .unwrap_or_default(),
         };
         let mut peers: Vec<_> =
             view.members().into_iter().filter(|m| m.id != view.site()).map(peer).collect();
@@ -43,6 +50,9 @@ impl Node {
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.seen_by(caller, &view)),
             tree_digest: totals.digest.to_string(),
+            truncated_csn: log.floor().0,
+            reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),
+            transferring: contact.transferring,
             nodes: self.node_reports(),
             peers,
             usable,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ingest::may_admit;
 use crate::log::OriginRow;
 use crate::writer::Writer;
-use crate::{Batch, BatchError, rehearsal};
+use crate::{Batch, BatchError, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -74,6 +74,18 @@ pub enum Command {
     Discard(Vec<ObjectId>),
     /// No node of this site has the bytes of these versions, which are [doubted](hawser_tree::View::doubted).
     Lack(Vec<Seen>),
+    /// Does a slice of whatever [`crate::Log::chore`] found to do.
+    Reclaim {
+        /// See [`EFFORT`].
+        effort: u64,
+    },
+    /// A step in catching up from another site's state. Repeat it like [`Self::Ingest`].
+    Transfer {
+        /// Random, and the same for all steps of one transfer.
+        id: u64,
+        /// The step.
+        step: transfer::Step,
+    },
     /// Admits a site, or publishes this site's addresses.
     Fleet(FleetChange),
 }
@@ -103,6 +115,9 @@ pub enum Refusal {
     /// A change to the fleet is not allowed.
     #[error(transparent)]
     Fleet(#[from] FleetError),
+    /// A transfer cannot go on.
+    #[error(transparent)]
+    Transfer(#[from] transfer::TransferError),
     /// There has been no [`Command::Start`].
     #[error("this site has not been started")]
     NotStarted,
@@ -170,6 +185,9 @@ pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
         (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
+        (Command::Transfer { .. }, true) if rehearsal::is_in_the_way(rows) => {
+            return Executed::unchanged(Ok(Reply::Again));
+        }
         (_, true) => Tree::open(remembered, now),
     };
     let mut writer = Writer::open(&tree);
@@ -230,6 +248,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 writer.write_from_here(tree, &ops);
             }
         }
+        Command::Reclaim { effort } => reclaim::step(tree, writer, (*effort).max(1)),
+        Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
     }
     Ok(Reply::Done)
@@ -239,7 +259,9 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
     let view = tree.view();
     let done = match change {
         _ if !change.is_valid() => return Err(FleetError::Invalid),
-        FleetChange::OpenEpoch(_) => return Err(FleetError::Invalid),
+        FleetChange::OpenEpoch(_) | FleetChange::Acknowledge { .. } | FleetChange::Truncate(_) => {
+            return Err(FleetError::Invalid);
+        }
         FleetChange::Retain { .. } if !writer.is_primary => return Err(FleetError::NotPrimary),
         FleetChange::Retain { .. } => false,
         FleetChange::Admit(_) if !writer.is_primary => return Err(FleetError::NotPrimary),

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use foldhash::HashMap;
 use hawser_model::{
     Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
+    VersionId,
 };
 use hawser_tree::rules::Inapplicable;
 use hawser_tree::{Need, Tree, View};
@@ -167,8 +168,8 @@ impl Intake<'_, '_> {
             return Err(BatchError::OutOfOrder(id));
         }
         let for_primary = entry.ashore
-            || matches!(entry.fleet, Some(FleetChange::Retain { .. }))
-            || entry.ops.iter().any(|op| op.action == Action::Stored)
+            || matches!(entry.fleet, Some(FleetChange::Retain { .. } | FleetChange::Truncate(_)))
+            || entry.ops.iter().any(|op| matches!(op.action, Action::Stored | Action::Forget))
             || matches!(entry.fleet, Some(FleetChange::Admit(_) | FleetChange::OpenEpoch(_)));
         if for_primary && id.origin.site != self.genesis.primary.id {
             return Err(BatchError::NotPrimary(id));
@@ -198,7 +199,14 @@ impl Intake<'_, '_> {
             } else if seen.version.origin == entry.id.origin && seen.version.serial > serial {
                 expect.check(None)
             } else {
-                self.writer.agenda.check(entry.id, seen, expect);
+                // A file's first version is the first to be forgotten.
+                let is_old = |version: VersionId| {
+                    version.serial <= self.writer.tail.origin(self.tree.rows(), version.origin).forgotten
+                };
+                let may_be_forgotten = !matches!(expect, Expect::New | Expect::Before(_, Some(true)))
+                    && is_old(seen.version)
+                    && is_old(seen.object.0);
+                self.writer.agenda.check(entry.id, seen, expect, may_be_forgotten);
                 Ok(())
             }
         };

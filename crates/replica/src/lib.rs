@@ -11,10 +11,12 @@ mod command;
 mod exchange;
 mod ingest;
 mod log;
+mod reclaim;
 mod rehearsal;
 mod replay;
 pub mod seed;
 mod status;
+pub mod transfer;
 mod vector;
 mod writer;
 

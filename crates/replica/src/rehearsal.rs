@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Command, Executed, FleetError, Refusal, Reply};
 use crate::ingest::ingest;
 use crate::replay::{Effort, Unfinished};
+use crate::transfer;
 use crate::writer::Writer;
 
 const STAGE_KEY: &[u8] = b"rehearsal";
@@ -40,6 +41,12 @@ pub(crate) fn execute(rows: &dyn Rows, now: Time, command: &Command, effort: u64
     let remembered = Remembered::new(rows);
     let mut tree = Tree::open(&remembered, now);
     let next = match load(rows, Table::Meta, STAGE_KEY) {
+        None if transfer::is_adopting(rows) => {
+            let mut writer = Writer::open(&tree);
+            transfer::go_on(&mut tree, &mut writer, effort);
+            let log_grew = writer.finish(&mut tree);
+            return Executed::new(tree, Reply::Again, log_grew);
+        }
         None => match attempt(rows, &mut tree, command, effort, false) {
             Ok(Ok(log_grew)) => return Executed::new(tree, Reply::Done, log_grew),
             Ok(Err(Unfinished)) => return set_aside(rows, command),
@@ -59,6 +66,11 @@ pub(crate) fn execute(rows: &dyn Rows, now: Time, command: &Command, effort: u64
         None => tree.txn().delete(Table::Meta, STAGE_KEY),
     }
     Executed::new(tree, Reply::Again, false)
+}
+
+/// Whether other sites' work has to wait, for a rehearsal or for an adoption.
+pub(crate) fn is_in_the_way(rows: &dyn Rows) -> bool {
+    rows.get(Table::Meta, STAGE_KEY).is_some() || transfer::is_adopting(rows)
 }
 
 /// Gives up a command that has been set aside. Whoever submitted it has not been told that it is done.

@@ -19,7 +19,7 @@ pub fn sign_commits<'a>(rows: &'a dyn Rows, key: &'a SigningKey) -> impl Iterato
     let log = Log::new(rows);
     let (fleet, last) = (log.view.genesis().fleet, log.csn());
     let (mut load, mut reader) = (Load::default(), Reader::up_to(log.committed().heads()));
-    Commits::scan(rows, Csn(0)).filter_map(move |(before, mut segment)| {
+    Commits::scan(rows, log.floor().next()).filter_map(move |(before, mut segment)| {
         let csn = Csn(before.0 + segment.entries().count() as u64);
         segment.entries().for_each(|id| load.add(&reader.read(rows, id).encoded));
         if !load.is_full() && csn < last {

@@ -26,7 +26,7 @@ pub(crate) struct Writer {
     /// The primary has committed all that it had held back.
     opens_epoch: bool,
     /// Objects that a commit may have left alive without their newest bytes.
-    perhaps_lost: BTreeSet<ObjectId>,
+    pub perhaps_lost: BTreeSet<ObjectId>,
 }
 
 impl Writer {
@@ -145,13 +145,12 @@ impl Writer {
             return Err(BatchError::OutOfOrder(id));
         }
         (self.head.csn, self.head.chain) = (self.head.csn.next(), self.head.chain.with_commit(held.chain));
-        self.tail.commit(tree.txn(), held, self.head.csn, self.head.chain);
+        let now = tree.now();
+        self.tail.commit(tree.txn(), held, self.head.csn, self.head.chain, now);
         if let Some(FleetChange::OpenEpoch(epoch)) = entry.fleet {
             self.head.epoch = epoch;
         }
-        if let Some(FleetChange::Retain { seconds }) = entry.fleet {
-            tree.set_retention(seconds);
-        }
+        crate::reclaim::note_commit(tree, self, entry);
         let site = tree.view().site();
         let may_lose = |op: &&Op| match op.action {
             Action::Move { .. } => id.origin.site == site,

@@ -80,6 +80,16 @@ const WEATHER: [(u32, Draw<Step>); 23] = [
     (1, |_, _, _| Step::Settle),
 ];
 
+/// What also happens in the seeds in which the fleet keeps nothing that it need not.
+const FORGETTING: [(u32, Draw<Step>); 6] = [
+    (10, |g, _, s| Step::Tidy(s, g.rng.random_range(1..6))),
+    (8, |g, _, _| g.plan_reclaiming()),
+    (8, |g, w, s| g.plan_old_backup(w, s)),
+    (2, |_, _, _| Step::Settle),
+    (4, |_, _, s| Step::Backup(s)),
+    (4, |_, _, s| Step::Restore(s)),
+];
+
 /// The source of one seed's steps.
 pub struct Generator {
     rng: ChaCha8Rng,
@@ -104,6 +114,8 @@ pub struct Generator {
     exchange: Vec<Step>,
     /// Steps that build a tree for the sites to share before they part.
     prologue: usize,
+    /// The fleet is about to be told to keep nothing.
+    forgetful: bool,
     left: usize,
     saves: u32,
 }
@@ -134,6 +146,7 @@ impl Generator {
             throttled: if rng.random() { (0..sites.min(5)).collect() } else { Vec::new() },
             running: Vec::new(),
             exchange: Vec::new(),
+            forgetful: seed % 3 == 2,
             prologue: rng.random_range(1..12),
             left: rng.random_range(40..200),
             saves: 0,
@@ -150,6 +163,11 @@ impl Generator {
     pub fn next(&mut self, world: &World) -> Option<Step> {
         if let Some(site) = self.throttled.pop() {
             return Some(Step::Throttle(site, self.rng.random_range(1..4)));
+        }
+        if std::mem::take(&mut self.forgetful) {
+            self.weather.extend(FORGETTING);
+            self.left += 100;
+            return Some(Step::KeepNothing);
         }
         self.left = self.left.checked_sub(1)?;
         if let Some(left) = self.prologue.checked_sub(1) {
@@ -207,6 +225,47 @@ impl Generator {
             self.exchange.push(Step::Deliver(from, to, self.rng.random_range(1..4)));
         }
         self.exchange.push(Step::Wait(a, 3_000));
+    }
+
+    /// Every site acknowledges, and the primary truncates.
+    fn plan_reclaiming(&mut self) -> Step {
+        if !self.primary_away && self.setup.sites <= 5 {
+            self.exchange.push(Step::Tidy(PRIMARY, self.rng.random_range(1..100)));
+            for site in 1..self.setup.sites {
+                self.exchange.extend([
+                    Step::Meet(site, PRIMARY),
+                    Step::Tidy(site, 100),
+                    Step::Meet(site, PRIMARY),
+                ]);
+            }
+        }
+        Step::Tidy(PRIMARY, 1)
+    }
+
+    /// A site is restored from a backup with files that have since been forgotten, and works on those.
+    fn plan_old_backup(&mut self, world: &World, site: SiteIndex) -> Step {
+        if site == PRIMARY || self.primary_away || self.writer.is_some() || !self.exchange.is_empty() {
+            return Step::Seal(site);
+        }
+        let files = [(); 3].map(|()| self.file(world, site));
+        let mut work = |site| {
+            let act = |file: &Path| match self.rng.random_range(0..5) {
+                0 | 1 => Act::Write(file.clone(), self.text()),
+                2 => Act::Rename(file.clone(), self.place(world, site)),
+                _ => Act::Unlink(file.clone()),
+            };
+            Vec::from_iter(files.iter().map(act).map(|act| Step::Do(site, 0, act)))
+        };
+        let (ashore, aboard) = (work(PRIMARY), work(site));
+        // The rest of the transfer goes slowly, like any long replay.
+        for _ in 0..3 {
+            self.exchange.extend([Step::Deliver(PRIMARY, site, 2), Step::Deliver(site, PRIMARY, 2)]);
+        }
+        self.exchange.push(Step::Connect(site, PRIMARY));
+        self.exchange.extend(aboard.into_iter().chain([Step::Restore(site)]));
+        self.plan_reclaiming();
+        self.exchange.extend([Step::Settle].into_iter().chain(ashore));
+        Step::Backup(site)
     }
 
     /// A backup that is made between two renames of one file, and restored after both have left the site.

@@ -74,6 +74,11 @@ pub enum Step {
     /// A site runs out of space, and gives up the bytes of all deleted files.
     DiskFull(SiteIndex),
 
+    /// The fleet's retention becomes zero, so that only acknowledgements hold reclaiming back.
+    KeepNothing,
+    /// A site does at most so many of its chores: acknowledging, truncating, sweeping and adopting.
+    Tidy(SiteIndex, usize),
+
     /// The node that a user works on dies, with its open files.
     NodeDies(SiteIndex, User),
     /// Another node of a site takes over its links.

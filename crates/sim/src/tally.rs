@@ -29,6 +29,7 @@ impl Tally {
         "fault: site restored from an old disk",
         "fault: wrong clock",
         "log: epoch opened",
+        "log: swept",
         "names: copy of a 255-byte name",
         "names: directories merged",
         "names: directory shown as a copy",
@@ -39,6 +40,9 @@ impl Tally {
         "shown: a name as it was, until its fork lands",
         "shown: an older version, until bytes land",
         "seeds without concurrency",
+        "transfer: a local entry between two slices",
+        "transfer: a state is adopted",
+        "transfer: with tentative entries",
     ];
 
     pub(crate) fn of_one_seed() -> Self {

@@ -14,6 +14,7 @@ mod leases;
 mod locks;
 mod machine;
 mod order;
+mod reclaim;
 mod remote;
 mod seed;
 mod start;

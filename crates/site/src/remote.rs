@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_model::{Seen, codec};
-use hawser_replica::{Batch, Command, EFFORT, MAX_BATCHES, Refusal, Reply};
+use hawser_replica::{Batch, Command, EFFORT, MAX_BATCHES, Refusal, Reply, transfer};
 use hawser_sitelog::Handling;
 use tokio::sync::Mutex;
 
@@ -96,6 +96,25 @@ impl Site {
             }
         }
         Ok(())
+    }
+
+    /// Takes one step of a transfer. After the last, it returns when the new state is shown.
+    pub async fn transfer(&self, id: u64, step: transfer::Step) -> Result<(), Refusal> {
+        let command = Command::Transfer { id, step };
+        let go_on = || self.execute_remote(Command::Ingest { batches: Vec::new(), effort: self.effort() });
+        self.wait_for_room_for(&command).await;
+        while self.execute_remote(command.clone()).await? == Reply::Again {
+            while go_on().await? == Reply::Again {}
+        }
+        while self.view().log().is_adopting() {
+            go_on().await?;
+        }
+        Ok(())
+    }
+
+    /// How much one command may do just now.
+    pub(crate) fn effort(&self) -> u64 {
+        self.slice().effort
     }
 
     /// Shows versions whose bytes are durable at this site, in slices.

@@ -90,7 +90,7 @@ impl Tree<'_> {
             self.touched.files.entry(id).or_insert(was);
         }
 
-        if new.object.is_none() && new.sketch.is_none() {
+        if new.object.is_none() && new.sketch.is_none() && !new.tentative {
             self.txn.delete(Table::Objects, Key::of(id));
         } else {
             self.txn.put(Table::Objects, Key::of(id), &new);

@@ -14,6 +14,7 @@ mod call;
 mod conflict_name;
 mod discard;
 mod face;
+mod forget;
 mod header;
 mod index;
 mod local;

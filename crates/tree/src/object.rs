@@ -132,6 +132,8 @@ pub struct Dismissal {
     pub depth: u64,
     /// Who deleted it.
     pub by: Stamp,
+    /// The branch is to go, as soon as all later ones have.
+    pub forgotten: bool,
 }
 
 /// The replicated record of something that was not applied as asked.
@@ -158,6 +160,8 @@ pub enum NoteKind {
     MoveMetCycle(Place),
     /// A save was lost with its site's disks, and an earlier version was put back.
     Lost,
+    /// A save named a file that had been forgotten.
+    Recovered,
 }
 
 impl Object {
@@ -209,10 +213,13 @@ impl Object {
     ) -> Option<OldVersion> {
         match self.branches.iter().position(|branch| branch.head.id == version) {
             Some(branch) => Some(OldVersion { branch, version: self.branches[branch].head.clone() }),
-            None => look_up().filter(|old| {
-                self.branches.get(old.branch).is_some_and(|branch| old.version.depth < branch.head.depth)
-            }),
+            None => look_up().filter(|old| self.has_superseded(old)),
         }
+    }
+
+    /// Whether a row of that table counts for this state.
+    pub fn has_superseded(&self, old: &OldVersion) -> bool {
+        self.branches.get(old.branch).is_some_and(|branch| old.version.depth < branch.head.depth)
     }
 
     /// Whether the version at `later` is the one at `earlier`, or was made from it.

@@ -30,7 +30,7 @@ impl Part {
     }
 
     /// Like [`Tree::replace`].
-    pub fn replace(&mut self, tree: &mut Tree, id: ObjectId, object: Object, tentative: bool) {
+    pub fn replace(&mut self, tree: &mut Tree, id: ObjectId, object: Option<Object>, tentative: bool) {
         let (old, new) = tree.replacement(id, object, tentative);
         let (was, is) = (old.faces(id), new.faces(id));
         if was == is && old.sketch.is_none() && new.sketch.is_none() {

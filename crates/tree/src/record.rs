@@ -14,7 +14,7 @@ use crate::{DraftId, Ino};
 /// One row of `Table::Objects`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
-    /// The result of all entries held. `None` for an object that is still only a draft.
+    /// The result of all entries held. `None` for an object that is still only a draft, or is forgotten.
     pub object: Option<Object>,
     /// Some of those entries are tentative.
     pub tentative: bool,

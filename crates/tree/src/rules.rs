@@ -10,6 +10,7 @@ use hawser_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::forget;
 use crate::object::{Arrival, Branch, Dismissal, Doubt, NoteKind, Object, OldVersion, Stamp, Version};
 
 /// What the rules need from outside the object that they change.
@@ -19,6 +20,9 @@ pub trait Surroundings {
 
     /// Remembers a superseded version, replacing any earlier memory of it.
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion);
+
+    /// Forgets a superseded version, if it is remembered.
+    fn forget_old_version(&mut self, seen: Seen);
 
     /// The parent of a directory at this point in the order, deleted or not.
     fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId>;
@@ -66,6 +70,8 @@ pub enum Outcome {
     DeleteMetEdit,
     /// It is kept, because it has been moved.
     DeleteMetMove,
+    /// The file had been forgotten, so this version begins it again.
+    Recovered,
 }
 
 /// The operation does not follow from those before it. No honest log has one, and it changes nothing.
@@ -83,15 +89,20 @@ pub enum Inapplicable {
 }
 
 /// Applies `op` to the object that it names, which is `None` until it has been created.
+/// Whoever calls must have checked that what it names was made, since that looks the same as forgotten.
 pub fn apply(
     object: &mut Option<Object>,
     op: &Op,
     context: &Context,
     around: &mut impl Surroundings,
 ) -> Result<Outcome, Inapplicable> {
+    if op.action == Action::Forget {
+        forget::forget(object, op.seen, context, around);
+        return Ok(Outcome::Applied);
+    }
     let Some(object) = object else {
         let Action::Create { place, body, mtime, attrs } = &op.action else {
-            return Err(Inapplicable::Unknown);
+            return Ok(forget::recover(object, op, context));
         };
         let head = version(op.seen.version, body, *mtime, None, context);
         *object =
@@ -99,8 +110,9 @@ pub fn apply(
         return Ok(Outcome::Applied);
     };
     // The version decides the branch: all that an author does after a fork stays on that fork.
-    let mut seen =
-        object.find(op.seen.version, || around.old_version(op.seen)).ok_or(Inapplicable::Unknown)?;
+    let found = object.find(op.seen.version, || around.old_version(op.seen));
+    let is_forgotten = found.is_none();
+    let mut seen = found.unwrap_or_else(|| object.stand_in(op.seen.version, context));
     let branch = &mut object.branches[seen.branch];
     match &op.action {
         Action::Create { .. } => Err(Inapplicable::Duplicate),
@@ -149,6 +161,8 @@ pub fn apply(
             branch.notes.retain(|note| (note.by.site, note.by.seconds) != (*site, *seconds));
             Ok(Outcome::Applied)
         }
+        Action::Forget => unreachable!("dealt with above"),
+        Action::Stored if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Stored => {
             seen.version = Version { stored: true, dropped: false, ..seen.version };
             if branch.head.id == seen.version.id {
@@ -164,7 +178,13 @@ pub fn apply(
     }
 }
 
-fn version(id: VersionId, body: &Body, mtime: Time, parent: Option<&Version>, context: &Context) -> Version {
+pub(crate) fn version(
+    id: VersionId,
+    body: &Body,
+    mtime: Time,
+    parent: Option<&Version>,
+    context: &Context,
+) -> Version {
     let stored = context.ashore || body.bytes_apart().is_none();
     Version {
         id,
@@ -268,7 +288,7 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
         return Outcome::DeleteMetMove;
     }
     if branch.dismissed.is_none_or(|earlier| earlier.depth < seen.depth) {
-        branch.dismissed = Some(Dismissal { depth: seen.depth, by });
+        branch.dismissed = Some(Dismissal { depth: seen.depth, by, forgotten: false });
     }
     if branch.head.id != seen.id {
         branch.note(NoteKind::DeleteMetEdit, by);

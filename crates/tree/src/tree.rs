@@ -34,11 +34,15 @@ impl<'a> Tree<'a> {
         let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default() };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
-        let object = Object::root(genesis);
-        let head = OldVersion { branch: 0, version: object.trunk().head.clone() };
-        let mut root = Record { object: Some(object), ..Record::default() };
-        root.land(head, Ino::ROOT);
-        tree.store(ObjectId::ROOT, root);
+        for (object, ino) in
+            [(Object::root(genesis), Ino::ROOT), (Object::recovered(genesis), tree.header.next_ino())]
+        {
+            let head = OldVersion { branch: 0, version: object.trunk().head.clone() };
+            let (id, mut record) =
+                (ObjectId(head.version.id), Record { object: Some(object), ..Record::default() });
+            record.land(head, ino);
+            tree.store(id, record);
+        }
         tree.txn.put(Table::Listed, Key::of(ObjectId::ROOT), &now);
         tree
     }
@@ -106,27 +110,35 @@ impl<'a> Tree<'a> {
     }
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.
-    pub fn replace(&mut self, id: ObjectId, object: Object, tentative: bool) {
+    /// There is none if it has been forgotten.
+    pub fn replace(&mut self, id: ObjectId, object: Option<Object>, tentative: bool) {
         let (old, new) = self.replacement(id, object, tentative);
         self.exchange(id, old, new);
     }
 
     /// The record before and after [`Self::replace`].
-    pub(crate) fn replacement(&self, id: ObjectId, object: Object, tentative: bool) -> (Record, Record) {
+    pub(crate) fn replacement(
+        &self,
+        id: ObjectId,
+        object: Option<Object>,
+        tentative: bool,
+    ) -> (Record, Record) {
         let view = self.view();
         let old = view.record(id);
-        let shown = if object.has_forked() { old.faces(id) } else { Vec::new() };
+        let branches = object.as_ref().map_or(&[][..], |object| &object.branches);
+        let shown = if branches.len() > 1 { old.faces(id) } else { Vec::new() };
         let mut landed = old.landed.clone();
-        for landed in &mut landed {
+        landed.retain_mut(|landed| {
             let seen = Seen { object: id, version: landed.version };
-            if object.branches.iter().any(|branch| branch.head.id == landed.version) {
+            let is_head = branches.iter().any(|branch| branch.head.id == landed.version);
+            if is_head {
                 landed.superseded = None;
             } else if landed.superseded.is_none() || !self.has_kept_row(seen) {
                 landed.superseded = view.old_version(seen);
             }
-        }
-        let mut record =
-            Record { object: Some(object), tentative, landed, sketch: old.sketch.clone(), ..old };
+            is_head || landed.superseded.is_some()
+        });
+        let mut record = Record { object, tentative, landed, sketch: old.sketch.clone(), ..old };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         refresh_arrivals(id, &mut record);

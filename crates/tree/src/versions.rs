@@ -4,11 +4,11 @@
 //! To do that in slices it *rehearses* them in a table of their own, which the tree does not read. One
 //! step then lays that table over the real one, and the rows are moved across at leisure.
 
-use hawser_model::{ObjectId, Seen};
+use hawser_model::{ObjectId, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::object::OldVersion;
-use crate::storage::{Key, Table, decode_row, load};
+use crate::storage::{Key, Rows, Table, decode_row, load};
 use crate::{Tree, View};
 
 /// What `Table::Rehearsed` is to `Table::Versions`.
@@ -42,6 +42,20 @@ impl View<'_> {
         })
     }
 
+    /// The rows of an object's superseded versions, in order, from `first` on. Those that only a rehearsal
+    /// has made are left out, and they are all tentative.
+    pub fn old_versions_from(
+        rows: &dyn Rows,
+        object: ObjectId,
+        first: Option<VersionId>,
+    ) -> impl Iterator<Item = OldVersion> {
+        let (view, from) = (View::new(rows), first.into_iter().fold(Key::of(object), Key::version));
+        rows.scan(Table::Versions, Key::of(object).as_ref(), from.as_ref()).map(move |(key, value)| {
+            let rehearsed = (view.header.overlay != Overlay::Off).then(|| load(rows, Table::Rehearsed, key));
+            rehearsed.flatten().unwrap_or_else(|| decode_row(Table::Versions, &value))
+        })
+    }
+
     fn version_tables(&self) -> &'static [Table] {
         match self.header.overlay {
             Overlay::Off => &[Table::Versions],
@@ -60,6 +74,14 @@ impl Tree<'_> {
             Overlay::Off => {}
         }
         self.txn.put(Table::Versions, key, old);
+    }
+
+    /// See [`crate::rules::Surroundings::forget_old_version`].
+    pub fn forget_old_version(&mut self, seen: Seen) {
+        if self.header.overlay == Overlay::Merging {
+            self.txn.delete(Table::Rehearsed, key(seen));
+        }
+        self.txn.delete(Table::Versions, key(seen));
     }
 
     /// Goes on with the versions that earlier commands have rehearsed.

@@ -44,6 +44,8 @@ impl Gateway {
             connected: self.links.connected(),
             on_demand: self.links.spared(),
             forked: self.trader.forks(),
+            diverged: self.trader.diverged(),
+            transferring: self.trader.is_transferring(),
         }
     }
 
@@ -104,6 +106,12 @@ impl Gateway {
             }
             for site in added(&before.forked, &now.forked) {
                 tracing::error!(site, "ALARM: that site's commit log has forked from ours");
+            }
+            for site in now.diverged.keys().filter(|site| !before.diverged.contains_key(site)) {
+                tracing::error!(
+                    site = self.name(*site),
+                    "ALARM: that site shows another tree after the same commits"
+                );
             }
             before = now;
             tokio::time::sleep(Duration::from_millis(250)).await;

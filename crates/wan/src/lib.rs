@@ -9,9 +9,11 @@ mod gateway;
 mod hurry;
 mod log;
 mod mark;
+mod transfer;
 mod wait;
 pub mod wire;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -62,6 +64,10 @@ pub struct Contact {
     pub on_demand: Vec<SiteId>,
     /// The sites whose commit log contradicts its own.
     pub forked: Vec<SiteId>,
+    /// The sites that show another tree after the same commits, each with some paths that differ.
+    pub diverged: BTreeMap<SiteId, Vec<String>>,
+    /// It is older than the kept log, and is catching up from another site's state.
+    pub transferring: bool,
 }
 
 /// What a node may ask of its site's gateway.

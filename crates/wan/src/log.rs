@@ -1,7 +1,7 @@
 //! Drives anti-entropy over links. Every decision is [`Exchange`]'s; this supplies the clock, the
 //! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -11,9 +11,10 @@ use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
 use hawser_replica::{Command, EFFORT, Exchange, Log, Message};
 use hawser_site::Site;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::LinkError;
+use crate::transfer::{self, Inbox};
 use crate::wire::{Decoder, Encoder};
 
 /// How often the exchange is told the time.
@@ -27,21 +28,48 @@ const AHEAD_BYTES: usize = 512 << 10;
 const GATHER_FOR: Duration = Duration::from_millis(300);
 
 pub(crate) struct Trader {
-    site: Site,
+    pub(crate) site: Site,
     exchange: Mutex<Exchange>,
     started: Instant,
     /// Fires when the exchange may have something new to send.
     stirred: watch::Sender<()>,
+    /// Held during a transfer.
+    pub(crate) transferring: tokio::sync::Mutex<()>,
+    /// What the last audit of each site found to differ.
+    pub(crate) differing: Mutex<BTreeMap<SiteId, Vec<String>>>,
 }
 
 impl Trader {
     pub(crate) fn new(site: Site, key: SigningKey) -> Self {
         let exchange = Exchange::new(key, Duration::ZERO).into();
-        Self { site, exchange, started: Instant::now(), stirred: watch::Sender::new(()) }
+        let (transferring, differing) = Default::default();
+        Self {
+            site,
+            exchange,
+            started: Instant::now(),
+            stirred: watch::Sender::new(()),
+            transferring,
+            differing,
+        }
+    }
+
+    pub(crate) fn is_transferring(&self) -> bool {
+        self.with(|exchange, _, log| exchange.is_left_behind(log) || log.is_adopting())
+    }
+
+    /// Has every link look for something to send.
+    pub(crate) fn stir(&self) {
+        self.stirred.send_replace(());
     }
 
     pub(crate) fn forks(&self) -> Vec<SiteId> {
         self.exchange.lock().forks().collect()
+    }
+
+    /// The sites that show another tree after the same commits, each with what is known to differ.
+    pub(crate) fn diverged(&self) -> BTreeMap<SiteId, Vec<String>> {
+        let (sites, differing) = (Vec::from_iter(self.exchange.lock().diverged()), self.differing.lock());
+        sites.into_iter().map(|site| (site, differing.get(&site).cloned().unwrap_or_default())).collect()
     }
 
     pub(crate) fn set_primary_lag(&self, lags: bool) {
@@ -92,16 +120,25 @@ impl Trader {
         self.with(|exchange, now, _| exchange.handle_connected(now, peer));
         let _connected = Connected(self, peer);
         let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
-        tokio::try_join!(self.send(peer, gather, tx), self.receive(peer, rx)).map(drop)
+        let (inbox, outgoing, conversing) = transfer::converse(self, peer);
+        tokio::try_join!(self.send(peer, gather, outgoing, tx), self.receive(peer, inbox, rx), conversing)
+            .map(drop)
     }
 
-    async fn send(&self, peer: SiteId, gather: Duration, lane: LaneSender) -> Result<(), LinkError> {
+    async fn send(
+        &self,
+        peer: SiteId,
+        gather: Duration,
+        mut outgoing: mpsc::Receiver<Message>,
+        lane: LaneSender,
+    ) -> Result<(), LinkError> {
         let (mut encoder, mut stirred) = (Encoder::new()?, self.stirred.subscribe());
         let mut next_batch_at = Instant::now();
         loop {
             let slot = lane.ready().await?;
             stirred.mark_unchanged();
-            match self.with(|exchange, now, log| exchange.poll_message(now, log, peer)) {
+            let poll = || self.with(|exchange, now, log| exchange.poll_message(now, log, peer));
+            match outgoing.try_recv().ok().or_else(poll) {
                 Some(message) => {
                     if let Message::Batch(_) = message {
                         next_batch_at = Instant::now() + gather;
@@ -118,7 +155,7 @@ impl Trader {
         }
     }
 
-    async fn receive(&self, peer: SiteId, mut lane: LaneReceiver) -> Result<(), LinkError> {
+    async fn receive(&self, peer: SiteId, inbox: Inbox, mut lane: LaneReceiver) -> Result<(), LinkError> {
         let (mut decoder, mut ahead) = (Decoder::new()?, VecDeque::new());
         let mut decode = |bytes: &[u8]| {
             let message = decoder.decode(bytes)?;
@@ -138,7 +175,10 @@ impl Trader {
                 ahead.iter().take_while(|(_, message)| matches!(message, Message::Batch(_))).count();
             let batches: Vec<_> = self.with(|exchange, _, log| {
                 let messages = ahead.drain(..together.max(1));
-                let handled = messages.map(|(_, message)| exchange.handle_message(log, peer, message));
+                let handled = messages.map(|(_, message)| match inbox.take(message)? {
+                    Some(message) => exchange.handle_message(log, peer, message),
+                    None => Ok(None),
+                });
                 handled.filter_map(Result::transpose).collect::<Result<_, _>>()
             })?;
             let (mut ingest, mut bytes) =
@@ -159,7 +199,7 @@ impl Trader {
     }
 
     /// The view is taken under the lock, so that the exchange never sees the log go backwards.
-    fn with<T>(&self, step: impl FnOnce(&mut Exchange, Duration, &Log) -> T) -> T {
+    pub(crate) fn with<T>(&self, step: impl FnOnce(&mut Exchange, Duration, &Log) -> T) -> T {
         tokio::task::block_in_place(|| {
             let mut exchange = self.exchange.lock();
             step(&mut exchange, self.started.elapsed(), &self.site.view().log())

@@ -134,7 +134,7 @@ impl Wan {
         }
         self.until(progress, |rows| {
             let log = rows.log();
-            if !log.held().covers(&marks) {
+            if !log.held().covers(&marks) || log.is_adopting() {
                 return Some(Waiting::Entries);
             }
             (goal == Goal::Committed && !log.committed().covers(&marks)).then_some(Waiting::Commits)

@@ -18,6 +18,7 @@ mod office;
 mod offline;
 mod one_site;
 mod programs;
+mod reclaiming;
 mod reference;
 mod relaying;
 mod restores;

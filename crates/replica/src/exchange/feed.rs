@@ -37,6 +37,9 @@ impl Feed {
 
     /// The next batch, unless the peer has everything.
     pub fn next(&mut self, log: &Log, key: &SigningKey) -> Option<Batch> {
+        if self.csn < log.csn() && self.csn < log.floor() {
+            return None;
+        }
         let mut load = Load::default();
         let commits = self.commits(log, key, &mut load);
         let tentative = if self.csn >= log.csn() { self.tentative(log, key, &mut load) } else { Vec::new() };

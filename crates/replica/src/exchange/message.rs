@@ -1,9 +1,10 @@
 //! What two sites say to each other about their logs.
 
 use hawser_model::Csn;
+use hawser_tree::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Chain, Vector};
+use crate::{Batch, Chain, Vector, transfer};
 
 /// No honest message is longer, encoded. Most are under 16 KiB, but one entry can pass 1 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -26,6 +27,10 @@ pub enum Message {
     CaughtUp(u64),
     /// Our commit logs differ.
     Forked,
+    /// About my state. Whoever drives the exchange answers it, with [`transfer::answer`].
+    Question(transfer::Question),
+    /// To your question.
+    Answer(transfer::Answer),
 }
 
 /// What a site has.
@@ -39,6 +44,10 @@ pub struct Status {
     pub chain: Chain,
     /// The entries that it holds, for the origins that have advanced since its last status.
     pub held: Vector,
+    /// See [`crate::Log::floor`].
+    pub floor: Csn,
+    /// Its tree's, if that shows all that its commits give and nothing else.
+    pub digest: Option<Digest>,
     /// It has a link to the primary site.
     pub reaches_primary: bool,
     /// It is the primary site, and is committing.

@@ -8,6 +8,7 @@
 //! - Otherwise they announce what they get, and pull once when the other has news.
 //! - No site has two pulls catching up on the same news: the commits, or one site's entries.
 
+mod audit;
 mod feed;
 mod message;
 
@@ -45,6 +46,7 @@ pub struct Exchange {
     started: Duration,
     peers: BTreeMap<SiteId, Peer>,
     forks: BTreeSet<SiteId>,
+    diverged: BTreeSet<SiteId>,
     primary_lags: bool,
 }
 
@@ -73,6 +75,10 @@ struct Peer {
     /// The news that our pull is catching up on.
     claims: BTreeSet<News>,
     fork: Option<Fork>,
+    /// Our CSN, and since when it has been that.
+    resting: (Csn, Duration),
+    /// When it was last told our digest.
+    audited: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,7 +103,14 @@ enum Fork {
 impl Exchange {
     /// No links yet. `key` is the site's, and `now` is by a monotonic clock with any zero.
     pub fn new(key: SigningKey, now: Duration) -> Self {
-        Self { key, started: now, peers: BTreeMap::new(), forks: BTreeSet::new(), primary_lags: false }
+        Self {
+            key,
+            started: now,
+            peers: BTreeMap::new(),
+            forks: BTreeSet::new(),
+            diverged: BTreeSet::new(),
+            primary_lags: false,
+        }
     }
 
     /// There is a new link to `peer`, in place of any other.
@@ -128,8 +141,8 @@ impl Exchange {
         };
         match message {
             Message::Status(status) => {
-                let forked =
-                    log.chain_at(status.csn).map_or(log.is_committing(), |chain| chain != status.chain);
+                let is_ahead = log.is_committing() && status.csn > log.csn();
+                let forked = log.chain_at(status.csn).map_or(is_ahead, |chain| chain != status.chain);
                 if forked {
                     peer.fork = Some(Fork::Untold);
                 } else if status.csn <= log.csn() {
@@ -152,7 +165,7 @@ impl Exchange {
                     peer.pulling.filter(|pull| pull.follow).map(|pull| Pull { caught_up: true, ..pull });
                 peer.claims.clear();
             }
-            Message::CaughtUp(_) => {}
+            Message::CaughtUp(_) | Message::Question(_) | Message::Answer(_) => {}
         }
         if peer.fork.is_some() {
             peer.claims.clear();
@@ -172,6 +185,7 @@ impl Exchange {
         if let Some(fork) = &mut peer.fork {
             return (std::mem::replace(fork, Fork::Told) == Fork::Untold).then_some(Message::Forked);
         }
+        peer.audit(now, log, site, &mut self.diverged);
         let quiet = reaches_primary && peer.heard.as_ref().is_some_and(|heard| heard.reaches_primary);
         let follow = site == primary || log.is_primary();
         let may_pull = peer.pulling.is_none() && !quiet && (follow || now >= peer.connected + PRIMARY_FIRST);
@@ -208,6 +222,23 @@ impl Exchange {
             && (now >= self.started + ADOPTION_WAIT || all_heard())
     }
 
+    /// Whether some peer's log no longer goes back far enough for this site.
+    pub fn is_left_behind(&self, log: &Log) -> bool {
+        self.peers.values().flat_map(|peer| &peer.heard).any(|heard| heard.floor > log.csn())
+    }
+
+    /// Whether to catch up by a [`crate::transfer`] from `site`, whose log no longer goes back far enough.
+    ///
+    /// A state bears no signature, so it is taken only from the primary. A primary that has been restored has
+    /// to trust whoever is ahead of it.
+    pub fn needs_transfer(&self, log: &Log, site: SiteId) -> bool {
+        let heard =
+            self.peers.get(&site).filter(|peer| peer.fork.is_none()).and_then(|peer| peer.heard.as_ref());
+        heard.is_some_and(|heard| heard.floor > log.csn())
+            && !log.is_committing()
+            && (site == log.view.genesis().primary.id || log.is_primary())
+    }
+
     /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged with them.
     pub fn forks(&self) -> impl Iterator<Item = SiteId> {
         self.forks.iter().copied()
@@ -232,8 +263,19 @@ impl Peer {
     /// What the peer has and this site lacks, once it has said.
     fn news(&self, log: &Log) -> Option<BTreeSet<News>> {
         let (heard, held) = (self.heard.as_ref()?, log.held());
+        if heard.floor > log.csn() {
+            return Some(BTreeSet::new());
+        }
         let entries = heard.held.beyond(&held).map(|head| News::EntriesOf(head.origin.site));
         Some(entries.chain((heard.csn > log.csn()).then_some(News::Commits)).collect())
+    }
+
+    /// Whether either side would otherwise wait for commits that have left the other's log.
+    fn has_gap_to_tell(&self, log: &Log) -> bool {
+        let (Some((told, _)), Some(heard)) = (&self.told, &self.heard) else { return false };
+        let is_left_behind = || told.floor <= self.feed.csn && self.feed.csn < log.floor();
+        told.csn < heard.floor && heard.floor <= log.csn()
+            || self.serving.is_some() && self.feed.csn < log.csn() && is_left_behind()
     }
 
     /// A status, if the site's role has changed, or if its log has and that is `wanted`.
@@ -241,6 +283,7 @@ impl Peer {
         let (told, committing) = (self.told.as_ref().map(|(told, _)| told), log.is_committing());
         let same_role =
             told.is_some_and(|told| (told.reaches_primary, told.committing) == (reaches_primary, committing));
+        let same_role = same_role && !self.has_gap_to_tell(log) && !self.has_digest_to_tell(now, log);
         if same_role && !wanted {
             return None;
         }
@@ -250,8 +293,10 @@ impl Peer {
             return None;
         }
         let number = told.map_or(0, |told| told.number) + 1;
+        let (chain, floor, digest) = (log.head.chain, log.floor(), log.settled_digest());
         let status =
-            Status { number, csn, chain: log.head.chain, held: advanced, reaches_primary, committing };
+            Status { number, csn, chain, held: advanced, floor, digest, reaches_primary, committing };
+        self.audited = digest.map(|_| now).or(self.audited);
         self.told = Some((Status { held, ..status.clone() }, now));
         Some(status)
     }

@@ -11,6 +11,7 @@ use hawser_tree::View;
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
 
+use crate::reclaim::Floor;
 use crate::{Chain, Signature, Vector};
 use segment::{Commits, Entries, Reader};
 
@@ -26,6 +27,10 @@ pub(crate) struct Head {
     pub committing: bool,
     /// The greatest timestamp held.
     pub lamport: Lamport,
+    /// The greatest of a committed entry.
+    pub committed_lamport: Lamport,
+    /// The last commit that was not only about reclaiming.
+    pub last_change: Csn,
     pub tentative_entries: u64,
     /// No run has a lower number. Scans start here, to pass no deleted rows.
     pub first_run: u64,
@@ -43,6 +48,8 @@ pub(crate) struct OriginRow {
     pub chain: Chain,
     /// No version that it has made has a greater serial.
     pub serial: u64,
+    /// None of its versions with a greater serial has been forgotten.
+    pub forgotten: u64,
 }
 
 /// Tentative entries of one origin that arrived together.
@@ -120,10 +127,11 @@ impl<'a> Log<'a> {
         segment.entries().nth(csn.0.checked_sub(before.0 + 1)? as usize)
     }
 
-    /// The commit chain after `csn`, if the log is that long.
+    /// The commit chain after `csn`, if the log is that long and goes back that far.
     pub(crate) fn chain_at(&self, csn: Csn) -> Option<Chain> {
+        let floor = Some(Floor::load(self.rows)).filter(|floor| floor.csn <= csn)?;
         let at_end = |csn| match csn {
-            Csn(0) => Some(Chain::default()),
+            _ if csn == floor.csn => Some(floor.chain),
             _ => Commits::ending_at(self.rows, csn).map(|segment| segment.chain),
         };
         at_end(csn).or_else(|| {
@@ -137,7 +145,7 @@ impl<'a> Log<'a> {
         })
     }
 
-    fn origins(&self) -> impl Iterator<Item = (Origin, OriginRow)> {
+    pub(crate) fn origins(&self) -> impl Iterator<Item = (Origin, OriginRow)> {
         let rows = self.rows.scan(Table::Origins, &[], &[]);
         rows.map(|(key, value)| (Key::split_origin(&key).0, decode_row(Table::Origins, &value)))
     }

@@ -43,6 +43,8 @@ pub(crate) struct Commits {
     pub chain: Chain,
     /// If a batch ended here. The primary stores none of its own, since it can sign again.
     pub signature: Option<Signature>,
+    /// When this site heard of them, by its own clock, which only ever delays reclaiming.
+    pub seconds: i64,
 }
 
 /// Reads given entries, whose origins may alternate, and no segment more than once.
@@ -73,6 +75,30 @@ impl Entries {
             });
             entries.filter(move |held| held.id.seq >= from.seq)
         })
+    }
+
+    /// The origin's chain before an entry that is held.
+    pub fn chain_before(rows: &dyn Rows, id: EntryId) -> Chain {
+        let mut segments =
+            rows.scan(Table::Log, Key::new().origin(id.origin).as_ref(), Self::key(id).as_ref());
+        let (key, value) = segments.next().expect("the entry is held");
+        let Self { chain, encoded, .. } = decode_row(Table::Log, &value);
+        let from_it_on = Key::split_number(Key::split_origin(&key).1).0 + 1 - id.seq;
+        encoded
+            .iter()
+            .rev()
+            .skip(from_it_on as usize)
+            .rev()
+            .fold(chain, |chain, entry| chain.with_entry(entry))
+    }
+
+    /// Deletes the segments that end among `count` entries from `first` on.
+    pub fn delete(txn: &mut Txn, first: EntryId, count: u64) {
+        let end = Self::key(EntryId { seq: first.seq + count, ..first });
+        let segments =
+            txn.scan(Table::Log, Key::new().origin(first.origin).as_ref(), Self::key(first).as_ref());
+        let keys: Vec<_> = segments.map(|(key, _)| key).take_while(|key| &key[..] < end.as_ref()).collect();
+        keys.iter().for_each(|key| txn.delete(Table::Log, key));
     }
 
     fn key(id: EntryId) -> Key {
@@ -107,9 +133,16 @@ impl Commits {
     pub fn scan(rows: &dyn Rows, from: Csn) -> impl Iterator<Item = (Csn, Self)> {
         rows.scan(Table::Commits, &[], Key::new().number(from.0).as_ref()).map(|(key, value)| {
             let segment: Self = decode_row(Table::Commits, &value);
-            let count: u64 = segment.stretches.iter().map(|(_, count)| count).sum();
-            (Csn(Key::split_number(&key).0 - count), segment)
+            (Csn(Key::split_number(&key).0 - segment.count()), segment)
         })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.stretches().map(|(_, count)| count).sum()
+    }
+
+    pub fn stretches(&self) -> impl Iterator<Item = (EntryId, u64)> {
+        self.stretches.iter().copied()
     }
 
     pub fn entries(&self) -> impl Iterator<Item = EntryId> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Csn, Entry, EntryId, Op, Origin, codec};
+use hawser_model::{Csn, Entry, EntryId, Op, Origin, Time, VersionId, codec};
 use hawser_tree::storage::{Key, Rows, Table, Txn};
 
 use super::OriginRow;
@@ -46,7 +46,7 @@ impl Tail {
     }
 
     /// Adds the next commit, after which the commit chain is `chain`.
-    pub fn commit(&mut self, txn: &mut Txn, held: &Held, csn: Csn, chain: Chain) {
+    pub fn commit(&mut self, txn: &mut Txn, held: &Held, csn: Csn, chain: Chain, now: Time) {
         self.growth(txn, held.id.origin).row.committed = held.id.seq;
         // The primary ends its batches only between segments, so one may not be larger than a batch.
         if let Some((ended, _, last)) = self.commits.take_if(|(_, load, _)| load.is_full()) {
@@ -55,7 +55,13 @@ impl Tail {
         let (commits, load, last) = self.commits.get_or_insert_default();
         commits.push(held.id, chain);
         load.add(&held.encoded);
-        *last = csn;
+        (*last, commits.seconds) = (csn, now.parts().0);
+    }
+
+    /// Notes that a commit has `version` forgotten.
+    pub fn forget(&mut self, rows: &dyn Rows, version: VersionId) {
+        let row = &mut self.growth(rows, version.origin).row;
+        row.forgotten = row.forgotten.max(version.serial);
     }
 
     /// Keeps the primary's signature on the last commit added.

@@ -28,9 +28,14 @@ struct Item {
 }
 
 enum Task {
-    Check(Seen, Expect),
+    /// With whether the version may have been forgotten, as far as its id tells.
+    Check(Seen, Expect, bool),
     Add(Op, Context),
-    Commit { op: Op, context: Context, was_tentative: bool },
+    Commit {
+        op: Op,
+        context: Context,
+        was_tentative: bool,
+    },
 }
 
 /// What an entry takes for granted about a version.
@@ -69,8 +74,8 @@ impl Expect {
 
 impl Agenda {
     /// Has `entry` refused unless `seen` was as expected before this command.
-    pub fn check(&mut self, entry: EntryId, seen: Seen, expect: Expect) {
-        self.0.push(Item { entry, object: seen.object, task: Task::Check(seen, expect) });
+    pub fn check(&mut self, entry: EntryId, seen: Seen, expect: Expect, may_be_forgotten: bool) {
+        self.0.push(Item { entry, object: seen.object, task: Task::Check(seen, expect, may_be_forgotten) });
     }
 
     /// Adds a tentative entry at its place in timestamp order.
@@ -153,8 +158,9 @@ impl Agenda {
             let mut is_directory = work.shown.as_ref().is_some_and(|object| object.is_directory());
             for (place, task) in tasks.clone() {
                 match task {
-                    Task::Check(seen, expect) => {
-                        expect.check(work.find(&tree, *seen)).map_err(|error| (place, error))?
+                    Task::Check(seen, expect, may_be_forgotten) => {
+                        let forgotten = (*may_be_forgotten && !is_directory).then_some((false, Lamport(0)));
+                        expect.check(work.find(&tree, *seen).or(forgotten)).map_err(|error| (place, error))?
                     }
                     Task::Add(op, _) | Task::Commit { op, .. } => {
                         is_directory |=

@@ -14,6 +14,7 @@
 //! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
 //! for one command is rehearsed beside what they see.
 
+mod adopter;
 mod agenda;
 mod base;
 mod fold;
@@ -26,6 +27,7 @@ use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
 
+pub(crate) use adopter::Adopter;
 pub(crate) use agenda::{Agenda, Expect};
 use base::Base;
 use fold::Fold;
@@ -111,6 +113,8 @@ impl Replay {
         match &mut work.base {
             Some(base) if was_tentative => {
                 let may_overtake = base.marks.allow_to_overtake(op, &context.arrival, &step);
+                // It had no effect while it was tentative.
+                work.stale |= op.action == Action::Forget;
                 self.retire(tree, id, context, is_move, may_overtake);
             }
             Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
@@ -160,7 +164,11 @@ impl Replay {
     }
 
     /// Has the tree show the result, by means of `replace`. Stale objects must have been folded.
-    fn show<'t>(self, tree: &mut Tree<'t>, mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Object, bool)) {
+    fn show<'t>(
+        self,
+        tree: &mut Tree<'t>,
+        mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Option<Object>, bool),
+    ) {
         let Self { work, moves } = self;
         moves.finish(tree);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
@@ -172,9 +180,7 @@ impl Replay {
                 None if work.had_base => tree.txn().delete(Table::Bases, Key::of(id)),
                 None => {}
             }
-            if let Some(object) = work.shown {
-                replace(tree, id, object, work.base.is_some());
-            }
+            replace(tree, id, work.shown, work.base.is_some());
         }
     }
 
@@ -258,6 +264,10 @@ impl Surroundings for Around<'_, '_> {
 
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion) {
         self.tree.keep_old_version(object, &old);
+    }
+
+    fn forget_old_version(&mut self, seen: Seen) {
+        self.tree.forget_old_version(seen);
     }
 
     fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId> {

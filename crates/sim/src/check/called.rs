@@ -30,6 +30,11 @@ impl Past {
         self.numbers.extend(alone.map(|node| (node.item.seen, node.item.ino)));
     }
 
+    /// Notes that the log no longer knows the file which a handle has open.
+    pub fn abandon(&mut self, ino: Ino) {
+        self.abandoned.insert(ino);
+    }
+
     /// Notes what the death of a node took with it.
     pub fn node_died(&mut self, before: &Tree, after: &Tree) {
         let empty = before.nodes().filter(|node| node.item.body == Body::File(Content::EMPTY));

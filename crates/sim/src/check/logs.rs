@@ -44,6 +44,18 @@ pub struct Archive {
 impl Archive {
     /// Checks what a site's log has gained against what all others hold, and returns its new entries.
     pub fn absorb(&mut self, log: &Log, held: &mut Held) -> Checked<Vec<Entry>> {
+        if log.floor().0 as usize > held.commits {
+            held.commits = log.floor().0 as usize;
+            ensure!(
+                held.commits <= self.commits.len(),
+                OneOrder,
+                "a site has adopted commits that were never made"
+            );
+            for id in &self.commits[..held.commits] {
+                let last = held.entries.entry(id.origin).or_default();
+                *last = id.seq.max(*last);
+            }
+        }
         let gained = held.advance(log, &self.origins);
         for entry in &gained {
             let first = self.entries.entry(entry.id).or_insert_with(|| entry.clone());

@@ -22,6 +22,8 @@ struct Saved {
     replaced: bool,
     /// Its site has since been restored from an older disk.
     forgotten: bool,
+    /// Its site has since been restored, to a state that the fleet may have forgotten.
+    outdated: bool,
 }
 
 /// Every save, and what users have done to it.
@@ -85,7 +87,7 @@ impl Ledger {
             if self.saves.iter().any(|saved| saved.body == body) {
                 self.spread.insert(body.clone());
             }
-            self.saves.push(Saved { site, body, replaced: false, forgotten: false });
+            self.saves.push(Saved { site, body, replaced: false, forgotten: false, outdated: false });
         }
     }
 
@@ -107,6 +109,12 @@ impl Ledger {
         self.allow_fallbacks();
     }
 
+    /// A site has been restored while the fleet forgets old versions. It cannot show those while it fetches
+    /// their successors, so its saves so far may be out of sight for a while. They still may not be lost.
+    pub fn outdate(&mut self, site: SiteIndex) {
+        self.saves.iter_mut().for_each(|saved| saved.outdated |= saved.site == site);
+    }
+
     /// The only copy of some bytes has gone with a site's disks.
     pub fn lose(&mut self, body: Body) {
         self.saves.iter_mut().filter(|saved| saved.body == body).for_each(|saved| saved.replaced = true);
@@ -120,7 +128,9 @@ impl Ledger {
 
     /// A site shows each of its own saves, or something that took its place.
     pub fn check_own_saves(&self, site: SiteIndex, tree: &Tree) -> Checked {
-        for saved in self.saves.iter().filter(|saved| saved.site == site && !saved.forgotten) {
+        for saved in
+            self.saves.iter().filter(|saved| saved.site == site && !saved.forgotten && !saved.outdated)
+        {
             let shown = self.stands(&saved.body, tree, &mut Vec::new());
             ensure!(
                 shown,

@@ -4,6 +4,7 @@
 //! version in memory and has no index. [`rules`] is the table of `docs/conflicts.md`, and [`show`]
 //! works out what a site shows from the definition.
 
+mod forget;
 mod rules;
 mod show;
 
@@ -59,6 +60,9 @@ struct Version {
     /// It merges only with what was saved at the same time.
     apart: bool,
     dismissed_by: Option<Deed>,
+    /// It is a deleted head, and is to be forgotten once no later line of its file is left.
+    outlived: bool,
+    forgotten: bool,
 }
 
 /// When an operation was applied, and whose it was.
@@ -66,6 +70,7 @@ struct Version {
 pub struct Deed {
     order: usize,
     lamport: Lamport,
+    uid: u32,
     /// The author's site.
     pub site: SiteId,
     /// The author's clock.
@@ -90,13 +95,16 @@ impl Reference {
         };
         let (uid, gid) = genesis.root_owner;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
-        let founded = Deed { order: 0, lamport: Lamport(0), site: genesis.primary.id, time: Time(0) };
+        let founded = Deed { order: 0, lamport: Lamport(0), uid, site: genesis.primary.id, time: Time(0) };
         tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, Attrs::new(0o755, uid, gid), founded);
         tree.add_version(ObjectId::ROOT.0, 0, None, &Body::Directory, Time(0), founded);
+        tree.begin_recovered(founded);
 
         committed.for_each(|entry| tree.redo(entry));
         let places = tree.versions.iter().map(|(id, version)| (*id, tree.lines[version.line].place.clone()));
         tree.committed = places.collect();
+        // Forgetting waits for its commit.
+        tentative.retain(|entry| entry.ops.iter().all(|op| op.action != hawser_model::Action::Forget));
         tentative.into_iter().for_each(|entry| tree.redo(entry));
         tree
     }
@@ -114,6 +122,7 @@ impl Reference {
                 Deed {
                     order: self.fired.len() + 1,
                     lamport: entry.lamport,
+                    uid: entry.uid,
                     site: entry.id.origin.site,
                     time: entry.time(),
                 },
@@ -164,6 +173,8 @@ impl Reference {
                 claims: false,
                 apart: false,
                 dismissed_by: None,
+                outlived: false,
+                forgotten: false,
             },
         );
         assert!(earlier.is_none(), "two operations make the version {id}");

@@ -44,6 +44,12 @@ rules! {
     Lack => "rule: a site lacks a lost save",
     Abandon => "rule: a lost save is abandoned",
     Close => "rule: a record is closed",
+    ForgetVersion => "rule: an old version is forgotten",
+    ForgetFork => "rule: a deleted fork is forgotten, or waits to be",
+    ForgetFile => "rule: a deleted file is forgotten",
+    OnForgottenFile => "rule: a change to a forgotten file does nothing",
+    WriteRecovers => "rule: write recovers a forgotten file",
+    WriteOnForgotten => "rule: write on a forgotten version forks",
     Claim => "rule: a save claims a contested name",
     ClaimApart => "rule: a save stays apart from an equal copy",
 }
@@ -56,7 +62,7 @@ impl Rule {
 }
 
 impl Reference {
-    pub(super) fn apply(&mut self, Op { seen, action }: &Op, deed: Deed) -> Rule {
+    pub(super) fn apply(&mut self, op @ Op { seen, action }: &Op, deed: Deed) -> Rule {
         if let Action::Create { place, body, mtime, attrs } = action {
             let line = self.begin_line(seen.object, seen.version, place.clone(), attrs.clone(), deed);
             self.add_version(seen.version, line, None, body, *mtime, deed);
@@ -64,7 +70,13 @@ impl Reference {
             return if buried { Rule::CreateInDeleted } else { Rule::Create };
         }
         // An operation finds its file by the version that its author saw.
-        let index = self.versions[&seen.version].line;
+        let is_known = !self.versions[&seen.version].forgotten;
+        let first = self.lines_of(seen.object).next();
+        let index = match first {
+            _ if is_known => self.versions[&seen.version].line,
+            Some(first) if *action != Action::Forget => first,
+            _ => return self.recover(op, deed),
+        };
         let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
         match action {
             Action::Write { version, body, mtime } => {
@@ -75,12 +87,13 @@ impl Reference {
                     index
                 };
                 self.lines[index].pinned_from = line.pinned_from;
-                self.add_version(*version, index, Some(seen.version), body, *mtime, deed);
+                self.add_version(*version, index, is_known.then_some(seen.version), body, *mtime, deed);
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;
                     self.lines[index].note(EditDelete, deleter);
                 }
                 match (forks, deleter) {
+                    _ if !is_known => Rule::WriteOnForgotten,
                     (true, _) => Rule::WriteForks,
                     (false, Some(_)) => Rule::WriteRevives,
                     (false, None) if index != self.versions[&seen.object.0].line => Rule::WriteOnFork,
@@ -102,10 +115,12 @@ impl Reference {
                 Rule::SetAttrs
             }
             Action::Stored | Action::Create { .. } => Rule::Stored,
+            Action::Forget => self.forget(*seen),
             Action::Dropped => Rule::Dropped,
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
-                self.lines[index].note(LostSave, self.versions[&seen.version].made);
+                self.lines[index]
+                    .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });
                 Rule::Abandon
             }
             Action::Close { site, seconds } => {
@@ -129,7 +144,7 @@ impl Reference {
             self.versions
                 .values_mut()
                 .filter(|version| version.line == index)
-                .for_each(|v| v.dismissed_by = None);
+                .for_each(|v| (v.dismissed_by, v.outlived) = (None, false));
             self.lines[index].note(if from == to { DirectoryKept } else { MoveDelete }, deleter);
             if from == to {
                 return Rule::MoveKeepsDirectory;

@@ -59,7 +59,9 @@ impl Reference {
     /// A version is shown if its bytes are here, it is not dismissed, and nothing made from it is here
     /// or dismissed. A dismissed directory is shown while something in it is.
     fn shown_versions(&self, is_here: impl Fn(Seen) -> bool) -> BTreeSet<VersionId> {
-        let here = |id: &VersionId| is_here(self.seen(*id));
+        let here = |id: &VersionId| {
+            *id == ObjectId::RECOVERED.0 || !self.versions[id].forgotten && is_here(self.seen(*id))
+        };
         let mut shown: BTreeSet<VersionId> = self.versions.keys().copied().filter(here).collect();
         for (id, version) in &self.versions {
             if version.dismissed_by.is_some() || here(id) {
@@ -101,14 +103,15 @@ impl Reference {
 
     fn thing(&self, parent: Option<Seen>, members: &[VersionId], holds: bool) -> Thing {
         let (first, line, version) = (members[0], self.line(members[0]), &self.versions[&members[0]]);
-        let forked = self.lines.iter().filter(|other| other.object == line.object).count() > 1;
+        let forked = self.lines_of(line.object).count() > 1;
         let clash = if forked { EditEdit } else { SameName };
         let label = if version.made.lamport > line.arrival.lamport { version.made } else { line.arrival };
         let mut records = BTreeSet::from_iter((!holds).then_some((clash, label.site)));
         for &member in members {
             let line = self.line(member);
-            records.extend(line.records.keys());
-            records.extend(self.deleter(line).map(|deleter| (DirectoryKept, deleter.site)));
+            let kept = self.deleter(line).map(|deleter| (DirectoryKept, deleter.site));
+            let is_news = |(kind, _): &_| (*kind, line.object) != (DirectoryKept, ObjectId::RECOVERED);
+            records.extend(line.records.keys().copied().chain(kept).filter(is_news));
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
         let name = line.place.name.clone();

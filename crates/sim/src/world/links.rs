@@ -7,7 +7,11 @@ use hawser_model::codec;
 use hawser_replica::{Batch, Command, EFFORT, Log, MAX_MESSAGE_BYTES, Message, Reply};
 
 use super::World;
-use crate::check::{Checked, Promise::Protocol, ensure};
+use crate::check::{
+    Checked,
+    Promise::{Digest, Protocol},
+    ensure,
+};
 use crate::history::{PRIMARY, SiteIndex};
 
 /// How many messages a lane takes before its sender has to wait.
@@ -26,6 +30,7 @@ pub struct Lane {
     last: Option<Vec<u8>>,
     /// What has been received, and must be ingested before the next message.
     received: Vec<Batch>,
+    pub transfer: Option<super::reclaiming::Transfer>,
     pub muted: bool,
 }
 
@@ -37,7 +42,10 @@ impl World {
 
     /// A lane whose receiver is in the middle of a long replay, if there is one.
     pub fn replaying(&self) -> Option<(SiteIndex, SiteIndex)> {
-        self.lanes.iter().find(|(_, lane)| !lane.received.is_empty() && !lane.muted).map(|(ends, _)| *ends)
+        let is_long = |to, lane: &Lane| {
+            !lane.received.is_empty() || lane.transfer.is_some() || Log::new(self.rows(to)).is_adopting()
+        };
+        self.lanes.iter().find(|((_, to), lane)| is_long(*to, lane) && !lane.muted).map(|(ends, _)| *ends)
     }
 
     pub(super) fn connect(&mut self, a: SiteIndex, b: SiteIndex) {
@@ -75,7 +83,9 @@ impl World {
             let is_batch = |bytes: &mut Vec<u8>| matches!(codec::decode(bytes), Ok(Message::Batch(_)));
             let mut messages = Vec::new();
             if lane.received.is_empty() {
-                let Some(mut first) = lane.queue.pop_front() else { return Ok(count > 0) };
+                let Some(mut first) = lane.queue.pop_front() else {
+                    if self.transfer(from, to)? { continue } else { return Ok(count > 0) }
+                };
                 let more = is_batch(&mut first).then(|| lane.queue.pop_front_if(is_batch)).flatten();
                 messages.extend([first].into_iter().chain(more));
                 lane.last = messages.last().cloned();
@@ -161,6 +171,8 @@ impl World {
             let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
             let sound = site.exchange.forks().next().is_none();
             ensure!(sound, Protocol, "site {to} sees a fork where there is none");
+            let sound = site.exchange.diverged().next().is_none();
+            ensure!(sound, Digest, "site {to} raises a false alarm");
             match handled {
                 Ok(batch) => batches.extend(batch),
                 Err(error) => return Ok(Some(error.to_string())),

@@ -3,6 +3,7 @@
 mod bytes;
 mod links;
 mod oracle;
+mod reclaiming;
 mod settle;
 mod site;
 mod users;
@@ -50,6 +51,8 @@ pub struct World {
     writer: Option<SiteIndex>,
     /// Somebody has acted without having seen all that was done before.
     concurrent: bool,
+    /// There has been a [`Step::KeepNothing`].
+    forgetful: bool,
     tally: Tally,
 }
 
@@ -68,6 +71,7 @@ impl World {
             ashore: HashSet::new(),
             writer: None,
             concurrent: false,
+            forgetful: false,
             tally: Tally::of_one_seed(),
         };
         let primary = world.sites[PRIMARY].member(PRIMARY);
@@ -147,6 +151,8 @@ impl World {
             Step::Fetch(site, from, mask) => self.fetch(site, from, mask),
             Step::Land(site) => drop(self.land(site)?),
             Step::Reclaim(site) => self.reclaim(site)?,
+            Step::KeepNothing => self.keep_nothing()?,
+            Step::Tidy(site, limit) => self.tidy(site, limit)?,
             Step::DiskFull(site) => self.discard(site)?,
 
             Step::NodeDies(site, user) => {
@@ -203,6 +209,9 @@ impl World {
         let sites = &self.sites;
         self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
         self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
+        if self.forgetful {
+            self.ledger.outdate(index);
+        }
         let lost = newer.into_iter().filter(|content| sites.iter().all(|site| !site.bytes.contains(content)));
         lost.for_each(|content| self.ledger.lose(Body::File(content)));
         self.restart(index)

@@ -39,6 +39,11 @@ impl World {
             );
             self.connect(site, site / 2);
         }
+        // Only the primary hands its state over.
+        let floor = sites.clone().map(|site| Log::new(self.rows(site)).floor()).max();
+        if sites.clone().any(|site| Some(Log::new(self.rows(site)).csn()) < floor) {
+            sites.clone().for_each(|site| self.connect(site, PRIMARY));
+        }
         self.lanes.values_mut().for_each(|lane| lane.muted = false);
         let lanes: Vec<_> = self.lanes.keys().copied().collect();
         for round in 0.. {
@@ -90,6 +95,7 @@ impl World {
             "site {site} shows {tree}, and the primary {theirs}"
         );
 
+        self.check_same_state(site, PRIMARY)?;
         let totals = view.totals();
         ensure!(
             totals.digest == primary.totals().digest,

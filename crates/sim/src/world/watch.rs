@@ -25,6 +25,10 @@ impl World {
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
 
+        if let Command::Call { call: Call::Save(save), .. } = &command {
+            self.watch_old_handle(index, save);
+        }
+
         let Executed { reply, changes, events, log_grew } =
             execute(&Metered::new(self.rows(index)), now, &command);
         if let Command::Ingest { .. } = command {
@@ -43,6 +47,11 @@ impl World {
                 "replay: one slice"
             });
         }
+        let was_adopting = started && Log::new(self.rows(index)).is_adopting();
+        self.tally.count_if(
+            was_adopting && log_grew && matches!(command, Command::Call { .. }),
+            "transfer: a local entry between two slices",
+        );
         let is_folding = || self.rows(index).scan(Table::Folds, &[], &[]).count() > 1;
         let meanwhile = log_grew && matches!(command, Command::Call { .. }) && is_folding();
         self.tally.count_if(meanwhile, "replay: a local entry between two slices");
@@ -100,6 +109,11 @@ impl World {
             _ => {}
         }
         self.watch_log(index, log_grew)?;
+        if was_adopting {
+            let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
+            let bytesless = versions.filter(|(_, body)| body.bytes_apart().is_none()).map(|(seen, _)| seen);
+            disk.here.extend(bytesless.filter(|seen| View::new(&disk.rows).has_landed(*seen)));
+        }
 
         let saved =
             if let Command::Call { call: Call::Save(save), .. } = &command { Some(save.ino) } else { None };
@@ -118,7 +132,10 @@ impl World {
             late::names_stay(&before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
-        self.watch_replica(index, now)?;
+        // Half-way through an adoption the tree is whole, but is that of no log.
+        if !Log::new(self.rows(index)).is_adopting() {
+            self.watch_replica(index, now)?;
+        }
         Ok(reply)
     }
 

@@ -52,6 +52,11 @@ impl View<'_> {
         load(self.rows, Table::Drafts, Key::new().number(id.0))
     }
 
+    /// Whether there is any draft.
+    pub fn has_drafts(&self) -> bool {
+        self.rows.scan(Table::Drafts, &[], &[]).next().is_some()
+    }
+
     pub(crate) fn all_drafts(&self) -> Vec<(DraftId, Draft)> {
         let rows = self.rows.scan(Table::Drafts, &[], &[]);
         rows.map(|(key, value)| (DraftId(Key::split_number(&key).0), decode_row(Table::Drafts, &value)))

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use crate::record::Record;
+use crate::sketch::Before;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Branch, Note, NoteKind, Tree, View};
 
@@ -63,7 +64,8 @@ impl Tree<'_> {
             for object in &mut draft.objects {
                 let mut record = self.view().record(*object);
                 let before = record.faces(*object);
-                if record.object.is_none() {
+                let mut slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);
+                if record.object.is_none() && slots.all(|slot| slot.before == Before::New) {
                     self.store(*object, Record::default());
                     *object = ObjectId(self.header.next_version());
                     let slots = record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots);

@@ -116,14 +116,12 @@ impl Tree<'_> {
             }
             Before::Unshown(version) => {
                 let (view, basis) = (self.view(), Seen { version: *version, ..seen });
-                let object = view.object(seen.object).expect("a basis is in the log");
-                let sibling =
-                    &object.branches[view.find(&object, basis).expect("a basis is in the log").branch];
+                let (began_at, began_with) = view.beginning_of_save(basis);
                 emit(basis, write);
-                if sibling.place != place {
-                    emit(seen, move_from(sibling.place.clone()));
+                if began_at != place {
+                    emit(seen, move_from(began_at));
                 }
-                sibling.attrs.changes_to(&attrs)
+                began_with.changes_to(&attrs)
             }
         };
         if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {

@@ -86,11 +86,13 @@ pub enum Table {
     Interrupted = 29,
     /// (Object, version) that a restored site sealed again → its successor, whose bytes have yet to land.
     Outdone = 30,
+    /// Object or version → what another site has there, until this one adopts it.
+    Staged = 31,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 31] = {
+    pub const ALL: [Self; 32] = {
         use Table::*;
         [
             Meta,
@@ -124,6 +126,7 @@ impl Table {
             Rehearsed,
             Interrupted,
             Outdone,
+            Staged,
         ]
     };
 }

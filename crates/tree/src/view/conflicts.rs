@@ -51,6 +51,8 @@ pub enum ConflictKind {
     MoveCycle,
     /// A save was lost with its site's disks before it reached another. An earlier version is back.
     LostSave,
+    /// A site that was restored from an old backup saved a file which had been deleted and forgotten.
+    Recovered,
 }
 
 impl ConflictKind {
@@ -65,6 +67,7 @@ impl ConflictKind {
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
             Self::LostSave => "lost-save",
+            Self::Recovered => "recovered",
         }
     }
 }

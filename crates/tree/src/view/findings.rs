@@ -79,11 +79,16 @@ impl Search<'_> {
         }
     }
 
-    fn notes(&mut self, face: Face) {
+    fn notes(&mut self, mut face: Face) {
         let dir = self.directory(face.place.parent);
         let thing = self.view.thing_in(&dir, face.clone());
         if let Some(original) = &face.pinned_from {
             self.copy(&dir, &thing, original, face.author);
+        }
+        // Nobody has removed it: it begins that way.
+        if face.seen.object == ObjectId::RECOVERED {
+            face.removed_by = None;
+            face.notes.retain(|note| note.kind != NoteKind::DeleteMetContents);
         }
         let kept = face.removed_by.map(|by| finding(&dir, &thing, ConflictKind::DirectoryKept, by));
         self.found.extend(kept);
@@ -93,6 +98,7 @@ impl Search<'_> {
                 NoteKind::DeleteMetMove => (ConflictKind::MoveDelete, None),
                 NoteKind::DeleteMetContents => (ConflictKind::DirectoryKept, None),
                 NoteKind::Lost => (ConflictKind::LostSave, None),
+                NoteKind::Recovered => (ConflictKind::Recovered, None),
                 NoteKind::MoveMetMove(place) => (ConflictKind::MoveMove, Some(place)),
                 NoteKind::MoveMetCycle(place) => (ConflictKind::MoveCycle, Some(place)),
             };

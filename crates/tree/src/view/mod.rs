@@ -183,6 +183,17 @@ impl<'a> View<'a> {
         (object, tentative)
     }
 
+    /// [`Self::object_and_status`] of every object from `first` on, in order.
+    pub fn objects_from(
+        rows: &dyn Rows,
+        first: ObjectId,
+    ) -> impl Iterator<Item = (ObjectId, Option<Object>, bool)> {
+        rows.scan(Table::Objects, &[], Key::of(first).as_ref()).map(|(key, value)| {
+            let Record { object, tentative, .. } = decode_row(Table::Objects, &value);
+            (Key::split_object(&key).0, object, tentative)
+        })
+    }
+
     /// Finds a version in the given state of its object.
     pub fn find(&self, object: &Object, seen: Seen) -> Option<OldVersion> {
         object.find(seen.version, || self.old_version(seen))

@@ -108,18 +108,18 @@ impl View<'_> {
         found.is_some_and(|found| record.has_reached(found.position()))
     }
 
-    /// Whether a version, or one made from it, has landed or been deleted.
+    /// Whether a version, or one made from it, has landed or been deleted. Only such a one is forgotten.
     pub fn is_readable(&self, seen: Seen) -> bool {
         let record = self.record(seen.object);
-        let Some(object) = &record.object else { return false };
+        let Some(object) = &record.object else { return true };
         let position = self.find(object, seen).map(|found| found.position());
-        position.is_some_and(|position| record.has_reached(position) || object.is_dismissed(position))
+        position.is_none_or(|position| record.has_reached(position) || object.is_dismissed(position))
     }
 
-    /// Whether the primary holds a version or one made from it, or it has been deleted.
+    /// Whether the primary holds a version or one made from it, or it has been deleted or forgotten.
     pub fn is_stored(&self, seen: Seen) -> bool {
-        let Some(object) = self.object(seen.object) else { return false };
-        let Some(found) = self.find(&object, seen) else { return false };
+        let Some(object) = self.object(seen.object) else { return true };
+        let Some(found) = self.find(&object, seen) else { return true };
         let mut newest_stored = object.branches.iter().enumerate().filter_map(|(branch, line)| {
             if line.head.stored {
                 return Some(Position { branch, depth: line.head.depth });

@@ -1,0 +1,257 @@
+//! Keeping the logs, the old versions and the deleted files within bounds.
+//!
+//! 1. Each site *acknowledges* the commits that it is done with. That is an entry in its own log, so it
+//!    follows all else that the site had done by then, and is signed and relayed like any other.
+//! 2. The primary *truncates* what all members have acknowledged, once that is as old as the fleet's
+//!    retention. The entries that go say which versions they superseded and which files they deleted, so
+//!    it has those forgotten without looking at the tree.
+//! 3. Each site *sweeps* its log up to where the primary has truncated.
+//!
+//! A clock can only delay this. A site that turns out to be older than the log needs a [`crate::transfer`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::{Action, Csn, Entry, EntryId, FleetChange, Op, Seen, SiteId, Time};
+use hawser_tree::Tree;
+use hawser_tree::storage::{Key, Rows, Table, Txn, load};
+use serde::{Deserialize, Serialize};
+
+use crate::log::segment::{Commits, Entries, Reader};
+use crate::writer::Writer;
+use crate::{Chain, Command, Log, transfer};
+
+const AGREED_KEY: &[u8] = b"reclaim";
+const FLOOR_KEY: &[u8] = b"floor";
+
+/// A site acknowledges at most this often in one retention period: about daily, by default.
+const ACKNOWLEDGEMENTS: u64 = 32;
+
+/// The primary truncates at most this often in one: hourly.
+const ROUNDS: u64 = 720;
+
+/// Reclaiming an entry takes about as long as redoing this many operations.
+const EFFORT_PER_ENTRY: u64 = 8;
+
+/// What the commits say about reclaiming.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Agreed {
+    acknowledged: BTreeMap<SiteId, (Csn, Chain)>,
+    truncated: Csn,
+}
+
+/// Where this site's log begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    /// It has the commits after this one.
+    pub csn: Csn,
+    pub chain: Chain,
+    /// No row is left of the commits up to this one. It lags only after a transfer.
+    pub swept: Csn,
+}
+
+impl Agreed {
+    pub fn load(rows: &dyn Rows) -> Self {
+        load(rows, Table::Meta, AGREED_KEY).unwrap_or_default()
+    }
+
+    pub fn store(&self, txn: &mut Txn) {
+        txn.put(Table::Meta, AGREED_KEY, self);
+    }
+}
+
+impl Floor {
+    pub fn load(rows: &dyn Rows) -> Self {
+        load(rows, Table::Meta, FLOOR_KEY).unwrap_or_default()
+    }
+
+    pub fn store(&self, txn: &mut Txn) {
+        txn.put(Table::Meta, FLOOR_KEY, self);
+    }
+}
+
+impl Log<'_> {
+    /// The last commit that has left this log. A peer that lacks it cannot catch up from here.
+    pub fn floor(&self) -> Csn {
+        Floor::load(self.rows).csn
+    }
+
+    /// What there is to do in the background at `now`. Ask again when it is done.
+    pub fn chore(&self, now: Time, effort: u64) -> Option<Command> {
+        if self.is_adopting() {
+            return Some(Command::Ingest { batches: Vec::new(), effort });
+        }
+        let is_due = self.may_acknowledge(now)
+            || self.truncatable(now).next().is_some()
+            || self.sweepable().next().is_some()
+            || transfer::is_abandoned(self.rows);
+        is_due.then_some(Command::Reclaim { effort })
+    }
+
+    /// The members that have yet to acknowledge commits which are old enough to go.
+    pub fn holding_back(&self, now: Time) -> Vec<SiteId> {
+        let agreed = Agreed::load(self.rows);
+        let members = self.view.members().into_iter().map(|member| member.id);
+        members.filter(|site| self.has_owed(&agreed, *site, self.view.retention(), now)).collect()
+    }
+
+    /// A commit can be taken back, and then what was said of it counts for nothing.
+    fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {
+        let counts =
+            |(csn, chain): &&(Csn, Chain)| *csn < self.floor() || self.chain_at(*csn) == Some(*chain);
+        agreed.acknowledged.get(&site).filter(counts).map_or(Csn(0), |(csn, _)| *csn)
+    }
+
+    /// Whether `site` has owed an acknowledgement for `span`. None is owed for acknowledgements themselves.
+    fn has_owed(&self, agreed: &Agreed, site: SiteId, span: Duration, now: Time) -> bool {
+        let done = self.acknowledged(agreed, site);
+        let next = || Commits::scan(self.rows, done.next()).next();
+        done < self.head.last_change
+            && (done < self.floor() || next().is_some_and(|(_, next)| is_older(&next, span, now.parts().0)))
+    }
+
+    /// A site is done with the commits once it shows exactly what they give. Until then a call may name
+    /// a version that they supersede, since its successor's bytes are late or a draft is in the way.
+    fn may_acknowledge(&self, now: Time) -> bool {
+        let patience = self.view.retention() / ACKNOWLEDGEMENTS as u32;
+        self.head.tentative_entries == 0
+            && self.view.totals().incoming_files == 0
+            && self.has_owed(&Agreed::load(self.rows), self.view.site(), patience, now)
+            && self.view.drafts().iter().all(|draft| !draft.masking)
+    }
+
+    /// The commits that the primary may truncate, a segment at a time.
+    fn truncatable(&self, now: Time) -> impl Iterator<Item = Vec<(Csn, EntryId)>> {
+        let (agreed, retention) = (Agreed::load(self.rows), self.view.retention());
+        let (from, seconds) = (agreed.truncated.max(self.floor()), now.parts().0);
+        let round = seconds - seconds.rem_euclid((retention.as_secs() / ROUNDS).max(1) as i64);
+        let segments = self.is_committing().then(|| Commits::scan(self.rows, from.next()));
+        let mut horizon = None;
+        segments.into_iter().flatten().map_while(move |(before, segment)| {
+            is_older(&segment, retention, round).then_some(())?;
+            let members = || self.view.members().into_iter();
+            let horizon =
+                *horizon.get_or_insert_with(|| members().map(|m| self.acknowledged(&agreed, m.id)).min());
+            let commits = (before.0 + 1..).map(Csn).zip(segment.entries());
+            let commits: Vec<_> = commits.filter(|(csn, _)| *csn > from && Some(*csn) <= horizon).collect();
+            (!commits.is_empty()).then_some(commits)
+        })
+    }
+
+    /// The segments that may go, each with its last CSN.
+    fn sweepable(&self) -> impl Iterator<Item = (Csn, Commits)> {
+        let floor = Floor::load(self.rows);
+        let end = Agreed::load(self.rows).truncated.max(floor.csn);
+        let segments = (floor.swept < end).then(|| Commits::scan(self.rows, floor.swept.next()));
+        let ends = segments.into_iter().flatten().map(|(before, it)| (Csn(before.0 + it.count()), it));
+        ends.take_while(move |(last, _)| *last <= end)
+    }
+
+    /// What nobody can name any more, now that all are done with `entry`.
+    fn outlived(&self, entry: &Entry, csn: Csn) -> impl Iterator<Item = Seen> {
+        let is_outlived = move |op: &&Op| match &op.action {
+            Action::Write { .. } => true,
+            // It may have been kept or brought back, and then deleted by a later entry.
+            Action::Delete { from } => self.view.object(op.seen.object).is_some_and(|object| {
+                let mut deleted = object.branches.iter().filter(|branch| branch.removal().is_some());
+                !object.is_directory()
+                    && deleted.any(|branch| {
+                        (branch.head.id, &branch.place) == (op.seen.version, from)
+                            && branch.arrival.csn <= Some(csn)
+                    })
+            }),
+            _ => false,
+        };
+        entry.ops.iter().filter(is_outlived).map(|op| op.seen).collect::<Vec<_>>().into_iter()
+    }
+}
+
+fn is_older(segment: &Commits, span: Duration, now: i64) -> bool {
+    span.is_zero()
+        || u64::try_from(now.saturating_sub(segment.seconds)).is_ok_and(|age| age >= span.as_secs())
+}
+
+/// Executes [`Command::Reclaim`].
+pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
+    let (log, now, limit) = (Log::new(tree.rows()), tree.now(), effort.div_ceil(EFFORT_PER_ENTRY));
+    if log.is_adopting() {
+        return;
+    }
+    if transfer::is_abandoned(tree.rows()) {
+        transfer::clear(tree.txn(), effort);
+    } else if log.sweepable().next().is_some() {
+        sweep(tree, limit);
+    } else if log.truncatable(now).next().is_some() {
+        truncate(tree, writer, limit);
+    } else if log.may_acknowledge(now) {
+        let change = FleetChange::Acknowledge { csn: writer.head.csn, chain: writer.head.chain.0 };
+        writer.write(tree, 0, Vec::new(), Some(change));
+    }
+}
+
+fn truncate(tree: &mut Tree, writer: &mut Writer, limit: u64) {
+    let log = Log::new(tree.rows());
+    let commits: Vec<_> = log.truncatable(tree.now()).flatten().take(limit as usize).collect();
+    let (mut reader, mut known) = (Reader::up_to(commits.iter().map(|(_, id)| *id)), BTreeSet::new());
+    let (mut ops, mut work, mut last) = (Vec::new(), 0, Csn(0));
+    for (csn, id) in commits {
+        let entry = reader.read(log.rows, id).entry();
+        let outlived = log.outlived(&entry, csn).filter(|seen| known.insert(*seen));
+        ops.extend(outlived.map(|seen| Op { seen, action: Action::Forget }));
+        (work, last) = (work + entry.ops.len() as u64, csn);
+        if work >= limit {
+            break;
+        }
+    }
+    writer.write_all(tree, &ops);
+    writer.write(tree, 0, Vec::new(), Some(FleetChange::Truncate(last)));
+}
+
+fn sweep(tree: &mut Tree, limit: u64) {
+    let mut count = 0;
+    let has_room = |(_, segment): &(Csn, Commits)| {
+        count += segment.count();
+        count - segment.count() < limit
+    };
+    let segments: Vec<_> = Log::new(tree.rows()).sweepable().take_while(has_room).collect();
+    let mut floor = Floor::load(tree.rows());
+    for (last, segment) in segments {
+        segment.stretches().for_each(|(first, count)| Entries::delete(tree.txn(), first, count));
+        tree.txn().delete(Table::Commits, Key::new().number(last.0));
+        if last > floor.csn {
+            (floor.csn, floor.chain) = (last, segment.chain);
+        }
+        floor.swept = last;
+    }
+    floor.store(tree.txn());
+}
+
+/// Notes what `entry`, which has just been committed, says about reclaiming.
+pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
+    let mut is_change = entry.fleet.is_some();
+    match entry.fleet {
+        Some(FleetChange::Retain { seconds }) => tree.set_retention(seconds),
+        Some(FleetChange::Acknowledge { csn, chain }) => {
+            let mut agreed = Agreed::load(tree.rows());
+            agreed.acknowledged.insert(entry.id.origin.site, (csn, Chain(chain)));
+            agreed.store(tree.txn());
+            is_change = false;
+        }
+        Some(FleetChange::Truncate(csn)) => {
+            let agreed = Agreed::load(tree.rows());
+            Agreed { truncated: agreed.truncated.max(csn.min(writer.head.csn)), ..agreed }.store(tree.txn());
+            is_change = false;
+        }
+        _ => {}
+    }
+    for op in &entry.ops {
+        match op.action {
+            Action::Forget => writer.tail.forget(tree.rows(), op.seen.version),
+            _ => is_change = true,
+        }
+    }
+    writer.head.committed_lamport = writer.head.committed_lamport.max(entry.lamport);
+    if is_change {
+        writer.head.last_change = writer.head.csn;
+    }
+}

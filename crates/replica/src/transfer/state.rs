@@ -1,0 +1,105 @@
+//! A site's committed state as one sorted sequence, which is the same at all sites that have the same commits.
+
+use std::iter::Peekable;
+
+use hawser_model::{ObjectId, VersionId};
+use hawser_tree::storage::{Key, Rows, Table, decode_row};
+use hawser_tree::{Object, OldVersion, View};
+use serde::{Deserialize, Serialize};
+
+use crate::replay::committed_state;
+
+/// A position in the state. An object comes just before its old versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot {
+    /// The file or directory.
+    pub object: ObjectId,
+    pub(crate) version: Option<VersionId>,
+}
+
+/// What is at one spot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    /// A file or directory, with its newest versions.
+    Object(Object),
+    /// A version that has been superseded.
+    Version(Box<OldVersion>),
+}
+
+/// What another site has at a spot where this one has something else.
+pub type Difference = (Spot, Option<Piece>);
+
+impl Spot {
+    pub(super) const FIRST: Self = Self::of(ObjectId::ROOT);
+
+    pub(super) const fn of(object: ObjectId) -> Self {
+        Self { object, version: None }
+    }
+
+    pub(super) fn key(self) -> Key {
+        self.version.into_iter().fold(Key::of(self.object), Key::version)
+    }
+}
+
+impl Piece {
+    /// Whether the rules could have made it, as far as can be told from it alone.
+    pub(super) fn fits(&self, spot: Spot) -> bool {
+        match self {
+            Self::Version(old) => spot.version == Some(old.version.id),
+            Self::Object(Object { branches }) => {
+                let mut forks = branches.iter().map(|branch| branch.fork).enumerate();
+                spot.version.is_none()
+                    && !branches.is_empty()
+                    && forks.all(|(index, fork)| fork.is_none_or(|(_, from)| from.branch < index))
+            }
+        }
+    }
+}
+
+/// The committed state from `from` on. If `staged`, it is as the differences that wait here would leave it.
+pub(super) fn scan(rows: &dyn Rows, from: Spot, staged: bool) -> impl Iterator<Item = (Spot, Piece)> {
+    let mut held = committed(rows, from).peekable();
+    let mut waiting = staged.then(|| self::staged(rows, &[], from)).into_iter().flatten().peekable();
+    std::iter::from_fn(move || overlay(&mut held, &mut waiting))
+}
+
+/// The differences that wait here, from `from` on, whose keys start with `prefix`.
+pub(super) fn staged<'r>(
+    rows: &'r dyn Rows,
+    prefix: &[u8],
+    from: Spot,
+) -> impl Iterator<Item = Difference> + use<'r> {
+    rows.scan(Table::Staged, prefix, from.key().as_ref()).map(|(_, value)| decode_row(Table::Staged, &value))
+}
+
+fn overlay(
+    held: &mut Peekable<impl Iterator<Item = (Spot, Piece)>>,
+    waiting: &mut Peekable<impl Iterator<Item = Difference>>,
+) -> Option<(Spot, Piece)> {
+    while let Some((spot, piece)) =
+        waiting.next_if(|(spot, _)| held.peek().is_none_or(|(next, _)| spot <= next))
+    {
+        held.next_if(|(next, _)| *next == spot);
+        if let Some(piece) = piece {
+            return Some((spot, piece));
+        }
+    }
+    held.next()
+}
+
+fn committed(rows: &dyn Rows, from: Spot) -> impl Iterator<Item = (Spot, Piece)> {
+    let objects = View::objects_from(rows, from.object).filter_map(move |(id, shown, tentative)| {
+        Some((id, if tentative { committed_state(&View::new(rows), rows, id) } else { shown }?))
+    });
+    objects.flat_map(move |(id, object)| {
+        let first = from.version.filter(|_| id == from.object);
+        // Most files have never been saved over, and a scan costs far more than a row of one.
+        let has_past = object.branches.iter().any(|branch| branch.head.depth > 0);
+        let past = has_past.then(|| (object.clone(), View::old_versions_from(rows, id, first)));
+        let past =
+            past.into_iter().flat_map(|(object, rows)| rows.filter(move |old| object.has_superseded(old)));
+        let spot = move |old: &OldVersion| Spot { object: id, version: Some(old.version.id) };
+        let itself = first.is_none().then_some((Spot::of(id), Piece::Object(object)));
+        itself.into_iter().chain(past.map(move |old| (spot(&old), Piece::Version(old.into()))))
+    })
+}

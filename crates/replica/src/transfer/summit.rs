@@ -1,0 +1,106 @@
+//! All that the commits give, apart from the objects.
+
+use hawser_model::{Csn, EntryId, Lamport, Member, Origin};
+use hawser_tree::Tree;
+use hawser_tree::storage::{Key, Table};
+use serde::{Deserialize, Serialize};
+
+use super::TransferError;
+use crate::Log;
+use crate::log::segment::Entries;
+use crate::log::{Head, OriginRow, RunRow};
+use crate::reclaim::{Agreed, Floor};
+use crate::writer::Writer;
+
+/// Where a site's commits end, and what they say of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summit {
+    head: Head,
+    /// As they would be without the tentative entries.
+    origins: Vec<(Origin, OriginRow)>,
+    members: Vec<Member>,
+    agreed: Agreed,
+    retention_seconds: u64,
+}
+
+impl Summit {
+    pub(super) fn of(log: &Log) -> Self {
+        let committed = |(origin, row): (Origin, OriginRow)| {
+            if row.held == row.committed {
+                return (origin, row);
+            }
+            let chain = Entries::chain_before(log.rows, EntryId { origin, seq: row.committed + 1 });
+            // The timestamp only ever serves as a lower bound.
+            (origin, OriginRow { held: row.committed, chain, lamport: Lamport(0), ..row })
+        };
+        Self {
+            head: log.head,
+            origins: log.origins().map(committed).filter(|(_, row)| row.committed > 0).collect(),
+            members: log.view.members(),
+            agreed: Agreed::load(log.rows),
+            retention_seconds: log.view.retention().as_secs(),
+        }
+    }
+
+    /// The last commit.
+    pub fn csn(&self) -> Csn {
+        self.head.csn
+    }
+
+    /// Makes the logs end here, followed by those of this site's tentative entries that are not among
+    /// the commits. For each origin that has some which are, it returns the timestamp of the last.
+    pub(super) fn take_over(
+        &self,
+        tree: &mut Tree,
+        writer: &mut Writer,
+    ) -> Result<Vec<(Origin, Lamport)>, TransferError> {
+        let committed = self.origins.iter().map(|&(origin, row)| EntryId { origin, seq: row.committed });
+        let committed: crate::Vector = committed.collect();
+        if !committed.covers(&Log::new(tree.rows()).committed()) || writer.head.committing {
+            return Err(TransferError::Forked);
+        } else if self.head.csn <= writer.head.csn {
+            return Err(TransferError::Overtaken);
+        }
+
+        let mut retired = Vec::new();
+        for &(origin, theirs) in &self.origins {
+            let ours = OriginRow::load(tree.rows(), origin);
+            let last = EntryId { origin, seq: theirs.committed.min(ours.held) };
+            if last.seq > ours.committed {
+                let entry = Log::new(tree.rows()).entry(last).expect("a tentative entry is held");
+                retired.push((origin, entry.lamport));
+                let count = last.seq - ours.committed;
+                Entries::delete(tree.txn(), EntryId { seq: ours.committed + 1, ..last }, count);
+                writer.head.tentative_entries -= count;
+            }
+            let newest = if ours.held >= theirs.held { ours } else { theirs };
+            let row = OriginRow { committed: theirs.committed, forgotten: theirs.forgotten, ..newest };
+            tree.txn().put(Table::Origins, Key::new().origin(origin), &row);
+        }
+        let (ended, left): (Vec<_>, Vec<_>) = RunRow::scan(tree.rows(), writer.head.first_run)
+            .partition(|(_, run)| run.last.seq <= committed.get(run.last.origin));
+        ended.iter().for_each(|(number, _)| tree.txn().delete(Table::Runs, Key::new().number(*number)));
+
+        for member in &self.members {
+            // An entry that is still tentative here may have given newer addresses.
+            let has_news = left.iter().any(|(_, run)| run.last.origin.site == member.id);
+            if !has_news {
+                tree.put_member(member);
+            }
+        }
+        self.agreed.store(tree.txn());
+        tree.set_retention(self.retention_seconds);
+        let Head { csn, chain, committed_lamport, .. } = self.head;
+        Floor { csn, chain, ..Floor::load(tree.rows()) }.store(tree.txn());
+        let ours = writer.head;
+        writer.head = Head {
+            committing: false,
+            lamport: ours.lamport.max(committed_lamport),
+            tentative_entries: ours.tentative_entries,
+            first_run: left.first().map_or(ours.next_run, |(number, _)| *number),
+            next_run: ours.next_run,
+            ..self.head
+        };
+        Ok(retired)
+    }
+}

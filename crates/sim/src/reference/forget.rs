@@ -1,0 +1,51 @@
+//! Forgetting. The reference keeps what is forgotten, and only marks it.
+
+use hawser_model::{Action, Attrs, Body, Name, ObjectId, Op, Place, Seen, Time};
+use hawser_tree::ConflictKind::Recovered;
+
+use super::{Deed, Reference, Rule};
+
+impl Reference {
+    pub(super) fn begin_recovered(&mut self, founded: Deed) {
+        let (id, root) = (ObjectId::RECOVERED, self.lines[0].clone());
+        let place = Place { name: Name::new("Recovered").expect("a valid name"), ..root.place };
+        let line = self.begin_line(id, id.0, place, Attrs { mode: 0o1777, ..root.attrs }, founded);
+        self.add_version(id.0, line, None, &Body::Directory, Time(0), founded);
+        self.versions.get_mut(&id.0).expect("just added").dismissed_by = Some(founded);
+    }
+
+    /// The lines of an object that have not been forgotten, oldest first.
+    pub(super) fn lines_of(&self, object: ObjectId) -> impl Iterator<Item = usize> {
+        let is_known = |index: &usize| !self.versions[&self.lines[*index].head].forgotten;
+        (0..self.lines.len()).filter(move |index| self.lines[*index].object == object).filter(is_known)
+    }
+
+    pub(super) fn forget(&mut self, seen: Seen) -> Rule {
+        let version = self.versions.get_mut(&seen.version).expect("it was made");
+        let index = version.line;
+        if self.lines[index].head != seen.version {
+            version.forgotten = true;
+            return Rule::ForgetVersion;
+        }
+        version.outlived = version.dismissed_by.is_some();
+        while let Some(last) = self.lines_of(seen.object).last() {
+            let head = self.versions.get_mut(&self.lines[last].head).expect("it was made");
+            if !head.outlived {
+                return Rule::ForgetFork;
+            }
+            head.forgotten = true;
+        }
+        Rule::ForgetFile
+    }
+
+    /// Applies an operation to a file of which nothing is known any more.
+    pub(super) fn recover(&mut self, Op { seen, action }: &Op, deed: Deed) -> Rule {
+        let Action::Write { version, body, mtime } = action else { return Rule::OnForgottenFile };
+        let name = Name::new(seen.object.to_string()).expect("a valid name");
+        let place = Place { parent: ObjectId::RECOVERED, name };
+        let line = self.begin_line(seen.object, *version, place, Attrs::new(0o600, deed.uid, 0), deed);
+        self.add_version(*version, line, None, body, *mtime, deed);
+        self.lines[line].note(Recovered, deed);
+        Rule::WriteRecovers
+    }
+}
