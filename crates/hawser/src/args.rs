@@ -32,9 +32,19 @@ pub(crate) enum Command {
     /// Run a node in the foreground, until SIGTERM
     Serve(Serve),
     /// Show how the site stands, or one file or directory
-    Status(Query),
-    /// List the open conflicts
+    Status(crate::status::Args),
+    /// List the open conflicts, and the ways to settle each
     Conflicts(Query),
+    /// Settle a conflict, for every site
+    ///
+    /// A version that is not kept stays in `hawser history`.
+    Resolve(crate::conflicts::Resolve),
+    /// List a file's versions or a directory's deleted names, or print one version
+    History(crate::history::History),
+    /// Bring back an old version, a deleted file, or a deleted directory with its contents
+    ///
+    /// Only --version replaces anything, and what it replaces stays in `hawser history`.
+    Restore(crate::history::Restore),
     /// Wait until what has been saved is committed and readable here
     Wait(Wait),
     /// Load a directory, or a tar stream, into the tree
@@ -291,7 +301,7 @@ fn bytes_a_second(text: &str) -> Result<NonZeroU64, &'static str> {
     bytes.ok_or("expected a rate such as 500kbit or 2mbit, and at least 32kbit")
 }
 
-fn duration(text: &str) -> Result<Duration, &'static str> {
+pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     seconds
         .or_else(|| humantime::parse_duration(text).ok())

@@ -22,50 +22,19 @@ pub(crate) fn invite(args: args::Invite) -> Result<()> {
     }
 }
 
-pub(crate) fn status(args: args::Query) -> Result<()> {
-    let response = match &args.path {
-        Some(path) => find_path(args.node, path).and_then(|(data, path)| ask(&data, Request::Path(path)))?,
-        None => ask(&find(args.node)?, Request::Site)?,
-    };
-    match response {
-        Response::Path(report) => print::either(args.json, &report, print::path),
-        Response::Site(report) => {
-            print::either(args.json, &report, print::site)?;
-            if !report.usable {
-                bail!(
-                    "this node cannot reach a majority of its site, so calls on its mount are waiting\nhint: \
-                     start the other nodes; if they are lost for good, see `hawser recover --help`"
-                );
-            }
-            Ok(())
-        }
-        other => Err(unexpected(other)),
-    }
-}
-
-pub(crate) fn conflicts(args: args::Query) -> Result<()> {
-    let (data, under) = match &args.path {
-        Some(path) => find_path(args.node, path)?,
-        None => (find(args.node)?, Vec::new()),
-    };
-    match ask(&data, Request::Conflicts(under))? {
-        Response::Conflicts(conflicts) => print::either(args.json, conflicts.as_slice(), print::conflicts),
-        other => Err(unexpected(other)),
-    }
-}
-
 pub(crate) fn wait(args: args::Wait) -> Result<()> {
     let goal = if args.readable { Goal::Readable } else { Goal::Committed };
     follow(Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?, args.timeout)
+        .map(drop)
 }
 
 pub(crate) fn fetch(args: args::Fetch) -> Result<()> {
     let (data, path) = find_path(args.node, &args.path)?;
-    follow(Client::ask(&data, &Request::Fetch(path))?, args.timeout)
+    follow(Client::ask(&data, &Request::Fetch(path))?, args.timeout).map(drop)
 }
 
 /// Shows what a request is waiting for, until it is done.
-fn follow(mut client: Client, timeout: Option<Duration>) -> Result<()> {
+pub(crate) fn follow(mut client: Client, timeout: Option<Duration>) -> Result<Response> {
     let show = |line: &str| {
         if stderr().is_terminal() {
             eprint!("\r\x1b[K{line}");
@@ -76,8 +45,7 @@ fn follow(mut client: Client, timeout: Option<Duration>) -> Result<()> {
         let left = timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
         match client.next(left) {
             Ok(Some(Response::Waiting(news))) => obstacle = news,
-            Ok(Some(Response::Done)) => break Ok(()),
-            Ok(Some(other)) => break Err(unexpected(other)),
+            Ok(Some(response)) => break Ok(response),
             Ok(None) => break Err(anyhow!("timed out waiting for {obstacle}\nhint: see `hawser status`")),
             Err(error) => break Err(error.into()),
         }

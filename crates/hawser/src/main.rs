@@ -2,13 +2,16 @@
 
 mod args;
 mod ask;
+mod conflicts;
 mod help;
+mod history;
 mod import;
 mod print;
 mod privileges;
 mod retention;
 mod run;
 mod samba;
+mod status;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -30,8 +33,11 @@ fn main() -> ExitCode {
         Command::Retention(args) => retention::retention(args),
         Command::Reset(args) => run::reset(args),
         Command::Invite(args) => ask::invite(args),
-        Command::Status(args) => ask::status(args),
-        Command::Conflicts(args) => ask::conflicts(args),
+        Command::Status(args) => status::status(args),
+        Command::Conflicts(args) => conflicts::list(args),
+        Command::Resolve(args) => conflicts::resolve(args),
+        Command::History(args) => history::list(args),
+        Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),
         Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),
@@ -51,6 +57,6 @@ fn fail(error: anyhow::Error) -> ExitCode {
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error}");
+    eprintln!("error: {}", error.to_string().lines().map(print::plain).collect::<Vec<_>>().join("\n"));
     ExitCode::from(if error.is::<args::BadUsage>() { 2 } else { 1 })
 }

@@ -1,16 +1,20 @@
-//! What a caller may be told: no more than it could learn through the mount.
+//! What a caller may be told or have done: no more than it could learn or do through the mount.
 
-use hawser_model::{Attrs, Name};
-use hawser_tree::{CallError, Ino, View};
+use hawser_model::{AttrChange, Attrs, Name};
+use hawser_tree::{At, Call, CallError, Ino, View};
 
 const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
 const SEARCH: u16 = 0o1;
+const STICKY: u16 = 0o1000;
+const SET_GROUP: u16 = 0o2000;
+const SET_USER: u16 = 0o4000;
 
 /// A process, as the kernel vouches for it.
 #[derive(Clone, Debug)]
 pub(crate) struct Caller {
     pub(crate) uid: u32,
-    /// Its own group and its supplementary ones.
+    /// Its supplementary groups, and last its own.
     pub(crate) groups: Vec<u32>,
 }
 
@@ -55,6 +59,86 @@ impl Caller {
         self.may(attrs, READ | SEARCH)
     }
 
+    /// Whether this caller could reach a name that it knows in a directory.
+    pub(crate) fn may_search(&self, attrs: &Attrs) -> bool {
+        self.may(attrs, SEARCH)
+    }
+
+    /// Whether this caller could make something in a directory. Its owner could allow that, and then forbid it again.
+    pub(crate) fn may_add_to(&self, attrs: &Attrs) -> bool {
+        self.uid == attrs.uid || self.may(attrs, WRITE | SEARCH)
+    }
+
+    pub(crate) fn may_read(&self, attrs: &Attrs) -> bool {
+        self.may(attrs, READ)
+    }
+
+    /// Whether this caller may have the bytes that a file used to hold. Being able to read it is not
+    /// enough, since what was taken out of a file before it was shared was not meant for its readers.
+    /// `involved` are the users who saved or deleted those bytes.
+    pub(crate) fn may_recover(&self, attrs: &Attrs, involved: &[u32]) -> bool {
+        self.uid == attrs.uid
+            || self.may_read(attrs) && (self.may(attrs, WRITE) || involved.contains(&self.uid))
+    }
+
+    /// Whether the kernel would let this caller make a call in a directory that it has reached.
+    pub(crate) fn may_call(&self, view: &View, call: &Call) -> bool {
+        let may = |ino, rights| view.stat(ino).is_ok_and(|item| self.may(&item.attrs, rights));
+        match call {
+            Call::Unlink(at) => self.may_take(view, at),
+            Call::Rename { from, to, .. } => {
+                let Ok(moved) = view.lookup(from.dir, &from.name) else { return false };
+                let changes_parent = moved.body.is_directory() && from.dir != to.dir;
+                self.may_take(view, from)
+                    && self.may_take(view, to)
+                    && (!changes_parent || may(moved.ino, WRITE))
+            }
+            Call::Save(save) => may(save.ino, WRITE),
+            // Whoever could remove the thing could make its record go too.
+            Call::Dismiss { ino, .. } => view.locate(*ino).is_some_and(|at| self.may_take(view, &at)),
+            _ => self.is_administrator(),
+        }
+    }
+
+    /// Whether this caller could empty or refill a name.
+    fn may_take(&self, view: &View, at: &At) -> bool {
+        let Ok(dir) = view.stat(at.dir).map(|dir| dir.attrs) else { return false };
+        let is_theirs = || view.lookup(at.dir, &at.name).is_ok_and(|item| item.attrs.uid != self.uid);
+        let is_guarded = dir.mode & STICKY != 0 && dir.uid != self.uid && !self.is_administrator();
+        self.may(&dir, WRITE | SEARCH) && !(is_guarded && is_theirs())
+    }
+
+    /// What the kernel takes from a file when this caller writes to it.
+    pub(crate) fn toll_for_writing(&self, attrs: &Attrs) -> Vec<AttrChange> {
+        let mut left = attrs.clone();
+        if !self.is_administrator() {
+            left.mode &= !(SET_USER | SET_GROUP);
+            left.xattrs.remove(&b"security.capability"[..]);
+        }
+        attrs.changes_to(&left)
+    }
+
+    /// The nearest to `old` that this caller could give something that it makes in `dir`.
+    pub(crate) fn nearest_attrs(&self, old: &Attrs, is_directory: bool, dir: &Attrs) -> Attrs {
+        let mut new = old.clone();
+        if self.is_administrator() {
+            return new;
+        }
+        let inherited = (dir.mode & SET_GROUP != 0).then_some(dir.gid);
+        new.uid = self.uid;
+        if !self.groups.contains(&old.gid) && inherited != Some(old.gid) {
+            new.gid = inherited.or(self.groups.last().copied()).unwrap_or(self.uid);
+            // Each user is now in the group or among the others, and may have been in either before.
+            let shared = old.mode & (old.mode >> 3) & 0o7;
+            new.mode = old.mode & !(SET_GROUP | 0o77) | shared << 3 | shared;
+        }
+        if !is_directory {
+            new.mode &= !(SET_USER | SET_GROUP);
+        }
+        new.xattrs.retain(|name, _| name.starts_with(b"user.") || name == b"security.NTACL");
+        new
+    }
+
     fn may(&self, attrs: &Attrs, rights: u16) -> bool {
         self.is_administrator() || attrs.grants(self.uid, &self.groups, rights)
     }
@@ -73,5 +157,21 @@ mod tests {
         assert!(may(70_002, &[5, 20], 0o050) && may(70_002, &[5], 0o005));
         assert!(!may(70_001, &[20], 0o077) && !may(70_002, &[20], 0o707));
         assert!(!may(70_002, &[5], 0o771) && !may(70_002, &[5], 0o774));
+    }
+
+    #[test]
+    fn what_a_user_restores_gains_no_privilege_and_no_readers() {
+        let nearest = |groups: &[u32], mode| {
+            let mut old = Attrs::new(mode, 0, 20);
+            old.xattrs.insert(b"security.capability".into(), vec![1]);
+            Caller { uid: 70_001, groups: groups.to_vec() }.nearest_attrs(
+                &old,
+                false,
+                &Attrs::new(0o777, 0, 0),
+            )
+        };
+        assert_eq!(nearest(&[20, 5], 0o6775), Attrs::new(0o775, 70_001, 20));
+        assert_eq!(nearest(&[5], 0o664), Attrs::new(0o644, 70_001, 5));
+        assert_eq!(nearest(&[5], 0o606), Attrs::new(0o600, 70_001, 5));
     }
 }

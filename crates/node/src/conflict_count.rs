@@ -14,11 +14,15 @@ pub(crate) struct ConflictCount(Mutex<(u64, BTreeMap<Ino, u64>)>);
 
 impl ConflictCount {
     /// Those in directories that `caller` could list.
-    pub(crate) fn seen_by(&self, caller: &Caller, view: &View) -> u64 {
+    pub(crate) fn by_directory(&self, caller: &Caller, view: &View) -> BTreeMap<Ino, u64> {
         let (changes, counts) = &mut *self.0.lock();
         if *changes != view.totals().conflict_changes {
             (*changes, *counts) = (view.totals().conflict_changes, view.count_conflicts());
         }
-        counts.iter().filter(|(dir, _)| caller.may_list(view, **dir)).map(|(_, count)| count).sum()
+        counts
+            .iter()
+            .filter(|(dir, _)| caller.may_list(view, **dir))
+            .map(|(dir, count)| (*dir, *count))
+            .collect()
     }
 }

@@ -20,6 +20,7 @@ use crate::format;
 use crate::setup::Addresses;
 
 const IDENTITY: &str = "identity";
+const CONTACTS: &str = "contacts";
 const NEIGHBOURS: &str = "neighbours";
 const SET_ASIDE: &str = "set-aside-";
 
@@ -105,6 +106,15 @@ impl Home {
 
     pub(crate) fn set_neighbours(&self, neighbours: &[NodeAddr]) -> Result<(), Error> {
         self.write(NEIGHBOURS, neighbours)
+    }
+
+    /// Only for reports, so damage to it is no error.
+    pub(crate) fn contacts(&self) -> crate::peers::LastContacts {
+        self.read(CONTACTS).ok().flatten().unwrap_or_default()
+    }
+
+    pub(crate) fn set_contacts(&self, contacts: &crate::peers::LastContacts) -> Result<(), Error> {
+        self.write(CONTACTS, contacts)
     }
 
     /// Moves all but the node's identity into a new directory, and returns that.

@@ -5,23 +5,32 @@
 
 mod access;
 mod admission;
+mod beneath;
 mod conflict_count;
+mod conflicts;
 mod control;
 mod error;
 mod format;
+mod history;
 mod home;
 mod http;
 mod neighbours;
+mod peers;
 mod report;
+mod restore;
 mod retention;
 mod serve;
 mod setup;
 mod status;
+mod who;
 
+pub use conflicts::Which;
 pub use control::{Client, Request, Response};
 pub use error::Error;
 pub use hawser_import::Progress as ImportProgress;
+pub use hawser_tree::Resolution;
 pub use hawser_wan::Goal;
-pub use report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
+pub use report::*;
+pub use restore::Restore;
 pub use serve::{ServeOptions, serve};
 pub use setup::{Addresses, Prepared, init, join, reset, seed};

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A site, as one of its nodes sees it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SiteReport {
     /// Its name.
     pub site: String,
@@ -36,6 +36,14 @@ pub struct SiteReport {
     pub peers: Vec<PeerReport>,
     /// Whether this node could reach a majority. If not, calls wait, and this report may be old.
     pub usable: bool,
+    /// `incoming_bytes`, less the parts of files that have arrived.
+    pub remaining_bytes: u64,
+    /// How fast that has lately been shrinking.
+    pub bytes_per_second: u64,
+    /// How long until it has all that it knows of, and the primary all of its work, if that can be told.
+    pub catch_up_seconds: Option<u64>,
+    /// What keeps work from moving, in words.
+    pub obstacles: Vec<String>,
 }
 
 /// One node of the site.
@@ -66,6 +74,21 @@ pub struct PeerReport {
     pub diverged: bool,
     /// Up to a hundred or so paths that differ there, once they have been found. Only for administrators.
     pub differing_paths: Vec<String>,
+    /// When it last answered, by this node's clock, if this node knows that it ever has.
+    pub last_contact: Option<String>,
+    /// Log entries that it has yet to be sent. Unknown unless the two trade logs directly.
+    pub entries_to_send: Option<u64>,
+    /// Log entries that it has announced and that are not here.
+    pub entries_to_receive: u64,
+    /// The bytes that it waits for from this site. Known only between the primary and a site that is
+    /// linked to it, and at the primary only from a megabyte up.
+    pub bytes_to_send: Option<u64>,
+    /// The bytes that were saved there and have yet to arrive, by whichever way.
+    pub bytes_to_receive: u64,
+    /// How long until those four are zero, if that can be told.
+    pub catch_up_seconds: Option<u64>,
+    /// What keeps work from moving, in words.
+    pub obstacle: Option<String>,
 }
 
 /// How safe a file is.
@@ -89,11 +112,48 @@ pub struct PathReport {
     pub incoming: bool,
     /// Whether an open conflict concerns it.
     pub conflict: bool,
+    /// For a directory that the caller could list.
+    pub beneath: Option<Beneath>,
+}
+
+/// What is unfinished beneath a directory, as far as the caller could list it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beneath {
+    /// All of it.
+    pub total: Unfinished,
+    /// False if the site's backlog was too long to read, so that the figures are lower bounds.
+    pub complete: bool,
+    /// The first thousand names in the directory that have any of it. They need not be shown yet, or any more.
+    pub children: Vec<ChildReport>,
+}
+
+/// One name's part in a [`Beneath`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChildReport {
+    /// The name.
+    pub name: String,
+    /// At or beneath it. Only conflicts that are beneath it count.
+    pub unfinished: Unfinished,
+}
+
+/// Work that has not come to rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// Files and directories with a change, perhaps their deletion, that is not yet safe at the primary.
+    pub tentative: u64,
+    /// Files whose bytes are on their way here.
+    pub incoming_files: u64,
+    /// Their size.
+    pub incoming_bytes: u64,
+    /// Open conflicts.
+    pub conflicts: u64,
 }
 
 /// One open conflict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConflictReport {
+    /// For `hawser resolve --id`. It changes when either version does.
+    pub id: String,
     /// What happened; `docs/conflicts.md` lists the kinds.
     pub kind: String,
     /// What it happened to.
@@ -106,6 +166,92 @@ pub struct ConflictReport {
     pub site: String,
     /// The user who made that change.
     pub uid: u32,
+    /// That user's name, if this machine knows it.
+    pub user: Option<String>,
     /// When, by that site's clock.
     pub time: String,
+    /// What happened, in words.
+    pub summary: String,
+    /// The ways in which the caller could settle it now, as [`crate::Resolution::as_str`] spells them.
+    pub choices: Vec<String>,
+}
+
+/// A conflict has been settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveReport {
+    /// What it was about.
+    pub path: String,
+    /// What was done, in words.
+    pub summary: String,
+}
+
+/// Who did something, where and when.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deed {
+    /// The site.
+    pub site: String,
+    /// The user.
+    pub uid: u32,
+    /// That user's name, if this machine knows it.
+    pub user: Option<String>,
+    /// By that site's clock.
+    pub time: String,
+}
+
+/// The past of one path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryReport {
+    /// From the tree's root.
+    pub path: String,
+    /// Of the file that has the name, newest first, and then of those that were deleted from it.
+    pub versions: Vec<VersionReport>,
+    /// For a directory, the names in it that stand for nothing any more.
+    pub deleted: Vec<DeletedReport>,
+    /// False if there were too many of those to list.
+    pub complete: bool,
+}
+
+/// One version of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionReport {
+    /// The same at every site.
+    pub id: String,
+    /// `incoming`, `current`, `old` or `deleted`.
+    pub state: String,
+    /// `file`, `symlink` or `special`.
+    pub kind: String,
+    /// In bytes.
+    pub size: u64,
+    /// Whether this node has its bytes. If not, another site may.
+    pub here: bool,
+    /// Who saved it.
+    pub saved: Deed,
+    /// Who deleted it.
+    pub deleted: Option<Deed>,
+}
+
+/// The last thing to have had a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedReport {
+    /// The name.
+    pub name: String,
+    /// `file`, `directory`, `symlink` or `special`.
+    pub kind: String,
+    /// In bytes.
+    pub size: u64,
+    /// Who deleted it.
+    pub deleted: Deed,
+}
+
+/// What a restore did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RestoreReport {
+    /// From the tree's root.
+    pub path: String,
+    /// The files and directories that it brought back.
+    pub restored: u64,
+    /// Those that it could not.
+    pub left_out: u64,
+    /// The first hundred of those, each with the reason.
+    pub excuses: Vec<String>,
 }

@@ -45,6 +45,7 @@ pub(crate) struct Node {
     pub(crate) wan: Wan,
     pub(crate) data: PathBuf,
     pub(crate) conflicts: ConflictCount,
+    pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -135,6 +136,7 @@ impl Node {
             site,
             data: home.dir().into(),
             conflicts: ConflictCount::default(),
+            last_contacts: Default::default(),
             serving: false.into(),
         })
     }
@@ -160,7 +162,9 @@ impl Node {
         };
         self.site.ready().await;
         let (node, home) = (self.clone(), home.clone());
-        tasks.spawn(async move { node.remember_neighbours(&home).await });
+        tasks.spawn(async move {
+            tokio::join!(node.remember_neighbours(&home), node.remember_contacts(&home));
+        });
         let wan = self.wan.clone();
         tasks.spawn(async move { wan.run().await });
         self.serving.store(true, Ordering::Release);

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use hawser_model::{Name, Seen, SiteId};
+use hawser_model::{Name, Seen};
 use hawser_site::Role;
-use hawser_tree::{Conflict, Ino};
+use hawser_tree::Ino;
 use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
-use crate::report::{ConflictReport, NodeReport, PathReport, PeerReport, SiteReport, State};
+use crate::report::{NodeReport, PathReport, SiteReport, State};
 use crate::serve::Node;
 
 /// Longer than an election. A call on the mount waits for a majority, but a report must not hang.
@@ -22,25 +22,9 @@ impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
         let (fresh, contact) = tokio::join!(self.fresh(), self.wan.contact());
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
-        let (contact, view, log) = (contact.unwrap_or_default(), rows.tree(), rows.log());
-        let peer = |member: hawser_model::Member| PeerReport {
-            site: member.name.to_string(),
-            connected: contact.connected.contains(&member.id),
-            on_demand: contact.on_demand.contains(&member.id),
-            forked: contact.forked.contains(&member.id),
-            diverged: contact.diverged.contains_key(&member.id),
-            differing_paths: contact
-                .diverged
-                .get(&member.id)
-                .filter(|_| caller.is_administrator())
-                .cloned()
-                .unwrap_or_default(),
-        };
-        let mut peers: Vec<_> =
-            view.members().into_iter().filter(|m| m.id != view.site()).map(peer).collect();
-        peers.sort_by(|a, b| a.site.cmp(&b.site));
+        let (view, log) = (rows.tree(), rows.log());
         let totals = view.totals();
-        SiteReport {
+        let mut report = SiteReport {
             site: self.identity.credentials.site_name().to_string(),
             primary: view.genesis().primary.name.to_string(),
             committed_csn: log.csn().0,
@@ -48,15 +32,16 @@ impl Node {
             incoming_bytes: totals.incoming_bytes,
             incoming_files: totals.incoming_files,
             outgoing_bytes: totals.outgoing_bytes,
-            open_conflicts: block_in_place(|| self.conflicts.seen_by(caller, &view)),
+            open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),
             truncated_csn: log.floor().0,
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),
-            transferring: contact.transferring,
             nodes: self.node_reports(),
-            peers,
             usable,
-        }
+            ..SiteReport::default()
+        };
+        self.report_peers(caller, &view, contact, &mut report);
+        report
     }
 
     pub(crate) fn node_reports(&self) -> Vec<NodeReport> {
@@ -81,6 +66,7 @@ impl Node {
                 state: if rows.log().is_committed(ino)? { State::Committed } else { State::Tentative },
                 incoming: view.is_incoming(ino),
                 conflict: view.has_conflict(ino),
+                beneath: self.beneath(caller, &rows, ino),
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
@@ -112,37 +98,6 @@ impl Node {
         block_in_place(find).map_err(|error| format!("{}: {error}", spell(path)))
     }
 
-    pub(crate) async fn conflicts(
-        &self,
-        caller: &Caller,
-        under: &[Name],
-    ) -> Result<Vec<ConflictReport>, String> {
-        let rows = self.fresh().await?;
-        let view = rows.tree();
-        let name = |site: SiteId| view.member(site).map_or_else(|| site.to_string(), |m| m.name.to_string());
-        let may_see = |path: &Vec<Name>| {
-            caller.resolve(&view, &path[..path.len() - 1]).is_ok_and(|dir| caller.may_list(&view, dir))
-        };
-        let report = |conflict: Conflict| ConflictReport {
-            kind: conflict.kind.as_str().to_owned(),
-            path: spell(&conflict.path),
-            copy_path: conflict.copy_path.as_deref().map(spell),
-            wanted_path: conflict.wanted.filter(may_see).as_deref().map(spell),
-            site: name(conflict.site),
-            uid: conflict.uid,
-            time: conflict.time.to_string(),
-        };
-        let mut reports: Vec<_> = block_in_place(|| {
-            view.conflicts()
-                .into_iter()
-                .filter(|conflict| conflict.path.starts_with(under) && caller.may_list(&view, conflict.dir))
-                .map(report)
-                .collect()
-        });
-        reports.sort_by(|a, b| (&a.path, &a.copy_path).cmp(&(&b.path, &b.copy_path)));
-        Ok(reports)
-    }
-
     pub(crate) async fn fresh(&self) -> Result<hawser_site::View, String> {
         tokio::time::timeout(MAJORITY_LIMIT, self.site.confirmed()).await.map_err(|_| NO_MAJORITY.to_owned())
     }
@@ -161,7 +116,7 @@ impl Node {
     }
 }
 
-fn spell(path: &[Name]) -> String {
+pub(crate) fn spell(path: &[Name]) -> String {
     if path.is_empty() {
         ".".to_owned()
     } else {

@@ -2,7 +2,7 @@
 
 use hawser_model::{FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time};
 use hawser_tree::storage::{Changes, Remembered, Rows};
-use hawser_tree::{Call, CallError, Event, Item, Shipment, Tree};
+use hawser_tree::{Call, CallError, Event, Item, Plan, Shipment, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::ingest::may_admit;
@@ -88,6 +88,13 @@ pub enum Command {
     },
     /// Admits a site, or publishes this site's addresses.
     Fleet(FleetChange),
+    /// Several calls as one step. No file system is behind them, so every node hears of them as news.
+    CarryOut {
+        /// The user.
+        uid: u32,
+        /// The calls.
+        plan: Plan,
+    },
 }
 
 /// What a command returns.
@@ -230,6 +237,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 shipments.iter().flat_map(|goods| tree.import(*owner, goods, writer)).collect(),
             ));
         }
+        Command::CarryOut { uid, plan } => tree.carry_out(*uid, plan, writer)?,
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),
         Command::NodeGone(node) => tree.node_gone(*node, writer),

@@ -1,6 +1,7 @@
 //! Whether a file is safe ashore.
 
 use hawser_model::{ObjectId, Place, Seen};
+use hawser_tree::storage::{Key, Table};
 use hawser_tree::{CallError, Ino};
 
 use crate::Log;
@@ -14,6 +15,14 @@ impl Log<'_> {
         Ok(members
             .iter()
             .any(|(seen, place)| self.is_ashore(*seen, place) && self.ancestors_are_ashore(place.parent)))
+    }
+
+    /// The objects with a change that is not safe at the primary yet. Some come more than once.
+    pub fn tentative_objects(&self) -> impl Iterator<Item = ObjectId> {
+        let drafted = self.view.drafts().into_iter().flat_map(|draft| draft.objects);
+        let rows =
+            [Table::Bases, Table::Unstored].into_iter().flat_map(|table| self.rows.scan(table, &[], &[]));
+        drafted.chain(rows.map(|(key, _)| Key::split_object(&key).0))
     }
 
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {

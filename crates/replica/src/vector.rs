@@ -32,6 +32,11 @@ impl Vector {
         other.beyond(self).next().is_none()
     }
 
+    /// How many entries it has that `other` lacks.
+    pub fn count_beyond(&self, other: &Self) -> u64 {
+        self.beyond(other).map(|head| head.seq - other.get(head.origin)).fold(0, u64::saturating_add)
+    }
+
     /// The part that one site made.
     pub fn of_site(&self, site: SiteId) -> Self {
         self.heads().filter(|head| head.origin.site == site).collect()

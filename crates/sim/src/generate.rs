@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use hawser_model::{Kind, NameRules};
+use hawser_tree::Resolution;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -102,6 +103,8 @@ pub struct Generator {
     hurried: f64,
     /// The chance that a save has bytes that others save too.
     twins: f64,
+    /// The chance that somebody tries to settle a conflict, if there is one.
+    tidy: f64,
     /// The primary hears from nobody until the end.
     primary_away: bool,
     /// Sites that will have next to no effort for replay, so that its slices are many.
@@ -141,6 +144,7 @@ impl Generator {
             busy: rng.random_range(0.3..0.7),
             hurried: *[0.2, 0.7, 1.0].choose(&mut rng).expect("not empty"),
             twins: *[0.0, 0.1, 0.5].choose(&mut rng).expect("not empty"),
+            tidy: *[0.0, 0.05, 0.3].choose(&mut rng).expect("not empty"),
             primary_away: sites > 2 && rng.random_ratio(1, 3),
             writer: rng.random_ratio(1, 10).then_some(1),
             throttled: if rng.random() { (0..sites.min(5)).collect() } else { Vec::new() },
@@ -179,6 +183,9 @@ impl Generator {
         }
         loop {
             let site = self.site();
+            if let Some(act) = self.resolution(world, site) {
+                return Some(Step::Do(site, self.rng.random_range(0..USERS), act));
+            }
             // A replay that is under way goes on slowly, while people at its site work on.
             let replaying = world.replaying().filter(|_| self.rng.random_bool(0.7));
             let site = replaying.map_or(site, |(_, to)| to);
@@ -319,6 +326,15 @@ impl Generator {
 
     fn program(&mut self) -> Program {
         *Program::ALL.choose(&mut self.rng).expect("not empty")
+    }
+
+    fn resolution(&mut self, world: &World, site: SiteIndex) -> Option<Act> {
+        if self.writer.is_some() || !self.rng.random_bool(self.tidy) {
+            return None;
+        }
+        let view = world.view(site);
+        let path = self.pick(world.shown(site), |node| view.has_conflict(node.item.ino))?;
+        Some(Act::Resolve(path, self.rng.random_range(0..Resolution::ALL.len())))
     }
 
     fn editor(&mut self, world: &World, site: SiteIndex) -> Vec<Act> {

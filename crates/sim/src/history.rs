@@ -126,6 +126,9 @@ pub enum Act {
     /// Sets or removes an extended attribute.
     Xattr(Path, String, Option<Text>),
 
+    /// Settles a conflict about this name or copy, in the way that has this place in `Resolution::ALL`.
+    Resolve(Path, usize),
+
     /// Loads a file into an editor, whose saves under that path are based on it from then on.
     Load(Path),
     /// Opens a file for writing, and creates it if need be.

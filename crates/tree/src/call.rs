@@ -3,8 +3,10 @@
 //! Calls act on what is shown, and have exactly their POSIX effect on it. Permissions are the
 //! caller's to check.
 
-use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, Time};
+use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
+
+use crate::ConflictKind;
 
 /// An inode number: the same on every node of a site, meaningless at any other, and never reused.
 ///
@@ -79,6 +81,16 @@ pub enum Call {
         changes: Vec<AttrChange>,
         /// A new access time, which stays at this site.
         atime: Option<Time>,
+    },
+    /// Closes a conflict record, if it is open, and leaves all else as it is. A conflict copy has no
+    /// record apart from itself.
+    Dismiss {
+        /// What it is about.
+        ino: Ino,
+        /// What happened.
+        kind: ConflictKind,
+        /// The site whose change gave way.
+        site: SiteId,
     },
 }
 

@@ -46,6 +46,16 @@ pub(crate) fn start_of_copies(key: &[u8]) -> Vec<u8> {
     [split_extension(key).0, MARKER].concat()
 }
 
+/// `hull (from skarv 2027-01-04 10.33.25).dwg`: an ordinary name, for a version that is kept beside another.
+pub fn attributed_name(name: &Name, site: &str, time: Time) -> Name {
+    let (stem, extension) = split_extension(name.as_bytes());
+    let time = time.to_string().replace('T', " ").replace(':', ".").replace('Z', "");
+    let tail = [format!(" (from {site} {time})").as_bytes(), extension].concat();
+    let splits_character = |cut: &usize| stem.get(*cut).is_some_and(|byte| byte & 0xc0 == 0x80);
+    let cut = (0..=stem.len().min(MAX_NAME_BYTES - tail.len())).rev().find(|cut| !splits_character(cut));
+    Name::new([&stem[..cut.unwrap_or(0)], &tail].concat()).expect("it was cut to fit")
+}
+
 fn split_extension(name: &[u8]) -> (&[u8], &[u8]) {
     let dot = name.iter().rposition(|&byte| byte == b'.');
     name.split_at(dot.filter(|&dot| dot > 0 && name.len() - dot <= MAX_EXTENSION_BYTES).unwrap_or(name.len()))

@@ -65,6 +65,8 @@ impl Tree<'_> {
         self.index_inodes(id, &was, &is);
         let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
         self.index_vacancies(id, &old, &new);
+        self.index_remains(id, &old, &new);
+        self.touched.awaited.exchange(&old, &new);
 
         // Most entries change nothing that is shown until their bytes land, and hashing a face takes time.
         let (gone, come) = if was == is { (&[][..], &[][..]) } else { (&was[..], &is[..]) };
@@ -215,6 +217,7 @@ pub(crate) struct Touched {
     places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
     /// Directories that have left a name which they may have shared, by the key of that name.
     departed: BTreeMap<Vec<u8>, ObjectId>,
+    pub awaited: crate::awaited::Difference,
     /// It may have changed the open conflicts.
     conflicts: bool,
     /// Files that the log has changed, with the faces that they had.
@@ -246,6 +249,7 @@ impl Touched {
         debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
         self.events.extend(part.events);
         self.conflicts |= part.conflicts;
+        self.awaited.absorb(part.awaited);
     }
 
     /// If all members of a merged directory leave at once, no place shows afterwards that they parted.

@@ -10,17 +10,20 @@
 //! All state is in [`storage`], and the work for a call or an operation does not grow with the tree.
 
 mod abandon;
+mod awaited;
 mod call;
 mod conflict_name;
 mod discard;
 mod face;
 mod forget;
 mod header;
+mod history;
 mod index;
 mod local;
 mod object;
 mod part;
 mod record;
+mod resolution;
 mod retention;
 pub mod rules;
 mod sketch;
@@ -30,12 +33,15 @@ mod versions;
 mod view;
 
 pub use call::{At, Call, CallError, Event, Ino, LastShown, RenameMode, Save};
+pub use conflict_name::attributed_name;
 pub use header::{Digest, Totals};
-pub use local::{Imported, Journal, Shipment};
+pub use history::{PastVersion, Remains, Standing};
+pub use local::{Imported, Journal, Plan, Shipment};
 pub use object::{
     Arrival, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
 };
 pub use part::Part;
+pub use resolution::{Resolution, Unfit};
 pub use sketch::DraftId;
 pub use tree::Tree;
 pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, View, Want};

@@ -56,6 +56,7 @@ impl<'a> Tree<'a> {
     pub fn finish(mut self) -> (Changes, Vec<Event>) {
         let changed = std::mem::take(&mut self.touched.files);
         self.defer_for_drafts(changed);
+        std::mem::take(&mut self.touched.awaited).write(&mut self.txn);
         let (events, conflicts_changed) = std::mem::take(&mut self.touched).into_events(&self.view());
         self.header.totals.conflict_changes += u64::from(conflicts_changed);
         self.txn.put(Table::Meta, HEADER_KEY, &self.header);

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::fetch::Fetcher;
 use crate::log::Trader;
 use crate::mark::Marks;
-use crate::{Config, Contact, LinkError, doubt};
+use crate::{Config, Contact, LinkError, Progress, doubt, progress};
 
 /// Content that is worth relaying, and beside which a handshake with every site is little.
 const BUSY_FROM_BYTES: u64 = 1 << 20;
@@ -25,6 +25,7 @@ pub(crate) struct Gateway {
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
     primary_addresses: Vec<String>,
+    progress: parking_lot::Mutex<Progress>,
 }
 
 impl Gateway {
@@ -35,6 +36,7 @@ impl Gateway {
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), config.key.clone()).into(),
             primary_addresses: config.primary_addresses.clone(),
+            progress: Default::default(),
             site,
         }
     }
@@ -46,6 +48,7 @@ impl Gateway {
             forked: self.trader.forks(),
             diverged: self.trader.diverged(),
             transferring: self.trader.is_transferring(),
+            progress: self.progress.lock().clone(),
         }
     }
 
@@ -55,7 +58,14 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { trader.run().await });
         tasks.spawn(async move { fetcher.run().await });
-        tokio::join!(self.serve_links(), self.watch_fleet(), self.watch_primary(), doubt::answer(&self.site));
+        let account = progress::watch((&self.site, &self.trader, &self.fetcher, &self.marks), &self.progress);
+        tokio::join!(
+            account,
+            self.serve_links(),
+            self.watch_fleet(),
+            self.watch_primary(),
+            doubt::answer(&self.site)
+        );
     }
 
     async fn serve_links(&self) {

@@ -4,11 +4,14 @@
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
 mod doubt;
+mod drain;
 mod fetch;
 mod gateway;
 mod hurry;
 mod log;
 mod mark;
+mod progress;
+mod recall;
 mod transfer;
 mod wait;
 pub mod wire;
@@ -27,8 +30,11 @@ use hawser_site::Site;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use drain::Drain;
 use gateway::Gateway;
 pub use hurry::Scope;
+pub use progress::{PeerProgress, Progress, Wait};
+pub use recall::RecallError;
 pub use wait::{Goal, UnknownSite, Waiting};
 
 /// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.
@@ -68,6 +74,8 @@ pub struct Contact {
     pub diverged: BTreeMap<SiteId, Vec<String>>,
     /// It is older than the kept log, and is catching up from another site's state.
     pub transferring: bool,
+    /// What has still to cross its links, as of a second ago.
+    pub progress: Progress,
 }
 
 /// What a node may ask of its site's gateway.
@@ -76,6 +84,7 @@ enum Question {
     Contact,
     Mark(SiteId),
     Hurry(Vec<ObjectId>),
+    Recall(hawser_model::Content),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +93,7 @@ enum Answer {
     Mark(Vector),
     /// How many bytes of the files to hurry are here already.
     Arrived(u64),
+    Recalled(fetch::Recalled),
 }
 
 impl Wan {
@@ -164,6 +174,14 @@ impl Wan {
                 let fetcher = gateway.fetcher.clone();
                 drop(gateway);
                 tokio::time::timeout(QUESTION_LIMIT, fetcher.hurry(objects)).await.ok()?.map(Answer::Arrived)
+            }
+            Question::Recall(content) => {
+                let fetcher = gateway.fetcher.clone();
+                drop(gateway);
+                tokio::time::timeout(QUESTION_LIMIT, fetcher.recall(content))
+                    .await
+                    .ok()?
+                    .map(Answer::Recalled)
             }
             Question::Mark(site) => {
                 // Only the marks: holding the gateway would keep its links open after it is deposed.

@@ -72,6 +72,10 @@ impl Trader {
         sites.into_iter().map(|site| (site, differing.get(&site).cloned().unwrap_or_default())).collect()
     }
 
+    pub(crate) fn arrears(&self, peer: SiteId) -> Option<hawser_replica::Arrears> {
+        self.with(|exchange, _, log| exchange.arrears(log, peer))
+    }
+
     pub(crate) fn set_primary_lag(&self, lags: bool) {
         self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
         self.stirred.send_replace(());

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-use crate::LinkError;
+use crate::{LinkError, Wait};
 
 /// How many copies of a question relays may make in all. A chain of sites is followed for this many
 /// hops, while in a well-connected fleet the first relay either has a link to the site or drops it.
@@ -41,11 +41,16 @@ enum Message {
     Ask { nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize },
     /// Goes back along `path`, from its end.
     Tell { nonce: u64, path: Vec<SiteId>, mark: Vector, signature: Signature },
+    /// What the sender is waiting for. See [`crate::progress`].
+    Waiting(Wait),
 }
 
 impl Message {
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let is_bounded = |(Self::Ask { path, .. } | Self::Tell { path, .. }): &Self| path.len() <= COPIES + 2;
+        let is_bounded = |message: &Self| match message {
+            Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
+            Self::Waiting(_) => true,
+        };
         let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
         message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
     }
@@ -57,6 +62,7 @@ pub(crate) struct Marks {
     key: SigningKey,
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
     asking: Mutex<HashMap<u64, (SiteId, oneshot::Sender<Vector>)>>,
+    waits: Mutex<HashMap<SiteId, Wait>>,
 }
 
 /// Names all that this site had saved when this was called.
@@ -82,7 +88,25 @@ pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> boo
 
 impl Marks {
     pub(crate) fn new(site: Site, me: SiteId, key: SigningKey) -> Self {
-        Self { site, me, key, links: watch::Sender::default(), asking: Mutex::default() }
+        Self {
+            site,
+            me,
+            key,
+            links: watch::Sender::default(),
+            asking: Mutex::default(),
+            waits: Mutex::default(),
+        }
+    }
+
+    /// What `peer` last said that it is waiting for, while there is a link to it.
+    pub(crate) fn wait_of(&self, peer: SiteId) -> Option<Wait> {
+        self.links.borrow().get(&peer).filter(|queue| !queue.is_closed())?;
+        Some(self.waits.lock().get(&peer).copied().unwrap_or_default())
+    }
+
+    /// Returns whether there was a link with room for it.
+    pub(crate) fn tell_wait(&self, peer: SiteId, wait: Wait) -> bool {
+        self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(Message::Waiting(wait)).is_ok())
     }
 
     /// Asks until `site` answers.
@@ -104,6 +128,7 @@ impl Marks {
     /// Asks, answers and relays over one link until it ends.
     pub(crate) async fn link(self: Arc<Self>, peer: SiteId, mut lane: Lane) -> Result<(), LinkError> {
         let (queue, mut queued) = mpsc::channel(QUEUED_MESSAGES);
+        self.waits.lock().remove(&peer);
         self.links.send_modify(|links| drop(links.insert(peer, queue)));
         let send = async {
             while let Some(message) = queued.recv().await {
@@ -128,6 +153,7 @@ impl Marks {
                     Message::Tell { nonce, path, mark, signature } => {
                         self.pass_back(nonce, path, mark, signature)
                     }
+                    Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
                 }
             }
         };

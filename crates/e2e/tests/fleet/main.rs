@@ -17,6 +17,7 @@ mod nodes;
 mod office;
 mod offline;
 mod one_site;
+mod people;
 mod programs;
 mod reclaiming;
 mod reference;

@@ -9,6 +9,8 @@ use super::{Request, Response};
 use crate::access::Caller;
 use crate::serve::{Node, Starting};
 
+const READ_BYTES: usize = 4 << 20;
+
 const STARTING: &str = "the node is starting, or looking for the other nodes of its site";
 
 pub(super) const ADMINISTRATORS_ONLY: &str = "only root, or the user who runs the node, may do that";
@@ -46,6 +48,19 @@ pub(super) async fn answer(
             let node = serving()?;
             node.wan.hurry(node.incoming_at(caller, &path).await?, progress).await;
             Ok(Response::Done)
+        }
+        Request::Resolve(which, how) => {
+            serving()?.resolve(caller, &which, &how).await.map(Response::Resolved)
+        }
+        Request::History(path) => serving()?.history(caller, &path).await.map(Response::History),
+        Request::ReadVersion { path, id, offset } => {
+            let file = serving()?.open_version(caller, &path, &id, progress).await?;
+            let bytes = serving()?.site.read(file.content, offset, READ_BYTES).await.map_err(text)?;
+            let more = file.content.size.saturating_sub(offset).saturating_sub(bytes.len() as u64);
+            Ok(Response::Bytes(bytes.into(), more))
+        }
+        Request::Restore(path, what) => {
+            serving()?.restore(caller, &path, &what, progress).await.map(Response::Restored)
         }
         _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
         Request::Import { .. } => unreachable!("an import has a conversation of its own"),

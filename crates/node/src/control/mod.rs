@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use client::Client;
 pub(crate) use socket::Socket;
 
-use crate::{ConflictReport, NodeReport, PathReport, SiteReport};
+use crate::{ConflictReport, NodeReport, PathReport, Resolution, Restore, SiteReport, Which};
 
 const SOCKET: &str = "control.sock";
 
@@ -51,6 +51,21 @@ pub enum Request {
     Retention,
     /// For administrators: sets how long history is kept.
     Retain(Duration),
+    /// Answered with [`Response::Resolved`].
+    Resolve(Which, Resolution),
+    /// Answered with [`Response::History`].
+    History(Vec<Name>),
+    /// Part of an old version. Answered with any number of [`Response::Waiting`], then [`Response::Bytes`].
+    ReadVersion {
+        /// The file.
+        path: Vec<Name>,
+        /// The version.
+        id: String,
+        /// Where to begin.
+        offset: u64,
+    },
+    /// Answered with any number of [`Response::Waiting`], then [`Response::Restored`].
+    Restore(Vec<Name>, Restore),
     /// For administrators. Answered with [`Response::Token`].
     Invite {
         /// The site that the new node is to belong to.
@@ -92,6 +107,14 @@ pub enum Response {
     Conflicts(Vec<ConflictReport>),
     /// How long history is kept.
     Retention(Duration),
+    /// A conflict has been settled.
+    Resolved(crate::ResolveReport),
+    /// The past of a path.
+    History(crate::HistoryReport),
+    /// Some bytes of a version, and how many more there are.
+    Bytes(Vec<u8>, u64),
+    /// What has been brought back.
+    Restored(crate::RestoreReport),
     /// An invitation.
     Token(String),
     /// What a recovery would do, and what it may lose.

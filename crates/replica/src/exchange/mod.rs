@@ -50,6 +50,17 @@ pub struct Exchange {
     primary_lags: bool,
 }
 
+/// How a peer's log stands to this site's.
+#[derive(Clone, Debug)]
+pub struct Arrears {
+    /// The entries that it holds or has been sent.
+    pub has: Vector,
+    /// How many it has announced that are not here.
+    pub to_receive: u64,
+    /// It is the primary site, and is committing.
+    pub is_committing: bool,
+}
+
 /// Why a link should be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExchangeError {
@@ -237,6 +248,23 @@ impl Exchange {
         heard.is_some_and(|heard| heard.floor > log.csn())
             && !log.is_committing()
             && (site == log.view.genesis().primary.id || log.is_primary())
+    }
+
+    /// What the link to `site` has still to carry, once the peer has said what it holds.
+    pub fn arrears(&self, log: &Log, site: SiteId) -> Option<Arrears> {
+        let peer = self.peers.get(&site)?;
+        let (heard, held) = (peer.heard.as_ref()?, log.held());
+        // Two sites that both reach the primary do not keep each other informed.
+        let primary = log.view.genesis().primary.id;
+        let is_direct = site == primary
+            || log.is_primary()
+            || !heard.reaches_primary
+            || !self.peers.contains_key(&primary);
+        is_direct.then(|| Arrears {
+            has: peer.feed.held.clone(),
+            to_receive: heard.held.count_beyond(&held),
+            is_committing: heard.committing,
+        })
     }
 
     /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged with them.

@@ -61,6 +61,29 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
     Ok(())
 }
 
+/// What status and history look up agrees with the objects that it is derived from.
+pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
+    for site in view.members().into_iter().map(|member| member.id) {
+        let wanted: u64 =
+            view.wants(None).filter(|want| want.author == site).map(|want| want.content.size).sum();
+        ensure!(
+            view.awaited_from(site) == wanted,
+            Promise::Reference,
+            "{site} owes {wanted} bytes in {tree}"
+        );
+    }
+    for (id, _) in view.retained(None) {
+        let branches = view.object(id).into_iter().flat_map(|object| object.branches);
+        for branch in branches.filter(|branch| branch.removal().is_some()) {
+            let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
+            let is_found =
+                view.remains(branch.place.parent, Some(name)).any(|remains| remains.branch == branch);
+            ensure!(is_found, Promise::Reference, "the deleted {name} cannot be found beside {tree}");
+        }
+    }
+    Ok(())
+}
+
 /// `hull (conflict from Skarv 2027-01-04 k3f9).dwg`, with as much of the stem as fits.
 fn is_copy_name(view: &View, name: &Name, wanted: &Name, deed: &Deed) -> bool {
     let (Ok(name), wanted) = (str::from_utf8(name.as_bytes()), wanted.to_string()) else { return false };

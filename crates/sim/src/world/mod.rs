@@ -18,7 +18,7 @@ use hawser_tree::View;
 use hawser_tree::storage::MemoryRows;
 
 use crate::check::logs::Archive;
-use crate::check::replica::Digests;
+use crate::check::replica::{Digests, indexes_agree};
 use crate::check::saves::Ledger;
 use crate::check::superseded::Overwrites;
 use crate::check::{Checked, Promise};
@@ -145,8 +145,12 @@ impl World {
             Step::Talk(a, b) => {
                 self.connect(a, b);
                 self.talk(&[(a, b), (b, a)])?;
+                indexes_agree(&self.view(a), self.shown(a))?;
             }
-            Step::Meet(a, b) => self.meet(a, b)?,
+            Step::Meet(a, b) => {
+                self.meet(a, b)?;
+                indexes_agree(&self.view(a), self.shown(a))?;
+            }
 
             Step::Fetch(site, from, mask) => self.fetch(site, from, mask),
             Step::Land(site) => drop(self.land(site)?),

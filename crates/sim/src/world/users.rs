@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
 use hawser_replica::{Command, Reply};
-use hawser_tree::{Call, Ino, Item, LastShown, RenameMode, Save};
+use hawser_tree::{Call, Conflict, Ino, Item, LastShown, RenameMode, Resolution, Save};
 
 use super::World;
 use crate::check::Checked;
@@ -55,6 +55,7 @@ impl World {
                 path,
                 &[AttrChange::Xattr { name: name.clone().into(), value: value.clone().map(Into::into) }],
             ),
+            Act::Resolve(path, how) => return self.resolve(site, user, path, &Resolution::ALL[*how]),
             Act::Load(path) => {
                 let loaded = tree.find(path).map(|node| (path.clone(), node.item.seen));
                 self.process(site, user).loaded.extend(loaded);
@@ -80,6 +81,21 @@ impl World {
             process.saved(to, &item);
             // A save counts for the name that the file has by then.
             process.open.iter_mut().filter(|open| open.1 == *from).for_each(|open| open.1 = to.clone());
+        }
+        Ok(())
+    }
+
+    /// The calls go one at a time, so that the checkers see each.
+    fn resolve(&mut self, site: SiteIndex, user: User, path: &Path, how: &Resolution) -> Checked {
+        let (view, Some(node)) = (self.view(site), self.shown(site).find(path)) else { return Ok(()) };
+        let is_meant = |conflict: &&Conflict| {
+            conflict.ino == node.item.ino || Some(&conflict.path) == view.path(node.item.ino).as_ref()
+        };
+        let plan = view.conflicts().iter().filter(is_meant).find_map(|it| view.plan(it, how).ok());
+        let Some(plan) = plan else { return Ok(()) };
+        self.tally.count("call: a conflict resolved");
+        for call in plan.calls {
+            self.call(site, user, call)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod editors;
 mod fuzz;
 mod logs;
 mod refusals;
+mod resolving;
 mod saves;
 mod scale;
 mod seeding;

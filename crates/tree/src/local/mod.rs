@@ -5,11 +5,13 @@
 
 mod claim;
 mod defer;
+mod dismiss;
 mod draft;
 mod edit;
 mod import;
 mod life;
 mod namespace;
+mod plan;
 mod replace;
 mod save;
 mod seal;
@@ -20,6 +22,7 @@ use hawser_model::{Op, Seen};
 
 pub(crate) use draft::Draft;
 pub use import::{Imported, Shipment};
+pub use plan::Plan;
 
 use crate::{Call, CallError, DraftId, Ino, Item, Save, Tree};
 
@@ -70,6 +73,10 @@ impl Local<'_, '_> {
             Call::Rename { from, to, mode, basis } => self.rename(from, to, *mode, current(basis)).map(Some),
             Call::SetAttrs { ino, changes, atime } => {
                 self.set_attrs(*ino, changes, *atime).map(|()| Some(*ino))
+            }
+            Call::Dismiss { ino, kind, site } => {
+                self.dismiss(*ino, *kind, *site);
+                Ok(None)
             }
         }
     }

@@ -176,7 +176,7 @@ impl Local<'_, '_> {
 
     /// Undoes the removal of a directory that is shown only for what is in it, now that somebody
     /// works there. Otherwise it would vanish with its last file.
-    fn keep(&mut self, dir: &Directory) {
+    pub fn keep(&mut self, dir: &Directory) {
         let view = self.tree.view();
         let faces = dir.members.iter().flat_map(|member| view.record(*member).faces(*member));
         let removed: Vec<_> = faces.filter(|face| face.removed_by.is_some()).collect();

@@ -12,7 +12,7 @@ use crate::face::Face;
 use crate::sketch::{Before, Sketch, Slot};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{DraftId, Tree};
+use crate::{DraftId, Note, Tree};
 
 impl Tree<'_> {
     /// Seals a draft that has been open for a while, unless it has joined another.
@@ -102,6 +102,9 @@ impl Tree<'_> {
                 Vec::new()
             }
             Before::Shown(before) => {
+                for Note { by, .. } in before.notes.iter().filter(|note| !face.notes.contains(note)) {
+                    emit(before.seen, Action::Close { site: by.site, seconds: by.seconds });
+                }
                 // The move comes first, so that it takes along a newer version that has yet to land.
                 if before.place != place || before.removed_by != face.removed_by {
                     emit(before.seen, move_from(before.place.clone()));

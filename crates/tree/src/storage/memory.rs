@@ -6,8 +6,14 @@ use std::ops::Bound;
 use super::{Changes, Rows, Scan, Table};
 
 /// Rows in memory.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemoryRows([BTreeMap<Vec<u8>, Vec<u8>>; Table::ALL.len()]);
+
+impl Default for MemoryRows {
+    fn default() -> Self {
+        Self([const { BTreeMap::new() }; Table::ALL.len()])
+    }
+}
 
 impl MemoryRows {
     /// Makes `changes`.

@@ -88,11 +88,13 @@ pub enum Table {
     Outdone = 30,
     /// Object or version → what another site has there, until this one adopts it.
     Staged = 31,
+    /// (Directory, name, object): things that have been deleted, by the place that they last had.
+    Deleted = 32,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 32] = {
+    pub const ALL: [Self; 33] = {
         use Table::*;
         [
             Meta,
@@ -127,6 +129,7 @@ impl Table {
             Interrupted,
             Outdone,
             Staged,
+            Deleted,
         ]
     };
 }

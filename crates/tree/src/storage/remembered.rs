@@ -25,7 +25,7 @@ enum Known {
 impl<'a> Remembered<'a> {
     /// Its memory grows with what is read, so use it for one bounded piece of work.
     pub fn new(rows: &'a dyn Rows) -> Self {
-        Self { rows, known: Mutex::default(), expected: Mutex::default() }
+        Self { rows, known: Mutex::new(Table::ALL.map(|_| HashMap::default())), expected: Mutex::default() }
     }
 }
 

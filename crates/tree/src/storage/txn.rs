@@ -10,8 +10,14 @@ use serde::Serialize;
 use super::{Key, Reads, Rows, Scan, Table};
 
 /// Rows to put and to delete, atomically.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Changes([BTreeMap<Key, Option<Vec<u8>>>; Table::ALL.len()]);
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self([const { BTreeMap::new() }; Table::ALL.len()])
+    }
+}
 
 impl Changes {
     /// Whether nothing changes.

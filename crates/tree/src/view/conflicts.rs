@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use hawser_model::{Name, SiteId, Time};
+use serde::{Deserialize, Serialize};
 
 use super::View;
 use super::findings::Finding;
-use crate::Ino;
 use crate::face::Face;
+use crate::{Ino, NoteKind};
 
 /// Something that did not turn out as its author asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +34,7 @@ pub struct Conflict {
 }
 
 /// What met what.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ConflictKind {
     /// Two edits of one file. Both are kept.
     EditEdit,
@@ -68,6 +69,20 @@ impl ConflictKind {
             Self::MoveCycle => "move-cycle",
             Self::LostSave => "lost-save",
             Self::Recovered => "recovered",
+        }
+    }
+}
+
+impl From<&NoteKind> for ConflictKind {
+    fn from(note: &NoteKind) -> Self {
+        match note {
+            NoteKind::DeleteMetEdit => Self::EditDelete,
+            NoteKind::DeleteMetMove => Self::MoveDelete,
+            NoteKind::DeleteMetContents => Self::DirectoryKept,
+            NoteKind::Lost => Self::LostSave,
+            NoteKind::Recovered => Self::Recovered,
+            NoteKind::MoveMetMove(_) => Self::MoveMove,
+            NoteKind::MoveMetCycle(_) => Self::MoveCycle,
         }
     }
 }

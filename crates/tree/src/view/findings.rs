@@ -93,14 +93,10 @@ impl Search<'_> {
         let kept = face.removed_by.map(|by| finding(&dir, &thing, ConflictKind::DirectoryKept, by));
         self.found.extend(kept);
         for note in face.notes {
-            let (kind, wanted) = match note.kind {
-                NoteKind::DeleteMetEdit => (ConflictKind::EditDelete, None),
-                NoteKind::DeleteMetMove => (ConflictKind::MoveDelete, None),
-                NoteKind::DeleteMetContents => (ConflictKind::DirectoryKept, None),
-                NoteKind::Lost => (ConflictKind::LostSave, None),
-                NoteKind::Recovered => (ConflictKind::Recovered, None),
-                NoteKind::MoveMetMove(place) => (ConflictKind::MoveMove, Some(place)),
-                NoteKind::MoveMetCycle(place) => (ConflictKind::MoveCycle, Some(place)),
+            let kind = ConflictKind::from(&note.kind);
+            let wanted = match note.kind {
+                NoteKind::MoveMetMove(place) | NoteKind::MoveMetCycle(place) => Some(place),
+                _ => None,
             };
             self.found.push(Finding { wanted, ..finding(&dir, &thing, kind, note.by) });
         }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use hawser_model::{ObjectId, SiteId};
+use hawser_model::{Content, ObjectId, SiteId};
 use hawser_site::{Site, View};
 use hawser_tree::{Event, Want};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use super::class::ByClass;
 use super::job::Wanted;
 use super::message::{Answer, Request, Ticket};
-use super::puller::{Arrival, Puller, Wants};
+use super::puller::{Arrival, Puller, Recalled, Wants};
 use super::queue::Pending;
 
 /// How often timers and the store's list of damage are looked at.
@@ -37,6 +37,9 @@ pub enum Input {
     Changed(Option<Vec<Event>>, OwnedSemaphorePermit),
     Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
     Landed(Vec<Wanted>),
+    Recall(Content, oneshot::Sender<Recalled>, OwnedSemaphorePermit),
+    /// Asked once a second.
+    Arrived(oneshot::Sender<HashMap<SiteId, u64>>),
 }
 
 /// Something for a link to do.
@@ -123,6 +126,8 @@ impl Driver {
                 let _ = reply.send(puller.arrived_bytes(&objects));
                 puller.handle_urgent(objects);
             }
+            Input::Recall(content, reply, _permit) => drop(reply.send(puller.handle_recall(now, content))),
+            Input::Arrived(reply) => drop(reply.send(puller.arrived_by_author())),
             Input::Landed(landed) => landed.into_iter().for_each(|wanted| puller.handle_landed(wanted)),
         }
     }

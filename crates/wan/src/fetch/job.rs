@@ -53,6 +53,8 @@ pub enum Key {
     File(ObjectId, SiteId),
     /// A blob that is damaged here.
     Repair(BlobId),
+    /// An old version that somebody has asked for.
+    Recall(BlobId),
 }
 
 impl Key {
@@ -62,7 +64,7 @@ impl Key {
 }
 
 pub struct Job {
-    /// Absent for a repair.
+    /// Absent for a repair or a recall.
     pub wanted: Option<Wanted>,
     pub file: FileTag,
     pub class: Class,

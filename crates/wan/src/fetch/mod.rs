@@ -22,10 +22,11 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_model::{ObjectId, SiteId, codec};
+use hawser_model::{Content, ObjectId, SiteId, codec};
 use hawser_net::{Lane, LinkClosed};
 use hawser_site::{Change, Changes, Site, blocking};
 use hawser_tree::Event;
@@ -35,6 +36,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use class::ByClass;
 use driver::{Driver, Input, LinkId};
 use ledger::Ledger;
+pub use puller::Recalled;
 
 /// The most inputs that are handled between two polls, and the most from the site that may wait.
 const MAX_INPUTS: usize = 256;
@@ -106,6 +108,21 @@ impl Fetcher {
         let (reply, arrived) = oneshot::channel();
         self.0.tell(Input::Urgent(objects, reply, permit));
         arrived.await.ok()
+    }
+
+    /// See [`puller::Puller::handle_recall`].
+    pub async fn recall(&self, content: Content) -> Option<Recalled> {
+        let permit = Arc::clone(&self.0.room).acquire_owned().await.ok()?;
+        let (reply, recalled) = oneshot::channel();
+        self.0.tell(Input::Recall(content, reply, permit));
+        recalled.await.ok()
+    }
+
+    /// See [`puller::Puller::arrived_by_author`].
+    pub async fn arrived(&self) -> HashMap<SiteId, u64> {
+        let (reply, arrived) = oneshot::channel();
+        self.0.tell(Input::Arrived(reply));
+        arrived.await.unwrap_or_default()
     }
 
     async fn watch(&self, mut changes: Changes) {

@@ -330,6 +330,10 @@ impl Puller {
     /// No peer can supply the job for now.
     pub(super) fn give_up(&mut self, now: Duration, key: Key) {
         let Some(job) = self.remove(key) else { return };
+        if let Key::Recall(_) = key {
+            self.unrecalled.insert(key, now);
+            return;
+        }
         let Some(wanted) = job.wanted else { return self.intake.repairs.handle_miss(now) };
         // The version that has superseded it may be of any size.
         for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {

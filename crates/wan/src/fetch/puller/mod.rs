@@ -8,6 +8,7 @@
 
 mod admit;
 mod ask;
+mod recall;
 mod relay;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,6 +17,7 @@ use std::time::Duration;
 use hawser_content::{BlobId, Error, Pin, Store};
 use hawser_model::{ObjectId, Seen, SiteId};
 
+pub use self::recall::Recalled;
 use super::class::{ByClass, Class};
 use super::job::{Job, Key, Wanted};
 use super::message::{FileTag, Request};
@@ -74,6 +76,8 @@ pub struct Puller {
     in_flight: HashMap<BlobId, (SiteId, Vec<Key>)>,
     intake: admit::Intake,
     parked: relay::Parked,
+    /// Recalls that no peer could supply, and when that was found.
+    unrecalled: HashMap<Key, Duration>,
     paused_until: Duration,
     turns: u64,
     actions: Actions,
@@ -93,6 +97,7 @@ impl Puller {
             in_flight: HashMap::new(),
             intake: admit::Intake::default(),
             parked: relay::Parked::default(),
+            unrecalled: HashMap::new(),
             paused_until: Duration::ZERO,
             turns: 0,
             actions: Actions::default(),
@@ -133,6 +138,16 @@ impl Puller {
         let jobs = objects.iter().flat_map(|&object| self.jobs.range(Key::all_of(object)));
         let arrived = |job: &Job| Some(job.wanted?.content.size.saturating_sub(job.assembly.missing_bytes()));
         jobs.filter_map(|(_, job)| arrived(job)).fold(0, u64::saturating_add)
+    }
+
+    /// How much of the versions that are on their way is here, by author.
+    pub fn arrived_by_author(&self) -> HashMap<SiteId, u64> {
+        let mut arrived = HashMap::<SiteId, u64>::new();
+        for (wanted, job) in self.jobs.values().filter_map(|job| Some((job.wanted?, job))) {
+            let bytes = arrived.entry(wanted.author).or_default();
+            *bytes = bytes.saturating_add(wanted.content.size.saturating_sub(job.assembly.missing_bytes()));
+        }
+        arrived
     }
 
     /// Takes on what there is room for, and asks for what the links have room for.

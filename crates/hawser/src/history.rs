@@ -1,0 +1,138 @@
+//! `hawser history` and `hawser restore`.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use hawser_model::Name;
+use hawser_node::{Client, Deed, HistoryReport, Request, Response, RestoreReport};
+
+use crate::args::{Running, duration};
+use crate::ask::{ask, find_path, follow, unexpected};
+use crate::print::{self, count, plain, size};
+
+#[derive(clap::Args)]
+pub(crate) struct History {
+    /// A file or directory, which may have been deleted
+    path: PathBuf,
+    /// Write this version's bytes to standard output
+    #[arg(long, value_name = "ID", conflicts_with = "json")]
+    cat: Option<String>,
+    #[command(flatten)]
+    node: Running,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Restore {
+    /// A file or directory, which may have been deleted
+    path: PathBuf,
+    /// Make this version, from `hawser history`, the file's newest
+    #[arg(long, value_name = "ID")]
+    version: Option<String>,
+    /// Bring back all that was deleted beneath a directory within this time, such as 20m or 3d
+    #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with = "version")]
+    since: Option<Duration>,
+    #[command(flatten)]
+    node: Running,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn list(args: History) -> Result<()> {
+    let (data, path) = find_path(args.node, &args.path)?;
+    if let Some(id) = args.cat {
+        return cat(&data, &path, &id);
+    }
+    match ask(&data, Request::History(path))? {
+        Response::History(report) => print::either(args.json, &report, in_words),
+        other => Err(unexpected(other)),
+    }
+}
+
+fn cat(data: &Path, path: &[Name], id: &str) -> Result<()> {
+    let (mut out, mut offset) = (io::stdout().lock(), 0);
+    loop {
+        let request = Request::ReadVersion { path: path.to_vec(), id: id.to_owned(), offset };
+        let (bytes, more) = match follow(Client::ask(data, &request)?, None)? {
+            Response::Bytes(bytes, more) => (bytes, more),
+            other => return Err(unexpected(other)),
+        };
+        out.write_all(&bytes)?;
+        offset += bytes.len() as u64;
+        if more == 0 {
+            return Ok(out.flush()?);
+        }
+    }
+}
+
+pub(crate) fn restore(args: Restore) -> Result<()> {
+    let (data, path) = find_path(args.node, &args.path)?;
+    let what = args
+        .version
+        .map_or(hawser_node::Restore::Deleted { since: args.since }, hawser_node::Restore::Version);
+    let report = match follow(Client::ask(&data, &Request::Restore(path, what))?, None)? {
+        Response::Restored(report) => report,
+        other => return Err(unexpected(other)),
+    };
+    print::either(args.json, &report, restored)?;
+    if report.left_out > 0 {
+        bail!(
+            "{} could not be restored\nhint: running this again adds only what is missing",
+            count(report.left_out, "item")
+        );
+    }
+    Ok(())
+}
+
+fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
+    match report.restored {
+        0 => writeln!(out, "Restored nothing at {}.", plain(&report.path))?,
+        restored => writeln!(out, "Restored {} at {}.", count(restored, "item"), plain(&report.path))?,
+    }
+    report.excuses.iter().try_for_each(|excuse| writeln!(out, "  left out {}", plain(excuse)))
+}
+
+fn in_words(out: &mut dyn Write, report: &HistoryReport) -> io::Result<()> {
+    let path = plain(&report.path);
+    if !report.versions.is_empty() {
+        writeln!(out, "Versions of {path}")?;
+    }
+    for version in &report.versions {
+        let state = match (&version.deleted, version.state.as_str()) {
+            (Some(by), _) => format!("; deleted {} by {}", print::time(&by.time), person(by)),
+            (None, "old") => String::new(),
+            (None, state) => format!("; {state}"),
+        };
+        let absent =
+            if version.here || version.state == "incoming" { "" } else { "; its bytes are not here" };
+        let (time, size) = (print::time(&version.saved.time), extent(&version.kind, version.size));
+        writeln!(out, "  {}  {time}  {size:>9}  {}{state}{absent}", version.id, person(&version.saved))?;
+    }
+    if !report.deleted.is_empty() {
+        writeln!(out, "Deleted from {path}")?;
+    }
+    for thing in &report.deleted {
+        let (time, size) = (print::time(&thing.deleted.time), extent(&thing.kind, thing.size));
+        writeln!(out, "  {time}  {size:>9}  {}  (by {})", plain(&thing.name), person(&thing.deleted))?;
+    }
+    if !report.complete {
+        writeln!(out, "  and more, too many to list")?;
+    }
+    if report.versions.is_empty() && report.deleted.is_empty() {
+        writeln!(out, "{path} has no history.")?;
+    }
+    Ok(())
+}
+
+fn extent(kind: &str, bytes: u64) -> String {
+    if kind == "file" { size(bytes) } else { kind.to_owned() }
+}
+
+fn person(Deed { site, uid, user, .. }: &Deed) -> String {
+    format!("{} at {site}", user.as_deref().map_or(format!("user {uid}"), plain))
+}

@@ -1,0 +1,216 @@
+//! `hawser status`.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, bail};
+use hawser_node::{Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished};
+
+use crate::args::Running;
+use crate::ask::{ask, find, find_path, unexpected};
+use crate::print::{self, count, plain, size};
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+const BAR_WIDTH: u64 = 30;
+
+/// How many names in a directory are shown. JSON has more.
+const CHILDREN: usize = 20;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A path inside a mount or, with --data, a path from the root of the tree
+    path: Option<PathBuf>,
+    #[command(flatten)]
+    node: Running,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Look every second, until interrupted. With --json, print one line each time
+    #[arg(long)]
+    watch: bool,
+}
+
+pub(crate) fn status(args: Args) -> Result<()> {
+    let (data, request) = match &args.path {
+        Some(path) => find_path(args.node, path).map(|(data, path)| (data, Request::Path(path)))?,
+        None => (find(args.node)?, Request::Site),
+    };
+    if args.watch {
+        return watch(args.json, || ask(&data, request.clone()));
+    }
+    match ask(&data, request)? {
+        Response::Path(report) => print::either(args.json, &report, path),
+        Response::Site(report) => {
+            print::either(args.json, &report, site)?;
+            if !report.usable {
+                bail!(
+                    "this node cannot reach a majority of its site, so calls on its mount are waiting\nhint: \
+                     start the other nodes; if they are lost for good, see `hawser recover --help`"
+                );
+            }
+            Ok(())
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+/// Once the node has answered, its being away is only another thing to show.
+fn watch(json: bool, look: impl Fn() -> Result<Response>) -> Result<()> {
+    let (mut out, mut answer, mut peak_bytes) = (io::stdout().lock(), anyhow::Ok(look()?), 0);
+    loop {
+        let mut page = Vec::new();
+        match answer {
+            Ok(Response::Site(report)) if json => serde_json::to_writer(&mut page, &report)?,
+            Ok(Response::Path(report)) if json => serde_json::to_writer(&mut page, &report)?,
+            Err(error) if json => {
+                serde_json::to_writer(&mut page, &serde_json::json!({ "error": error.to_string() }))?
+            }
+            Ok(Response::Site(report)) => {
+                site(&mut page, &report)?;
+                bar(&mut page, report.remaining_bytes, &mut peak_bytes)?;
+            }
+            Ok(Response::Path(report)) => {
+                path(&mut page, &report)?;
+                bar(&mut page, report.beneath.map_or(0, |it| it.total.incoming_bytes), &mut peak_bytes)?;
+            }
+            Ok(other) => return Err(unexpected(other)),
+            Err(error) => writeln!(page, "{error}")?,
+        }
+        let clear = if out.is_terminal() && !json { "\x1b[H\x1b[J" } else { "" };
+        out.write_all(&[clear.as_bytes(), &page, b"\n"].concat())?;
+        out.flush()?;
+        std::thread::sleep(WATCH_EVERY);
+        answer = look();
+    }
+}
+
+/// Progress since the backlog was at its largest.
+fn bar(out: &mut dyn Write, left: u64, peak: &mut u64) -> io::Result<()> {
+    *peak = if left == 0 { 0 } else { left.max(*peak) };
+    if left == 0 {
+        return Ok(());
+    }
+    let done = *peak - left;
+    let filled = "#".repeat((u128::from(done) * u128::from(BAR_WIDTH) / u128::from(*peak)) as usize);
+    writeln!(out, "\n[{filled:.<width$}] {} of {}", size(done), size(*peak), width = BAR_WIDTH as usize)
+}
+
+fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
+    let SiteReport { site, primary, .. } = report;
+    let rank = if site == primary { "the primary".to_owned() } else { format!("the primary is {primary}") };
+    writeln!(out, "Site       {site} ({rank})")?;
+    writeln!(out, "Log        {} committed, {} tentative", report.committed_csn, report.tentative_entries)?;
+    match (report.incoming_files, report.bytes_per_second) {
+        (0, _) => writeln!(out, "Incoming   nothing")?,
+        (files, 0) => {
+            writeln!(out, "Incoming   {} in {}", size(report.remaining_bytes), count(files, "file"))?
+        }
+        (files, rate) => writeln!(
+            out,
+            "Incoming   {} in {}, at {}/s",
+            size(report.remaining_bytes),
+            count(files, "file"),
+            size(rate)
+        )?,
+    }
+    match report.outgoing_bytes {
+        0 => writeln!(out, "Outgoing   nothing")?,
+        bytes => writeln!(out, "Outgoing   {} not yet at {primary}", size(bytes))?,
+    }
+    if let Some(seconds @ 1..) = report.catch_up_seconds {
+        writeln!(out, "Caught up  in about {}", span(seconds))?;
+    }
+    report.obstacles.iter().try_for_each(|obstacle| writeln!(out, "Held up    {obstacle}"))?;
+    match report.open_conflicts {
+        0 => writeln!(out, "Conflicts  none")?,
+        open => writeln!(out, "Conflicts  {open} open; see `hawser conflicts`")?,
+    }
+    crate::retention::print(out, report)?;
+    writeln!(out, "Digest     {}", report.tree_digest)?;
+
+    let names =
+        report.nodes.iter().map(|node| &node.address).chain(report.peers.iter().map(|peer| &peer.site));
+    let width = names.map(String::len).max().unwrap_or(0);
+    writeln!(out, "\nNodes")?;
+    for node in &report.nodes {
+        let here = if node.this_node { " (this node)" } else { "" };
+        writeln!(out, "  {:width$}  {}{here}", node.address, node.role)?;
+    }
+    writeln!(out, "\nOther sites")?;
+    if report.peers.is_empty() {
+        writeln!(out, "  none yet; add one with `hawser invite --site NAME`")?;
+    }
+    report.peers.iter().try_for_each(|report| writeln!(out, "  {:width$}  {}", report.site, peer(report)))
+}
+
+fn peer(report: &PeerReport) -> String {
+    let ago = |time: &str| SystemTime::now().duration_since(humantime::parse_rfc3339(time).ok()?).ok();
+    let mut parts =
+        vec![match (report.connected, report.on_demand, report.last_contact.as_deref().and_then(ago)) {
+            (true, ..) => "connected".to_owned(),
+            (_, true, _) => "no link needed; it answered when last tried".to_owned(),
+            (.., Some(ago)) => format!("not connected; last contact {} ago", span(ago.as_secs())),
+            (.., None) => "not connected".to_owned(),
+        }];
+    for (entries, bytes, way) in [
+        (report.entries_to_send.unwrap_or(0), report.bytes_to_send.unwrap_or(0), "send"),
+        (report.entries_to_receive, report.bytes_to_receive, "receive"),
+    ] {
+        let amounts = [(entries > 0).then(|| count(entries, "entry")), (bytes > 0).then(|| size(bytes))];
+        let amounts: Vec<_> = amounts.into_iter().flatten().collect();
+        parts.extend((!amounts.is_empty()).then(|| format!("{} to {way}", amounts.join(" and "))));
+    }
+    parts.extend(
+        report.catch_up_seconds.filter(|left| *left > 0).map(|left| format!("about {} left", span(left))),
+    );
+    parts.extend(report.forked.then(|| "ALARM: its commit log has forked from ours".to_owned()));
+    parts.join("; ")
+}
+
+fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
+    let state = match report.state {
+        State::Committed => "committed (safe at the primary site)",
+        State::Tentative => "tentative (saved here, not yet safe at the primary site)",
+    };
+    writeln!(out, "{}: {state}", plain(&report.path))?;
+    if report.incoming {
+        writeln!(out, "  a newer version is on its way from another site")?;
+    }
+    if report.conflict {
+        writeln!(out, "  it has an open conflict; see `hawser conflicts`")?;
+    }
+    let Some(Beneath { total, complete, children }) = &report.beneath else { return Ok(()) };
+    match (*total == Unfinished::default(), complete) {
+        (true, true) => writeln!(out, "  all beneath it is committed, and nothing is on its way")?,
+        (true, false) => writeln!(out, "  the site's backlog is too long to tell what is beneath it")?,
+        (false, true) => writeln!(out, "  beneath it: {}", unfinished(total))?,
+        (false, false) => writeln!(out, "  beneath it, at least: {}", unfinished(total))?,
+    }
+    for child in children.iter().take(CHILDREN) {
+        writeln!(out, "    {}: {}", plain(&child.name), unfinished(&child.unfinished))?;
+    }
+    if children.len() > CHILDREN {
+        writeln!(out, "    and more")?;
+    }
+    Ok(())
+}
+
+fn unfinished(Unfinished { tentative, incoming_files, incoming_bytes, conflicts }: &Unfinished) -> String {
+    let parts = [
+        (*tentative > 0).then(|| format!("{tentative} tentative")),
+        (*incoming_files > 0).then(|| format!("{incoming_files} incoming ({})", size(*incoming_bytes))),
+        (*conflicts > 0).then(|| count(*conflicts, "conflict")),
+    ];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
+
+/// Roughly.
+fn span(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        7200..172_800 => format!("{} hours", seconds / 3600),
+        _ => format!("{} days", seconds / 86_400),
+    }
+}

@@ -1,0 +1,194 @@
+//! Explains conflicts, and settles them.
+
+use hawser_model::Name;
+use hawser_replica::{Command, Refusal};
+use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, View};
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::access::Caller;
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::{Who, short_id, site_name};
+use crate::{ConflictReport, ResolveReport};
+
+/// Names a conflict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Which {
+    /// By [`ConflictReport::id`], which names none once either version has changed.
+    Id(String),
+    /// By its path or its copy's.
+    At(Vec<Name>),
+}
+
+impl Node {
+    pub(crate) async fn conflicts(
+        &self,
+        caller: &Caller,
+        under: &[Name],
+    ) -> Result<Vec<ConflictReport>, String> {
+        let rows = self.fresh().await?;
+        Ok(block_in_place(|| {
+            let (view, mut who) = (rows.tree(), Who::default());
+            let is_under = |conflict: &Conflict| {
+                conflict.path.starts_with(under) || conflict.copy_path.as_deref() == Some(under)
+            };
+            visible(caller, &view, is_under).iter().map(|it| report(caller, &view, it, &mut who)).collect()
+        }))
+    }
+
+    pub(crate) async fn resolve(
+        &self,
+        caller: &Caller,
+        which: &Which,
+        how: &Resolution,
+    ) -> Result<ResolveReport, String> {
+        let rows = self.fresh().await?;
+        let (plan, report) = block_in_place(|| decide(caller, &rows.tree(), which, how))?;
+        self.carry_out(caller, plan).await.map(|()| report)
+    }
+
+    pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
+        match self.site.execute(Command::CarryOut { uid: caller.uid, plan }).await {
+            Ok(_) => Ok(()),
+            Err(Refusal::Call(CallError::Changed | CallError::Exists | CallError::NotFound)) => {
+                Err("somebody changed it at the same moment\nhint: look again, and repeat the command".into())
+            }
+            Err(refusal) => Err(refusal.to_string()),
+        }
+    }
+}
+
+/// The conflicts that pass `is_wanted`, less all that the caller could not find by listing directories.
+fn visible(caller: &Caller, view: &View, is_wanted: impl Fn(&Conflict) -> bool) -> Vec<Conflict> {
+    let may_see = |path: &Vec<Name>| {
+        caller.resolve(view, &path[..path.len() - 1]).is_ok_and(|dir| caller.may_list(view, dir))
+    };
+    let conflicts = view.conflicts().into_iter().filter(|it| is_wanted(it) && caller.may_list(view, it.dir));
+    conflicts
+        .map(|mut conflict| Conflict { wanted: conflict.wanted.take().filter(may_see), ..conflict })
+        .collect()
+}
+
+fn plan(caller: &Caller, view: &View, conflict: &Conflict, how: &Resolution) -> Result<Plan, String> {
+    let plan = view.plan(conflict, how).map_err(|unfit| unfit.to_string())?;
+    if caller.may_call(view, &plan.calls[0]) { Ok(plan) } else { Err("permission denied".to_owned()) }
+}
+
+fn decide(
+    caller: &Caller,
+    view: &View,
+    which: &Which,
+    how: &Resolution,
+) -> Result<(Plan, ResolveReport), String> {
+    let mut named = visible(caller, view, |conflict| match which {
+        Which::Id(wanted) => id(view, conflict) == *wanted,
+        Which::At(path) => conflict.path == *path || conflict.copy_path.as_ref() == Some(path),
+    });
+    let is_about_copies = !matches!(how, Resolution::Redo | Resolution::Dismiss);
+    let is_apt = |conflict: &Conflict| conflict.copy_path.is_some() == is_about_copies;
+    if named.iter().any(is_apt) {
+        named.retain(is_apt);
+    }
+    let conflict = match (&named[..], which) {
+        ([one], _) => one,
+        ([], Which::Id(id)) => {
+            return Err(format!(
+                "there is no conflict {id}: it has been settled, or has changed\n{SEE_LIST}"
+            ));
+        }
+        ([], Which::At(path)) => return Err(format!("{} has no open conflict\n{SEE_LIST}", spell(path))),
+        (several, _) => {
+            let path = spell(&several[0].path);
+            return Err(format!(
+                "{path} has {} conflicts\nhint: give --id, from `hawser conflicts`",
+                several.len()
+            ));
+        }
+    };
+    let path = spell(&conflict.path);
+    let plan = plan(caller, view, conflict, how).map_err(|why| format!("{path}: {why}\n{SEE_LIST}"))?;
+    let summary = match (how, &plan.calls[0]) {
+        (Resolution::KeepOriginal, _) => format!("Kept {path}, and deleted the copy."),
+        (Resolution::KeepCopy, _) => format!("The copy is now {path}."),
+        (Resolution::KeepBoth(_), hawser_tree::Call::Rename { to, .. }) => {
+            format!("Kept both. The copy is now called {}.", to.name)
+        }
+        (Resolution::Redo, _) if let Some(wanted) = &conflict.wanted => {
+            format!("Moved {path} to {}.", spell(wanted))
+        }
+        (Resolution::Redo, _) => format!("Deleted {path}."),
+        _ => format!("Closed the record, and left {path} as it is."),
+    };
+    Ok((plan, ResolveReport { path, summary }))
+}
+
+const SEE_LIST: &str = "hint: `hawser conflicts` shows what can be done";
+
+/// The same at every site that shows the same versions.
+fn id(view: &View, conflict: &Conflict) -> String {
+    let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
+    let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
+    short_id(&(conflict.kind, conflict.site, versions))
+}
+
+fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
+    let choices = Resolution::ALL.into_iter().filter(|how| plan(caller, view, conflict, how).is_ok());
+    let (site, user) = (site_name(view, conflict.site), who.user(conflict.uid));
+    let person = format!("{} at {site}", user.clone().unwrap_or(format!("user {}", conflict.uid)));
+    ConflictReport {
+        id: id(view, conflict),
+        kind: conflict.kind.as_str().to_owned(),
+        path: spell(&conflict.path),
+        copy_path: conflict.copy_path.as_deref().map(spell),
+        wanted_path: conflict.wanted.as_deref().map(spell),
+        summary: explain(view, conflict, &person),
+        choices: choices.map(|how| how.as_str().to_owned()).collect(),
+        site,
+        uid: conflict.uid,
+        user,
+        time: conflict.time.to_string(),
+    }
+}
+
+fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
+    let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
+    let author = holder.map_or("another site".to_owned(), |holder| site_name(view, holder.author));
+    let to = conflict.wanted.as_deref().map_or(String::new(), |wanted| format!(" to {}", spell(wanted)));
+    match conflict.kind {
+        ConflictKind::EditEdit => {
+            format!(
+                "{person} saved it, and so did {author}, each unaware of the other. Both versions are kept."
+            )
+        }
+        ConflictKind::SameName => {
+            format!("{person} gave this name to one thing, and {author} to another. Both are kept.")
+        }
+        ConflictKind::EditDelete => {
+            format!("{person} deleted it, unaware that {author} had saved it. The delete was undone.")
+        }
+        ConflictKind::MoveDelete => {
+            format!(
+                "{person} deleted it, unaware that another site had moved it here. The delete was undone."
+            )
+        }
+        ConflictKind::DirectoryKept => format!(
+            "{person} removed this directory while another site was working in it. It stays, with just that work."
+        ),
+        ConflictKind::MoveMove => {
+            format!(
+                "{person} moved it{to}, but another site had moved it first. That second move was skipped."
+            )
+        }
+        ConflictKind::MoveCycle => format!(
+            "{person} moved it{to}, which another site had moved inside it. A directory cannot hold itself, so \
+             the move was skipped."
+        ),
+        ConflictKind::Recovered => format!(
+            "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."
+        ),
+        ConflictKind::LostSave => format!(
+            "{person} saved it, and the bytes were lost with that site's disks. An earlier version is back."
+        ),
+    }
+}

@@ -1,0 +1,234 @@
+//! What a name has stood for, as far as the caller may know.
+//!
+//! History goes by path: a file's versions are those of what has the name now, followed by those of
+//! whatever was deleted from that name, also in deleted directories that had the same path.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
+
+use hawser_content::Pin;
+use hawser_model::{Body, Content, Name, ObjectId};
+use hawser_tree::{CallError, Ino, Item, PastVersion, Remains, Standing, View};
+use hawser_wan::Waiting;
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use crate::access::{Caller, PathError};
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::{Who, short_id};
+use crate::{DeletedReport, HistoryReport, VersionReport};
+
+/// The most deleted names of one directory that are listed.
+const MAX_DELETED: usize = 10_000;
+
+/// The most earlier holders of one name whose versions are listed. A lock file has thousands.
+const MAX_HOLDERS: usize = 100;
+
+/// All that has had one path.
+#[derive(Clone)]
+pub(crate) struct Spot {
+    pub shown: Option<Item>,
+    /// Those that the caller may have back, the last to be deleted first.
+    pub deleted: Vec<Remains>,
+    /// The directory objects here, shown or deleted, that the caller could list.
+    pub dirs: Vec<ObjectId>,
+}
+
+/// The bytes of a version, which stay on this node until this is dropped.
+pub(crate) struct OldFile {
+    pub content: Content,
+    _pin: Pin,
+}
+
+impl Spot {
+    /// The root, and each step of `path`.
+    pub fn trail(caller: &Caller, view: &View, path: &[Name]) -> Result<Vec<Self>, PathError> {
+        let mut trail = vec![Self::new(caller, view, Some(view.stat(Ino::ROOT)?), Vec::new())];
+        for name in path {
+            let dir = &trail[trail.len() - 1];
+            if dir.shown_dir().is_some_and(|dir| !caller.may_search(&dir.attrs)) {
+                return Err(PathError::Denied);
+            }
+            let shown = dir.shown_dir().and_then(|dir| view.lookup(dir.ino, name).ok());
+            let deleted = dir.dirs.iter().flat_map(|dir| view.remains(*dir, Some(name))).collect();
+            let spot = Self::new(caller, view, shown, deleted);
+            if spot.shown.is_none() && spot.deleted.is_empty() {
+                return Err(CallError::NotFound.into());
+            }
+            trail.push(spot);
+        }
+        Ok(trail)
+    }
+
+    pub fn new(caller: &Caller, view: &View, shown: Option<Item>, mut deleted: Vec<Remains>) -> Self {
+        deleted.retain(|remains| may_have(caller, remains));
+        deleted.sort_by_key(|remains| Reverse((remains.by.seconds, remains.branch.head.lamport)));
+        let listable = shown.iter().filter(|item| item.body.is_directory() && caller.may_browse(&item.attrs));
+        let members = listable.flat_map(|item| view.members_of(item.ino).unwrap_or_default());
+        let gone = deleted.iter().filter(|remains| remains.branch.head.body.is_directory());
+        let mut dirs: Vec<_> =
+            members.map(|(seen, _)| seen.object).chain(gone.map(|remains| remains.seen.object)).collect();
+        dirs.sort();
+        dirs.dedup();
+        Self { shown, deleted, dirs }
+    }
+
+    pub fn shown_dir(&self) -> Option<&Item> {
+        self.shown.as_ref().filter(|item| item.body.is_directory())
+    }
+
+    /// Those of the files here that the caller may know of, newest first.
+    pub fn versions(&self, caller: &Caller, view: &View) -> Vec<PastVersion> {
+        let readable =
+            self.shown.iter().filter(|item| !item.body.is_directory() && caller.may_read(&item.attrs));
+        let shown =
+            readable.flat_map(|item| view.members_of(item.ino).unwrap_or_default()).map(|(seen, _)| seen);
+        let deleted = self.deleted.iter().filter(|remains| !remains.branch.head.body.is_directory());
+        let lines = shown.chain(deleted.map(|remains| remains.seen).take(MAX_HOLDERS));
+        let mut listed = HashSet::new();
+        lines.flat_map(|seen| view.versions(seen)).filter(|past| listed.insert(past.version.id)).collect()
+    }
+
+    /// The version with this id, if the caller may have its bytes.
+    pub fn version(&self, caller: &Caller, view: &View, id: &str) -> Result<PastVersion, String> {
+        let past = self.versions(caller, view).into_iter().find(|past| short_id(&past.version.id) == id);
+        let past = past.ok_or_else(|| format!("it has no version {id}\nhint: see `hawser history`"))?;
+        let author = past.version.by.uid;
+        let allowed = match past.standing {
+            Standing::Current | Standing::Incoming => true,
+            Standing::Superseded => caller.may_recover(&past.attrs, &[author]),
+            Standing::Deleted(by) => caller.may_recover(&past.attrs, &[author, by.uid]),
+        };
+        if allowed {
+            Ok(past)
+        } else {
+            Err("permission denied: old versions are for those who may change a file".into())
+        }
+    }
+}
+
+pub(crate) fn may_have(caller: &Caller, Remains { branch, by, .. }: &Remains) -> bool {
+    match branch.head.body {
+        Body::Directory => caller.may_browse(&branch.attrs),
+        _ => caller.may_recover(&branch.attrs, &[branch.head.by.uid, by.uid]),
+    }
+}
+
+impl Node {
+    pub(crate) async fn history(&self, caller: &Caller, path: &[Name]) -> Result<HistoryReport, String> {
+        let rows = self.with_recent_changes(caller, path).await?;
+        let report = || {
+            let (view, mut who) = (rows.tree(), Who::default());
+            let spot = Spot::trail(caller, &view, path)?.pop().expect("a trail has the root");
+            let is_closed = |item: &Item| match item.body {
+                Body::Directory => !caller.may_browse(&item.attrs),
+                _ => !caller.may_read(&item.attrs),
+            };
+            if spot.shown.as_ref().is_some_and(is_closed) {
+                return Err(PathError::Denied);
+            }
+            let versions = spot.versions(caller, &view).into_iter();
+            let versions = versions.map(|past| self.version_report(&view, &past, &mut who)).collect();
+            let (deleted, complete) = deleted_names(caller, &view, &spot, &mut who);
+            Ok(HistoryReport { path: spell(path), versions, deleted, complete })
+        };
+        block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
+    }
+
+    /// Gets a version's bytes, from another site if need be.
+    pub(crate) async fn open_version(
+        &self,
+        caller: &Caller,
+        path: &[Name],
+        id: &str,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<OldFile, String> {
+        let open = async {
+            let rows = self.fresh().await?;
+            let past = block_in_place(|| {
+                let trail = Spot::trail(caller, &rows.tree(), path).map_err(|error| error.to_string())?;
+                trail[path.len()].version(caller, &rows.tree(), id)
+            })?;
+            drop(rows);
+            let Body::File(content) = past.version.body else {
+                return Err("it is not a regular file".into());
+            };
+            let pin = self.wan.recall(content, progress).await.map_err(|error| error.to_string())?;
+            Ok(OldFile { content, _pin: pin })
+        };
+        open.await.map_err(|error: String| format!("{}: {error}", spell(path)))
+    }
+
+    /// A view whose log has what was saved or deleted at `path` a moment ago.
+    async fn with_recent_changes(&self, caller: &Caller, path: &[Name]) -> Result<hawser_site::View, String> {
+        let rows = self.fresh().await?;
+        let is_settled = block_in_place(|| {
+            let view = rows.tree();
+            let Ok(trail) = Spot::trail(caller, &view, path) else { return false };
+            let is_logged = |item: &Item| {
+                view.object(item.seen.object).is_some_and(|it| view.find(&it, item.seen).is_some())
+            };
+            trail[path.len()].shown.iter().all(is_logged)
+                && !trail.iter().rev().take(2).flat_map(|spot| &spot.dirs).any(|dir| view.has_vacancies(*dir))
+        });
+        if is_settled {
+            return Ok(rows);
+        }
+        self.wan.await_logged().await;
+        self.fresh().await
+    }
+
+    fn version_report(&self, view: &View, past: &PastVersion, who: &mut Who) -> VersionReport {
+        let PastVersion { version, standing, .. } = past;
+        let (state, deleted) = match standing {
+            Standing::Incoming => ("incoming", None),
+            Standing::Current => ("current", None),
+            Standing::Superseded => ("old", None),
+            Standing::Deleted(by) => ("deleted", Some(who.deed(view, *by))),
+        };
+        let content = version.body.bytes_apart();
+        VersionReport {
+            id: short_id(&version.id),
+            state: state.to_owned(),
+            kind: kind_of(&version.body).to_owned(),
+            size: content.map_or(0, |content| content.size),
+            here: content.is_none_or(|content| self.site.content().holds(content).is_ok_and(|held| held)),
+            saved: who.deed(view, version.by),
+            deleted,
+        }
+    }
+}
+
+/// The names in a directory that stand for nothing now, with their last holders, and whether that is all of them.
+fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (Vec<DeletedReport>, bool) {
+    let is_free = |name: &Name| spot.shown_dir().is_none_or(|dir| view.lookup(dir.ino, name).is_err());
+    let (mut last, mut complete) = (BTreeMap::<Name, Remains>::new(), true);
+    for remains in spot.dirs.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| may_have(caller, it))
+    {
+        let name = remains.name().clone();
+        if last.get(&name).map_or_else(|| is_free(&name), |other| other.by.seconds < remains.by.seconds) {
+            if last.len() == MAX_DELETED {
+                complete = false;
+                break;
+            }
+            last.insert(name, remains);
+        }
+    }
+    let report = |(name, Remains { branch, by, .. }): (Name, Remains)| DeletedReport {
+        name: name.to_string(),
+        kind: kind_of(&branch.head.body).to_owned(),
+        size: branch.head.body.bytes_apart().map_or(0, |content| content.size),
+        deleted: who.deed(view, by),
+    };
+    (last.into_iter().map(report).collect(), complete)
+}
+
+fn kind_of(body: &Body) -> &'static str {
+    match body {
+        Body::Directory => "directory",
+        Body::File(_) => "file",
+        Body::Symlink(_) => "symlink",
+        Body::Special(_) => "special",
+    }
+}

@@ -1,0 +1,177 @@
+//! How the site stands with each of the others, and why nothing moves when nothing does.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use hawser_model::{Member, SiteId, Time};
+use hawser_tree::View;
+use hawser_wan::{Contact, Drain, PeerProgress};
+
+use crate::access::Caller;
+use crate::home::Home;
+use crate::serve::Node;
+use crate::{PeerReport, SiteReport};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// While no link comes or goes, the times on disk are this far behind at most.
+const WRITE_EVERY: Duration = Duration::from_secs(600);
+
+/// When each site last answered, by this node's clock.
+pub(crate) type LastContacts = BTreeMap<SiteId, Time>;
+
+impl Node {
+    /// Every node keeps its own notes, so that they outlast a gateway and a restart.
+    pub(crate) async fn remember_contacts(&self, home: &Home) {
+        self.last_contacts.lock().append(&mut home.contacts());
+        let mut written = (Vec::new(), std::time::Instant::now());
+        loop {
+            let mut in_touch = self.note_contacts(&self.wan.contact().await.unwrap_or_default());
+            in_touch.sort();
+            if in_touch != written.0 || !in_touch.is_empty() && written.1.elapsed() >= WRITE_EVERY {
+                let contacts = self.last_contacts.lock().clone();
+                if let Err(error) = tokio::task::block_in_place(|| home.set_contacts(&contacts)) {
+                    tracing::debug!(%error, "cannot record when other sites last answered");
+                }
+                written = (in_touch, std::time::Instant::now());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Returns the sites that answer.
+    fn note_contacts(&self, contact: &Contact) -> Vec<SiteId> {
+        let (in_touch, now) = ([&contact.connected[..], &contact.on_demand].concat(), SystemTime::now());
+        self.last_contacts.lock().extend(in_touch.iter().map(|site| (*site, now.into())));
+        in_touch
+    }
+
+    /// Fills in all of `report` that concerns other sites.
+    pub(crate) fn report_peers(
+        &self,
+        caller: &Caller,
+        view: &View,
+        contact: Option<Contact>,
+        report: &mut SiteReport,
+    ) {
+        if contact.is_none() {
+            report.obstacles.push("no node of this site is acting as its gateway just now".to_owned());
+        }
+        let contact = contact.unwrap_or_default();
+        self.note_contacts(&contact);
+        report.transferring = contact.transferring;
+        let incoming = contact.progress.incoming;
+        if incoming.is_full {
+            report.obstacles.push("this site's disk is too full to take other sites' work".to_owned());
+        }
+        let mut ours = vec![fresh(incoming.bytes, report.incoming_bytes)];
+        let mut others: Vec<_> =
+            view.members().into_iter().filter(|member| member.id != view.site()).collect();
+        others.sort_by(|a, b| a.name.cmp(&b.name));
+        for member in others {
+            let peer = Peer::new(view, &contact, &member, report);
+            let last_contact = self.last_contacts.lock().get(&member.id).copied();
+            let obstacle = peer.obstacle(incoming.is_full);
+            report.obstacles.extend(obstacle.iter().map(|obstacle| format!("{}: {obstacle}", member.name)));
+            ours.push(peer.progress.entries_in);
+            ours.extend(peer.drains().into_iter().filter(|_| peer.is_primary));
+            let differing = contact.diverged.get(&member.id);
+            report.peers.push(PeerReport {
+                site: member.name.to_string(),
+                connected: peer.is_connected,
+                on_demand: peer.is_on_demand,
+                forked: peer.has_forked,
+                diverged: differing.is_some(),
+                differing_paths: differing.filter(|_| caller.is_administrator()).cloned().unwrap_or_default(),
+                last_contact: last_contact.map(|time| time.to_string()),
+                entries_to_send: peer.entries_out.map(|drain| drain.left),
+                entries_to_receive: peer.progress.entries_in.left,
+                bytes_to_send: peer.bytes_out.map(|drain| drain.left),
+                bytes_to_receive: peer.bytes_in.left,
+                catch_up_seconds: Drain::seconds_for_all(peer.drains())
+                    .filter(|_| obstacle.is_none() && peer.answers()),
+                obstacle,
+            });
+        }
+        report.remaining_bytes = ours[0].left;
+        report.bytes_per_second = ours[0].seconds.map_or(0, |seconds| ours[0].left / seconds.max(1));
+        report.catch_up_seconds = Drain::seconds_for_all(ours);
+    }
+}
+
+/// The gateway's account is a second old, and `now` is an upper bound that is not.
+fn fresh(drain: Drain, now: u64) -> Drain {
+    Drain { left: if drain.left == 0 { now } else { drain.left.min(now) }, ..drain }
+}
+
+struct Peer {
+    is_primary: bool,
+    is_connected: bool,
+    is_on_demand: bool,
+    has_forked: bool,
+    /// The primary has no link either, so nothing can be relayed through it.
+    is_only_source: bool,
+    progress: PeerProgress,
+    entries_out: Option<Drain>,
+    bytes_out: Option<Drain>,
+    bytes_in: Drain,
+}
+
+impl Peer {
+    fn new(view: &View, contact: &Contact, member: &Member, site: &SiteReport) -> Self {
+        let progress = contact.progress.peers.get(&member.id).copied().unwrap_or_default();
+        let (primary, said) = (view.genesis().primary.id, progress.bytes_out.map(|wait| wait.bytes));
+        let is_primary = member.id == primary;
+        // What the primary lacks is known here without asking it.
+        let known = |told: Option<Drain>, now| {
+            if is_primary { Some(fresh(told.unwrap_or_default(), now)) } else { told }
+        };
+        Self {
+            is_primary,
+            is_connected: contact.connected.contains(&member.id),
+            is_on_demand: contact.on_demand.contains(&member.id),
+            has_forked: contact.forked.contains(&member.id),
+            is_only_source: !contact.connected.contains(&primary),
+            entries_out: known(progress.entries_out, site.tentative_entries),
+            bytes_out: known(said, site.outgoing_bytes),
+            bytes_in: fresh(progress.bytes_in, view.awaited_from(member.id)),
+            progress,
+        }
+    }
+
+    fn answers(&self) -> bool {
+        self.is_connected || self.is_on_demand
+    }
+
+    fn drains(&self) -> Vec<Drain> {
+        let known = [Some(self.progress.entries_in), Some(self.bytes_in), self.entries_out, self.bytes_out];
+        known.into_iter().flatten().collect()
+    }
+
+    fn obstacle(&self, is_full_here: bool) -> Option<String> {
+        let is_stalled = |drain: Drain| drain.left > 0 && drain.is_stalled;
+        let words = if self.has_forked {
+            "its commit log has forked from ours, so nothing is traded with it"
+        } else if self.is_primary && !self.is_connected {
+            "there is no link to the primary, so what is saved here stays tentative"
+        } else if !self.answers()
+            && self.bytes_in.left > 0
+            && (self.is_only_source || self.bytes_in.is_stalled)
+        {
+            "there is no link to it, and no other site has supplied what was saved there"
+        } else if !self.answers() && self.entries_out.is_some_and(|drain| drain.left > 0) {
+            "there is no link to it, so it lacks the latest changes"
+        } else if self.progress.is_holding_commits {
+            "it has restarted, and commits nothing until it has heard from the other sites"
+        } else if self.progress.bytes_out.is_some_and(|wait| wait.is_full) {
+            "its disk is too full to take other sites' work"
+        } else if self.is_connected && is_stalled(self.bytes_in) && !is_full_here {
+            "the link is up, but what was saved there is not arriving; other files may be ahead of it"
+        } else if self.is_connected && self.bytes_out.is_some_and(is_stalled) {
+            "the link is up, but its backlog is not shrinking"
+        } else {
+            return None;
+        };
+        Some(words.to_owned())
+    }
+}

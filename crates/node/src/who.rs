@@ -1,0 +1,38 @@
+//! Names for the sites and users in a report.
+
+use std::collections::HashMap;
+
+use hawser_model::SiteId;
+use hawser_tree::{Stamp, View};
+use nix::unistd::User;
+
+use crate::Deed;
+
+/// Remembers users' names for one report, since looking one up may ask a directory server.
+#[derive(Default)]
+pub(crate) struct Who(HashMap<u32, Option<String>>);
+
+impl Who {
+    /// As this machine knows the number.
+    pub(crate) fn user(&mut self, uid: u32) -> Option<String> {
+        self.0.entry(uid).or_insert_with(|| Some(User::from_uid(uid.into()).ok()??.name)).clone()
+    }
+
+    pub(crate) fn deed(&mut self, view: &View, by: Stamp) -> Deed {
+        Deed {
+            site: site_name(view, by.site),
+            uid: by.uid,
+            user: self.user(by.uid),
+            time: by.time().to_string(),
+        }
+    }
+}
+
+pub(crate) fn site_name(view: &View, site: SiteId) -> String {
+    view.member(site).map_or_else(|| site.to_string(), |member| member.name.to_string())
+}
+
+/// Eight digits that stand for `what`, for a person to type.
+pub(crate) fn short_id(what: &impl serde::Serialize) -> String {
+    blake3::hash(&hawser_model::codec::encode(what)).to_hex()[..8].to_owned()
+}

@@ -1,0 +1,146 @@
+//! What files used to be, and what has been deleted.
+//!
+//! The rules keep superseded versions and deleted objects for their own purposes, so history adds only
+//! a way to find the deleted ones by name. A file that has not been deleted costs nothing more.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
+
+use crate::index::name_key;
+use crate::object::{Branch, Position, Stamp, Version};
+use crate::record::Record;
+use crate::storage::{Key, Table};
+use crate::{Tree, View};
+
+/// The most versions of one file that are listed. The oldest are left out.
+const MAX_VERSIONS: usize = 10_000;
+
+/// One version of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PastVersion {
+    /// The version.
+    pub version: Version,
+    /// The file's attributes now, or when it was deleted. Earlier ones are not kept.
+    pub attrs: Attrs,
+    /// What has become of it.
+    pub standing: Standing,
+}
+
+/// What has become of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is the newest, and its bytes are on their way.
+    Incoming,
+    /// It is shown.
+    Current,
+    /// Somebody has saved over it.
+    Superseded,
+    /// It was the newest when the file was deleted.
+    Deleted(Stamp),
+}
+
+/// A file or directory that has been deleted. A directory may still be shown, for what is in it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remains {
+    /// Its last version.
+    pub seen: Seen,
+    /// All that it was.
+    pub branch: Branch,
+    /// Who deleted it.
+    pub by: Stamp,
+}
+
+impl Remains {
+    /// The name that it had, or was a conflict copy of.
+    pub fn name(&self) -> &Name {
+        self.branch.pinned_from.as_ref().unwrap_or(&self.branch.place.name)
+    }
+}
+
+impl View<'_> {
+    /// The newest version on the branch of `seen`, and all that it was made from, newest first.
+    pub fn versions(&self, seen: Seen) -> Vec<PastVersion> {
+        let record = self.record(seen.object);
+        let Some(object) = &record.object else { return Vec::new() };
+        let Some(found) = self.find(object, seen) else { return Vec::new() };
+        let branch = &object.branches[found.branch];
+        let head = Position { branch: found.branch, depth: branch.head.depth };
+
+        let mut line = BTreeMap::from([(head.depth, branch.head.clone())]);
+        for old in self.superseded(seen.object).filter_map(|old| self.find(object, old)) {
+            if object.descends(head, old.position()) {
+                line.insert(old.version.depth, old.version);
+            }
+            if line.len() > MAX_VERSIONS {
+                line.pop_first();
+            }
+        }
+        let faces = record.faces(seen.object);
+        let describe = |version: Version| PastVersion {
+            standing: match branch.removal() {
+                Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
+                None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
+                None if version.depth == head.depth && !record.has_reached(head) => Standing::Incoming,
+                _ => Standing::Superseded,
+            },
+            attrs: branch.attrs.clone(),
+            version,
+        };
+        line.into_values().rev().map(describe).collect()
+    }
+
+    /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy
+    /// counts under the name that it was a copy of. A delete that is still a draft does not count yet.
+    pub fn remains(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
+        let rules = self.header.names;
+        let prefix = name.map_or_else(|| Key::of(dir), |name| place_prefix(rules, dir, name));
+        self.rows.scan(Table::Deleted, prefix.as_ref(), prefix.as_ref()).flat_map(move |(key, _)| {
+            let name_and_object = Key::split_object(&key).1;
+            let end = name_and_object.iter().position(|byte| *byte == 0).expect("a name is terminated");
+            let object = Key::split_object(&name_and_object[end + 1..]).0;
+            let branches = self.object(object).into_iter().flat_map(|object| object.branches);
+            branches.filter_map(move |branch| {
+                let by = branch.removal()?.by;
+                let seen = Seen { object, version: branch.head.id };
+                (row_key(rules, object, &branch).as_ref() == key).then_some(Remains { seen, branch, by })
+            })
+        })
+    }
+
+    /// Whether a draft has taken a name out of a directory object.
+    pub fn has_vacancies(&self, dir: ObjectId) -> bool {
+        let prefix = Key::of(dir);
+        self.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref()).next().is_some()
+    }
+
+    /// Where an object is shown, is to be, or was deleted.
+    pub fn places_of(&self, id: ObjectId) -> Vec<Place> {
+        let record = self.record(id);
+        let shown = record.faces(id).into_iter().map(|face| face.place);
+        shown.chain(record.object.into_iter().flat_map(|object| object.branches).map(|it| it.place)).collect()
+    }
+}
+
+impl Tree<'_> {
+    pub(crate) fn index_remains(&mut self, id: ObjectId, old: &Record, new: &Record) {
+        let rules = self.header.names;
+        let keys = |record: &Record| -> Vec<Key> {
+            let branches = record.object.iter().flat_map(|object| &object.branches);
+            branches.filter(|it| it.removal().is_some()).map(|it| row_key(rules, id, it)).collect()
+        };
+        let (was, is) = (keys(old), keys(new));
+        was.iter().filter(|key| !is.contains(key)).for_each(|key| self.txn.delete(Table::Deleted, key));
+        is.iter().filter(|key| !was.contains(key)).for_each(|key| self.txn.put(Table::Deleted, key, &()));
+    }
+}
+
+/// No name holds a zero.
+fn place_prefix(rules: NameRules, dir: ObjectId, name: &Name) -> Key {
+    name_key(dir, &rules.key(name.as_bytes())).bytes(&[0])
+}
+
+fn row_key(rules: NameRules, id: ObjectId, branch: &Branch) -> Key {
+    let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
+    place_prefix(rules, branch.place.parent, name).version(id.0)
+}

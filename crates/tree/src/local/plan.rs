@@ -1,0 +1,45 @@
+//! Several calls as one step, for changes that a person decides on after looking.
+
+use hawser_model::AttrChange;
+use serde::{Deserialize, Serialize};
+
+use super::namespace::require;
+use super::{Imported, Journal};
+use crate::{At, Call, CallError, Ino, Item, Tree};
+
+/// Changes that are made all together, or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// What these names stood for when it was decided. If any has changed, nothing is done.
+    pub premises: Vec<(At, Item)>,
+    /// In order. Any bytes that they name are durable at this site.
+    pub calls: Vec<Call>,
+    /// Things to make afterwards, each in its directory.
+    pub goods: Vec<(Ino, Imported)>,
+}
+
+impl Tree<'_> {
+    /// Carries out a plan for the user `uid`. After an error the whole command must be dropped.
+    pub fn carry_out(&mut self, uid: u32, plan: &Plan, journal: &mut dyn Journal) -> Result<(), CallError> {
+        for (at, then) in &plan.premises {
+            let is_same = |now: Item| {
+                (now.ino, now.seen, &now.body, &now.attrs) == (then.ino, then.seen, &then.body, &then.attrs)
+            };
+            require(self.view().lookup(at.dir, &at.name).is_ok_and(is_same), CallError::Changed)?;
+        }
+        for call in &plan.calls {
+            self.call(uid, call, journal)?;
+        }
+        for (dir, thing) in &plan.goods {
+            let Imported { name, body, mtime, attrs } = thing.clone();
+            let create = Call::Create { at: At { dir: *dir, name }, body, attrs, held_by: None, basis: None };
+            if let Some(Item { ino, .. }) =
+                self.call(uid, &create, journal)?.filter(|it| !it.body.is_directory())
+            {
+                let changes = vec![AttrChange::Mtime(mtime)];
+                self.call(uid, &Call::SetAttrs { ino, changes, atime: None }, journal)?;
+            }
+        }
+        Ok(())
+    }
+}

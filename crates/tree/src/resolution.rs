@@ -1,0 +1,174 @@
+//! Settling a conflict, with the calls that a person could make by hand.
+
+use hawser_model::{Body, Content, Name, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    At, Call, CallError, Conflict, ConflictKind, Ino, Item, Plan, RenameMode, Save, View, attributed_name,
+};
+
+/// What to do about a conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resolution {
+    /// Keep what has the name, and delete the copy.
+    KeepOriginal,
+    /// Put the copy under the name.
+    KeepCopy,
+    /// Make the copy an ordinary file, under this name or one that says whose it is.
+    KeepBoth(Option<Name>),
+    /// Make the move or delete that gave way.
+    Redo,
+    /// Leave things as they are, and close the record.
+    Dismiss,
+}
+
+/// Why a resolution does not fit a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    /// See the message.
+    #[error("that is not one of the ways to settle this kind of conflict")]
+    Kind,
+    /// See the message.
+    #[error("that would delete a directory, which has to be done by hand")]
+    Directory,
+    /// See the message.
+    #[error("the original is gone")]
+    NoOriginal,
+    /// See the message.
+    #[error("the directory that it was to go to is gone, or lies inside it")]
+    Nowhere,
+    /// See the message.
+    #[error("something else has the name that it was to have")]
+    Taken,
+    /// See the message.
+    #[error("somebody at this site is writing to it")]
+    Open,
+    /// It is no longer shown.
+    #[error(transparent)]
+    Gone(#[from] CallError),
+}
+
+impl Resolution {
+    /// One of each.
+    pub const ALL: [Self; 5] =
+        [Self::KeepOriginal, Self::KeepCopy, Self::KeepBoth(None), Self::Redo, Self::Dismiss];
+
+    /// The spelling that scripts rely on.
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::KeepOriginal => "keep-original",
+            Self::KeepCopy => "keep-copy",
+            Self::KeepBoth(_) => "keep-both",
+            Self::Redo => "redo",
+            Self::Dismiss => "dismiss",
+        }
+    }
+}
+
+impl View<'_> {
+    /// How to settle `conflict`. The first call is the one to check permissions for: the rest change
+    /// no name, byte or attribute.
+    pub fn plan(&self, conflict: &Conflict, how: &Resolution) -> Result<Plan, Unfit> {
+        let name_of = |path: &[Name]| path.last().cloned().ok_or(Unfit::Kind);
+        let at =
+            At { dir: conflict.dir, name: name_of(conflict.copy_path.as_ref().unwrap_or(&conflict.path))? };
+        let item = self.lookup(at.dir, &at.name)?;
+        let mut premises = vec![(at.clone(), item.clone())];
+        let dismiss = Call::Dismiss { ino: item.ino, kind: conflict.kind, site: conflict.site };
+        let rename = |to: At, mode| Call::Rename { from: at.clone(), to, mode, basis: None };
+        let rename_to_free = |to: At| match self.lookup(to.dir, &to.name) {
+            Ok(_) => Err(Unfit::Taken),
+            Err(_) => Ok(rename(to, RenameMode::NoReplace)),
+        };
+        let contested = At { dir: at.dir, name: name_of(&conflict.path)? };
+        let holder = self.lookup(contested.dir, &contested.name).ok();
+
+        let calls = match (how, conflict.copy_path.is_some(), conflict.kind) {
+            (Resolution::KeepOriginal, true, _) => {
+                let holder = holder.ok_or(Unfit::NoOriginal)?;
+                self.require_disposable(&item)?;
+                premises.push((contested.clone(), holder.clone()));
+                [vec![Call::Unlink(at)], self.reaffirm(contested, holder)].concat()
+            }
+            (Resolution::KeepCopy, true, _) => match holder {
+                Some(holder) => {
+                    [&item, &holder].into_iter().try_for_each(|item| self.require_disposable(item))?;
+                    premises.push((contested.clone(), holder));
+                    vec![rename(contested, RenameMode::Replace)]
+                }
+                None => vec![rename_to_free(contested)?],
+            },
+            (Resolution::KeepBoth(name), true, _) => {
+                let site =
+                    self.member(conflict.site).map_or(conflict.site.to_string(), |it| it.name.to_string());
+                let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, conflict.time));
+                let beside = At { dir: at.dir, name };
+                premises.extend(holder.clone().map(|holder| (contested.clone(), holder)));
+                let original = holder.map_or(Vec::new(), |holder| self.reaffirm(contested, holder));
+                [vec![rename_to_free(beside.clone())?], self.reaffirm(beside, item), original].concat()
+            }
+            (Resolution::Redo, false, ConflictKind::MoveMove | ConflictKind::MoveCycle) => {
+                let wanted = conflict.wanted.as_deref().and_then(|path| self.at_outside(path, item.ino));
+                match wanted.ok_or(Unfit::Nowhere)? {
+                    wanted if wanted == at => vec![dismiss],
+                    wanted => vec![rename_to_free(wanted)?, dismiss],
+                }
+            }
+            (Resolution::Redo, false, ConflictKind::EditDelete | ConflictKind::MoveDelete) => {
+                self.require_disposable(&item)?;
+                vec![Call::Unlink(at)]
+            }
+            (Resolution::Redo, false, ConflictKind::DirectoryKept) => return Err(Unfit::Directory),
+            (Resolution::Dismiss, false, _) => vec![dismiss],
+            _ => return Err(Unfit::Kind),
+        };
+        Ok(Plan { premises, calls, goods: Vec::new() })
+    }
+
+    /// Whether a file is open here with content that other sites may not see yet.
+    pub fn is_being_written(&self, ino: Ino) -> bool {
+        let faces = self.thing(ino).map_or(Vec::new(), |thing| thing.faces);
+        let sketches = faces.iter().flat_map(|face| self.record(face.seen.object).sketch);
+        let mut held = sketches.flat_map(|sketch| sketch.slots).filter(|slot| slot.hold.is_some());
+        held.any(|slot| slot.now.is_some_and(|now| faces.iter().any(|face| face.ino == now.ino)))
+    }
+
+    /// Saves the version that is kept once more. Until the primary has decided, two sites can disagree on
+    /// which is the original, and each delete what the other keeps. A delete gives way to a save.
+    fn reaffirm(&self, at: At, kept: Item) -> Vec<Call> {
+        let has_successor = self.record(kept.seen.object).incoming().any(|branch| branch.place == kept.place);
+        match kept.body {
+            Body::Directory => Vec::new(),
+            // The next version outlives a delete in the same way, and a save beside it would be a new conflict.
+            _ if has_successor || self.is_being_written(kept.ino) => Vec::new(),
+            Body::File(content) => vec![Call::overwrite(kept.ino, content, kept.mtime)],
+            body => vec![
+                Call::Unlink(at.clone()),
+                Call::Create { at, body, attrs: kept.attrs, held_by: None, basis: None },
+            ],
+        }
+    }
+
+    fn require_disposable(&self, item: &Item) -> Result<(), Unfit> {
+        match item.body {
+            Body::Directory => Err(Unfit::Directory),
+            _ if self.is_being_written(item.ino) => Err(Unfit::Open),
+            _ => Ok(()),
+        }
+    }
+
+    /// The last name of `path` in its directory, unless the way there leads through `avoided`.
+    fn at_outside(&self, path: &[Name], avoided: Ino) -> Option<At> {
+        let (name, parents) = path.split_last()?;
+        let step = |dir, name| self.lookup(dir, name).ok().map(|item| item.ino).filter(|ino| *ino != avoided);
+        Some(At { dir: parents.iter().try_fold(Ino::ROOT, step)?, name: name.clone() })
+    }
+}
+
+impl Call {
+    /// A save by somebody who has seen what it replaces, and does not have the file open.
+    pub fn overwrite(ino: Ino, content: Content, mtime: Time) -> Self {
+        let (built_on, basis, held_by, last_shown) = (None, None, None, None);
+        Self::Save(Save { ino, content, mtime, built_on, basis, held_by, reclaim: false, last_shown })
+    }
+}

@@ -1,0 +1,68 @@
+//! Getting the bytes of an old version, which this site may have dropped or never have had.
+
+use std::time::Duration;
+
+use hawser_content::Pin;
+use hawser_model::Content;
+use hawser_site::BytesError;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::fetch::Recalled;
+use crate::{Answer, Question, Waiting, Wan, mark};
+
+const ROUND: Duration = Duration::from_millis(100);
+
+/// Why an old version's bytes cannot be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RecallError {
+    /// See the message.
+    #[error("its bytes are not at this site, nor at any that this one has a link to now")]
+    Nowhere,
+    /// See the message.
+    #[error("there is no room for its bytes")]
+    Full,
+}
+
+impl Wan {
+    /// Makes this node hold `content`, until the pin is dropped.
+    pub async fn recall(
+        &self,
+        content: Content,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<Pin, RecallError> {
+        let site = &self.0.site;
+        let pin = site.content().pin(content);
+        loop {
+            match site.hold(content).await {
+                Ok(()) => return Ok(pin),
+                Err(BytesError::Full) => return Err(RecallError::Full),
+                Err(BytesError::Lost) => {}
+            }
+            loop {
+                let answer = self.ask(Question::Recall(content)).await;
+                match answer {
+                    Some(Answer::Recalled(Recalled::Failed(error))) => return Err(error),
+                    Some(Answer::Recalled(Recalled::Coming { done_bytes })) => {
+                        progress.send_replace(Waiting::Fetching {
+                            files: 1,
+                            done_bytes,
+                            total_bytes: content.size,
+                        });
+                    }
+                    _ => {}
+                }
+                tokio::time::sleep(ROUND).await;
+                if let Some(Answer::Recalled(Recalled::Here)) = answer {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Waits until the deletes and saves that have been made at this site are in its log, which takes
+    /// two seconds at most. Files that are still open are not waited for.
+    pub async fn await_logged(&self) {
+        mark::await_sealed(&self.0.site, |draft| draft.timed).await;
+    }
+}
