@@ -101,3 +101,9 @@ lost in finding the rate.
 A site throttles what it sends. It cannot throttle what it receives, so it shares its cap among the peers that are
 sending, and tells each its share. Capped at 1 Mbit/s, the wire carried 0.99 in and 1.00 out with one peer, and 1.05 and
 1.02 with four. Through mounts, the busiest 10 s reached 1.08 inward.
+
+## Open: a link that becomes 200 times slower
+
+A test cut a link from 20 to 0.1 Mbit/s in the middle of a transfer, and the sender put 25 MB on its own link in the next 20 s. The pace holds back only
+new bytes. Quinn sends lost ones again at once, so all that was in flight goes round and round until the slow link has taken it. That wastes the sender's link and
+delays small messages for as long, and is not fixed: closing quinn's window is what once made two ends wait for each other.

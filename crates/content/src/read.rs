@@ -125,8 +125,19 @@ impl Store {
 
     /// The blobs of `content`, children first, unless there are more than `limit`.
     pub fn blobs(&self, content: Content, limit: usize) -> Result<Option<Vec<BlobId>>> {
+        self.blobs_beyond(content, None, limit)
+    }
+
+    /// Like [`Self::blobs`], less any that this node knows to be in `base` too.
+    pub fn blobs_beyond(
+        &self,
+        content: Content,
+        base: Option<Content>,
+        limit: usize,
+    ) -> Result<Option<Vec<BlobId>>> {
         let mut found = Vec::new();
-        let mut seen = HashSet::new();
+        let known = base.and_then(|base| self.blobs(base, limit).ok()).flatten();
+        let mut seen = HashSet::<BlobId>::from_iter(known.into_iter().flatten());
         let too_many = self.walk(content, &mut |at| {
             if at.is_hole() || !seen.insert(at.child.id) {
                 return ControlFlow::Continue(Step::Over);

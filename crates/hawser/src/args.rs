@@ -51,6 +51,9 @@ pub(crate) enum Command {
     ///
     /// It never replaces a file. If it is interrupted, run it again: what is there already is skipped.
     Import(Import),
+    /// Carry changes between sites on removable disks
+    #[command(subcommand)]
+    Bundle(crate::bundle::Bundle),
     /// Put what is incoming at or under a path before everything else, and wait for it
     Fetch(Fetch),
     /// Show or set how long old versions and deleted files are kept

@@ -2,6 +2,7 @@
 
 mod args;
 mod ask;
+mod bundle;
 mod conflicts;
 mod help;
 mod history;
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
         Command::History(args) => history::list(args),
         Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),
+        Command::Bundle(command) => bundle::run(command),
         Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),

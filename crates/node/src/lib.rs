@@ -25,8 +25,9 @@ mod status;
 mod who;
 
 pub use conflicts::Which;
-pub use control::{Client, Request, Response};
+pub use control::{BundleWork, Client, Request, Response};
 pub use error::Error;
+pub use hawser_bundle::{Export as BundleExport, Progress as BundleProgress, verify as verify_bundle};
 pub use hawser_import::Progress as ImportProgress;
 pub use hawser_tree::Resolution;
 pub use hawser_wan::Goal;

@@ -23,6 +23,6 @@ mod writer;
 pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run};
 pub use chain::{Chain, Signature};
 pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, is_started};
-pub use exchange::{Arrears, Exchange, ExchangeError, MAX_MESSAGE_BYTES, Message, Status};
+pub use exchange::{Arrears, Exchange, ExchangeError, Lacking, MAX_MESSAGE_BYTES, Message, Status};
 pub use log::Log;
 pub use vector::Vector;

@@ -96,6 +96,11 @@ impl Log<'_> {
     }
 
     /// A commit can be taken back, and then what was said of it counts for nothing.
+    /// The last commit that `site` is known to have had. It says so about daily.
+    pub fn acknowledged_by(&self, site: SiteId) -> Csn {
+        self.acknowledged(&Agreed::load(self.rows), site)
+    }
+
     fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {
         let counts =
             |(csn, chain): &&(Csn, Chain)| *csn < self.floor() || self.chain_at(*csn) == Some(*chain);

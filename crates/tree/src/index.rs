@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::object::Branch;
-use crate::record::Record;
+use crate::record::{Landed, Record};
 use crate::storage::{Key, Table, load};
 use crate::{At, Digest, Event, Ino, Totals, Tree, View, conflict_name};
 
@@ -81,7 +81,11 @@ impl Tree<'_> {
         let doubted = |record: &Record| record.doubted(self.header.origin.site).next().is_some();
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
         let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
-        if !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
+        let version = |landed: &Landed| landed.version;
+        // An earlier version may land by another way than the one that is fetching it.
+        let has_new_base = new.incoming().next().is_some()
+            && !old.landed.iter().map(version).eq(new.landed.iter().map(version));
+        if has_new_base || !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
             self.touched.add(Event::Wants(id));
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));

@@ -25,14 +25,16 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use hawser_model::{ObjectId, SiteId, codec};
 use hawser_net::{Net, Service};
-use hawser_replica::Vector;
+use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use drain::Drain;
 use gateway::Gateway;
 pub use hurry::Scope;
+use mark::Topic;
 pub use progress::{PeerProgress, Progress, Wait};
 pub use recall::RecallError;
 pub use wait::{Goal, UnknownSite, Waiting};
@@ -82,7 +84,7 @@ pub struct Contact {
 #[derive(Serialize, Deserialize)]
 enum Question {
     Contact,
-    Mark(SiteId),
+    Report(SiteId, Topic),
     Hurry(Vec<ObjectId>),
     Recall(hawser_model::Content),
 }
@@ -90,7 +92,7 @@ enum Question {
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Contact(Contact),
-    Mark(Vector),
+    Report(Vec<u8>),
     /// How many bytes of the files to hurry are here already.
     Arrived(u64),
     Recalled(fetch::Recalled),
@@ -138,9 +140,20 @@ impl Wan {
         if site == self.0.net.site() {
             return mark::take(&self.0.site).await;
         }
+        self.report_of(site, Topic::Saved).await
+    }
+
+    /// What another site lacks, however long it takes to reach it.
+    pub async fn lacking_at(&self, site: SiteId) -> Lacking {
+        self.report_of(site, Topic::Lacking).await
+    }
+
+    async fn report_of<T: DeserializeOwned>(&self, site: SiteId, topic: Topic) -> T {
         loop {
-            if let Some(Answer::Mark(mark)) = self.ask(Question::Mark(site)).await {
-                return mark;
+            if let Some(Answer::Report(report)) = self.ask(Question::Report(site, topic)).await
+                && let Ok(report) = codec::decode(&report)
+            {
+                return report;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -183,11 +196,11 @@ impl Wan {
                     .ok()?
                     .map(Answer::Recalled)
             }
-            Question::Mark(site) => {
+            Question::Report(site, topic) => {
                 // Only the marks: holding the gateway would keep its links open after it is deposed.
                 let marks = gateway.marks.clone();
                 drop(gateway);
-                tokio::time::timeout(QUESTION_LIMIT, marks.ask(site)).await.ok().map(Answer::Mark)
+                tokio::time::timeout(QUESTION_LIMIT, marks.ask(site, topic)).await.ok().map(Answer::Report)
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Asks other sites what they have saved.
+//! Asks other sites what they have saved, or what they lack.
 //!
 //! A site's *mark* is the version vector of its own entries, taken once its drafts are sealed. Two sites
 //! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
@@ -12,7 +12,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use hawser_model::SiteId;
 use hawser_model::codec::{self, DecodeError};
 use hawser_net::Lane;
-use hawser_replica::Vector;
+use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
 use hawser_tree::DraftInfo;
 use parking_lot::Mutex;
@@ -35,14 +35,34 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 
+/// What a site is asked to report.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    /// Its mark, as a [`Vector`].
+    Saved,
+    /// A [`Lacking`].
+    Lacking,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 enum Message {
     /// `path` lists the sites that it has come through, without the one that sends it.
-    Ask { nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize },
+    Ask {
+        nonce: u64,
+        site: SiteId,
+        topic: Topic,
+        path: Vec<SiteId>,
+        copies: usize,
+    },
     /// Goes back along `path`, from its end.
-    Tell { nonce: u64, path: Vec<SiteId>, mark: Vector, signature: Signature },
     /// What the sender is waiting for. See [`crate::progress`].
     Waiting(Wait),
+    Tell {
+        nonce: u64,
+        path: Vec<SiteId>,
+        report: Vec<u8>,
+        signature: Signature,
+    },
 }
 
 impl Message {
@@ -56,13 +76,15 @@ impl Message {
     }
 }
 
+type Asking = (SiteId, Topic, oneshot::Sender<Vec<u8>>);
+
 pub(crate) struct Marks {
     site: Site,
     me: SiteId,
     key: SigningKey,
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
-    asking: Mutex<HashMap<u64, (SiteId, oneshot::Sender<Vector>)>>,
     waits: Mutex<HashMap<SiteId, Wait>>,
+    asking: Mutex<HashMap<u64, Asking>>,
 }
 
 /// Names all that this site had saved when this was called.
@@ -109,16 +131,16 @@ impl Marks {
         self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(Message::Waiting(wait)).is_ok())
     }
 
-    /// Asks until `site` answers.
-    pub(crate) async fn ask(&self, site: SiteId) -> Vector {
+    /// Asks until `site` answers, and returns its report, encoded.
+    pub(crate) async fn ask(&self, site: SiteId, topic: Topic) -> Vec<u8> {
         let (nonce, (reply_to, mut reply)) = (rand::random(), oneshot::channel());
-        self.asking.lock().retain(|_, (_, reply_to)| !reply_to.is_closed());
-        self.asking.lock().insert(nonce, (site, reply_to));
+        self.asking.lock().retain(|_, (.., reply_to)| !reply_to.is_closed());
+        self.asking.lock().insert(nonce, (site, topic, reply_to));
         let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
         loop {
-            self.pass_on(nonce, site, Vec::new(), COPIES);
+            self.pass_on(nonce, site, topic, Vec::new(), COPIES);
             tokio::select! {
-                mark = &mut reply => return mark.expect("a question stays listed until it is answered"),
+                report = &mut reply => return report.expect("a question stays listed until it is answered"),
                 _ = links.changed() => pause = FIRST_RETRY,
                 () = tokio::time::sleep(pause) => pause = (pause * 2).min(LAST_RETRY),
             }
@@ -140,18 +162,20 @@ impl Marks {
             let mut answers = JoinSet::new();
             loop {
                 match Message::decode(&lane.rx.recv().await?)? {
-                    Message::Ask { nonce, site, mut path, copies } => {
+                    Message::Ask { nonce, site, topic, mut path, copies } => {
                         path.push(peer);
                         while answers.try_join_next().is_some() {}
                         if site != self.me {
-                            self.pass_on(nonce, site, path, copies.min(COPIES));
+                            self.pass_on(nonce, site, topic, path, copies.min(COPIES));
                         } else if answers.len() < OPEN_QUESTIONS {
-                            answers
-                                .spawn(tokio::time::timeout(ANSWER_LIMIT, self.clone().answer(nonce, path)));
+                            answers.spawn(tokio::time::timeout(
+                                ANSWER_LIMIT,
+                                self.clone().answer(nonce, topic, path),
+                            ));
                         }
                     }
-                    Message::Tell { nonce, path, mark, signature } => {
-                        self.pass_back(nonce, path, mark, signature)
+                    Message::Tell { nonce, path, report, signature } => {
+                        self.pass_back(nonce, path, report, signature)
                     }
                     Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
                 }
@@ -163,7 +187,7 @@ impl Marks {
         }
     }
 
-    fn pass_on(&self, nonce: u64, site: SiteId, path: Vec<SiteId>, copies: usize) {
+    fn pass_on(&self, nonce: u64, site: SiteId, topic: Topic, path: Vec<SiteId>, copies: usize) {
         let links = self.links.borrow();
         let open = links.iter().filter(|(peer, queue)| !queue.is_closed() && !path.contains(peer));
         let (direct, relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
@@ -176,37 +200,46 @@ impl Marks {
         };
         let copies = copies.saturating_sub(next.len()) / next.len().max(1);
         for (_, queue) in next {
-            let _ = queue.try_send(Message::Ask { nonce, site, path: path.clone(), copies });
+            let _ = queue.try_send(Message::Ask { nonce, site, topic, path: path.clone(), copies });
         }
     }
 
-    async fn answer(self: Arc<Self>, nonce: u64, path: Vec<SiteId>) {
-        let mark = take(&self.site).await;
-        let signature = self.key.sign(&statement(nonce, &mark));
-        self.pass_back(nonce, path, mark, signature);
+    async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
+        let site = self.site.clone();
+        let report = match topic {
+            Topic::Saved => codec::encode(&take(&site).await),
+            Topic::Lacking => {
+                hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
+            }
+        };
+        let signature = self.key.sign(&statement(nonce, topic, &report));
+        self.pass_back(nonce, path, report, signature);
     }
 
-    fn pass_back(&self, nonce: u64, mut path: Vec<SiteId>, mark: Vector, signature: Signature) {
+    fn pass_back(&self, nonce: u64, mut path: Vec<SiteId>, report: Vec<u8>, signature: Signature) {
         if let Some(next) = path.pop() {
             if let Some(queue) = self.links.borrow().get(&next) {
-                let _ = queue.try_send(Message::Tell { nonce, path, mark, signature });
+                let _ = queue.try_send(Message::Tell { nonce, path, report, signature });
             }
             return;
         }
-        let Some(site) = self.asking.lock().get(&nonce).map(|(site, _)| *site) else { return };
+        let Some((site, topic)) = self.asking.lock().get(&nonce).map(|(site, topic, _)| (*site, *topic))
+        else {
+            return;
+        };
         let member = self.site.view().tree().member(site);
         let key = member.and_then(|member| VerifyingKey::from_bytes(&member.key.0).ok());
-        if key.is_none_or(|key| key.verify_strict(&statement(nonce, &mark), &signature).is_err()) {
+        if key.is_none_or(|key| key.verify_strict(&statement(nonce, topic, &report), &signature).is_err()) {
             tracing::error!(%site, "ignored an answer that does not bear that site's signature");
-        } else if let Some((_, reply_to)) = self.asking.lock().remove(&nonce) {
-            let _ = reply_to.send(mark);
+        } else if let Some((.., reply_to)) = self.asking.lock().remove(&nonce) {
+            let _ = reply_to.send(report);
         }
     }
 }
 
 /// The label keeps this apart from everything else that a site's key signs.
-fn statement(nonce: u64, mark: &Vector) -> Vec<u8> {
-    codec::encode(&("hawser mark", nonce, mark))
+fn statement(nonce: u64, topic: Topic, report: &[u8]) -> Vec<u8> {
+    codec::encode(&("hawser mark", nonce, topic, report))
 }
 
 #[cfg(test)]
@@ -219,8 +252,9 @@ mod tests {
     fn a_relay_takes_no_endless_path_or_mark() {
         let is_taken = |hops: usize, origins: u32| {
             let head = |nonce| EntryId { origin: Origin { site: SiteId(u32::MAX), nonce }, seq: 1 };
-            let (path, mark) = (vec![SiteId(1); hops], (0..origins).map(head).collect());
-            let tell = Message::Tell { nonce: 0, path, mark, signature: Signature::from_bytes(&[0; 64]) };
+            let (path, report) =
+                (vec![SiteId(1); hops], codec::encode(&Vector::from_iter((0..origins).map(head))));
+            let tell = Message::Tell { nonce: 0, path, report, signature: Signature::from_bytes(&[0; 64]) };
             Message::decode(&codec::encode(&tell)).is_ok()
         };
         assert!(is_taken(COPIES, 20_000));

@@ -5,14 +5,14 @@ use std::path::PathBuf;
 
 use hawser_import::{Progress, Source};
 use hawser_model::Name;
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::DuplexStream;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio_util::io::SyncIoBridge;
 
+use super::Response;
 use super::answer::{ADMINISTRATORS_ONLY, serving};
-use super::socket::PROGRESS_EVERY;
-use super::{Response, frame};
+use super::socket::report_on;
 use crate::access::Caller;
 use crate::serve::Starting;
 
@@ -28,22 +28,16 @@ pub(super) async fn converse(
     let (mut reader, mut writer) = stream.split();
     let (mut inlet, outlet) = tokio::io::duplex(PIPE_BYTES);
     // The pipe closes when the caller's stream does, and so ends a read that the import is blocked in.
-    let mut feed = std::pin::pin!(async move {
+    let feed = async move {
         let _ = tokio::io::copy(&mut reader, &mut inlet).await;
         drop(inlet);
-        std::future::pending::<()>().await
-    });
+        std::future::pending().await
+    };
     let progress = watch::Sender::default();
-    let mut import = std::pin::pin!(import(node, caller, directory, outlet, to, &progress));
-    let mut beat = tokio::time::interval(PROGRESS_EVERY);
-    let report = || frame(&Ok::<_, String>(Response::Importing(progress.borrow().clone())));
-    loop {
-        tokio::select! {
-            outcome = &mut import => return writer.write_all(&[report(), frame(&outcome)].concat()).await,
-            () = &mut feed => {}
-            // This fails once the caller has gone, which stops the import.
-            _ = beat.tick() => writer.write_all(&report()).await?,
-        }
+    let import = import(node, caller, directory, outlet, to, &progress);
+    tokio::select! {
+        ended = report_on(import, || Response::Importing(progress.borrow().clone()), &mut writer) => ended,
+        never = feed => never,
     }
 }
 

@@ -4,6 +4,7 @@
 //! connect; the kernel says who it is, and that decides what it is told.
 
 mod answer;
+mod bundle;
 mod client;
 mod import;
 mod socket;
@@ -20,6 +21,7 @@ use hawser_wan::Goal;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+pub use bundle::BundleWork;
 pub use client::Client;
 pub(crate) use socket::Socket;
 
@@ -79,6 +81,8 @@ pub enum Request {
     PlanRecovery,
     /// For administrators: carries on without the nodes that this plan gives up.
     Recover(RecoveryPlan),
+    /// For administrators. Answered with any number of [`Response::Bundling`], then [`Response::Done`].
+    Bundle(BundleWork),
     /// For administrators. Answered with any number of [`Response::Importing`], then [`Response::Done`].
     Import {
         /// What to import. Without one, a tar stream follows the request.
@@ -97,6 +101,8 @@ pub enum Response {
     Waiting(String),
     /// How far an import has come. More follows.
     Importing(hawser_import::Progress),
+    /// How far work on a bundle has come. More follows.
+    Bundling(hawser_bundle::Progress),
     /// The site's status.
     Site(SiteReport),
     /// The site's nodes.

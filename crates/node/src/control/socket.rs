@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::codec;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
-use super::{Request, Response, SOCKET, answer, frame, import, with_short_path};
+use super::{Request, Response, SOCKET, answer, bundle, frame, import, with_short_path};
 use crate::access::Caller;
 use crate::error::{Error, at};
 use crate::serve::Starting;
@@ -24,7 +24,7 @@ const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// So that one user cannot use up the node's file descriptors.
 const CONNECTIONS_PER_USER: usize = 256;
 /// How often a wait says what holds it up.
-pub(super) const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Socket {
     listener: UnixListener,
@@ -78,6 +78,11 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
         Ok(Request::Import { directory, to }) => {
             return import::converse(stream, &caller, &node, directory, to).await;
         }
+        Ok(Request::Bundle(work)) => {
+            let progress = watch::Sender::default();
+            let (work, news) = (bundle::work(&node, &caller, work, &progress), || progress.borrow().clone());
+            return report_on(work, || Response::Bundling(news()), &mut stream).await;
+        }
         other => other,
     };
     let (mut reader, mut writer) = stream.split();
@@ -96,6 +101,22 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
                 let news = Response::Waiting(waiting.borrow_and_update().to_string());
                 writer.write_all(&frame(&Ok::<_, String>(news))).await?;
             },
+        }
+    }
+}
+
+/// Does long `work`, and says how it goes. That fails once the caller has gone, which stops the work.
+pub(super) async fn report_on(
+    work: impl Future<Output = Result<Response, String>>,
+    news: impl Fn() -> Response,
+    writer: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let (mut work, mut beat) = (std::pin::pin!(work), tokio::time::interval(PROGRESS_EVERY));
+    let report = || frame(&Ok::<_, String>(news()));
+    loop {
+        tokio::select! {
+            outcome = &mut work => return writer.write_all(&[report(), frame(&outcome)].concat()).await,
+            _ = beat.tick() => writer.write_all(&report()).await?,
         }
     }
 }

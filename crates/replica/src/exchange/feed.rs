@@ -5,6 +5,7 @@
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{Csn, EntryId};
+use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, CommitRun, Commits, Load, Run, TARGET_ENTRIES};
 use crate::chain::Statement;
@@ -13,7 +14,7 @@ use crate::log::{OriginRow, RunRow};
 use crate::{Log, Vector};
 
 /// What a peer has, or has been sent.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Feed {
     pub csn: Csn,
     pub held: Vector,

@@ -10,6 +10,7 @@
 
 mod audit;
 mod feed;
+mod lacking;
 mod message;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use hawser_model::{Csn, SiteId};
 
+pub use lacking::Lacking;
 pub use message::{MAX_MESSAGE_BYTES, Message, Status};
 
 use crate::{Batch, Log, Vector};
@@ -85,6 +87,8 @@ struct Peer {
     last_pulled: u64,
     /// The news that our pull is catching up on.
     claims: BTreeSet<News>,
+    /// It has sent what we had already, as it does after a bundle has come another way.
+    is_behind_on_us: bool,
     fork: Option<Fork>,
     /// Our CSN, and since when it has been that.
     resting: (Csn, Duration),
@@ -169,6 +173,7 @@ impl Exchange {
             Message::Pull { .. } => {}
             Message::Batch(batch) => {
                 peer.feed.has(&batch);
+                peer.is_behind_on_us |= log.has_all_of(&batch);
                 return Ok(Some(batch));
             }
             Message::CaughtUp(number) if number == peer.last_pulled => {
@@ -206,9 +211,8 @@ impl Exchange {
         // A pull is answered by what its sender last said that it had, so that must be current.
         let followed = peer.serving.is_some_and(|pull| pull.follow);
         let announce_due = peer.told.as_ref().is_none_or(|(_, at)| now >= *at + ANNOUNCE_EVERY);
-        if let Some(status) =
-            peer.tell(now, log, reaches_primary, news.is_some() || !quiet && !followed && announce_due)
-        {
+        let announces = announce_due && (std::mem::take(&mut peer.is_behind_on_us) || !quiet && !followed);
+        if let Some(status) = peer.tell(now, log, reaches_primary, news.is_some() || announces) {
             return Some(Message::Status(status));
         }
         if let Some(news) = news {

@@ -12,7 +12,7 @@ use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Floor;
-use crate::{Chain, Signature, Vector};
+use crate::{Batch, Chain, Signature, Vector};
 use segment::{Commits, Entries, Reader};
 
 pub(crate) const HEAD_KEY: &[u8] = b"log";
@@ -125,6 +125,13 @@ impl<'a> Log<'a> {
     pub fn commit_at(&self, csn: Csn) -> Option<EntryId> {
         let (before, segment) = Commits::scan(self.rows, csn).next()?;
         segment.entries().nth(csn.0.checked_sub(before.0 + 1)? as usize)
+    }
+
+    /// Whether nothing in `batch` is new.
+    pub(crate) fn has_all_of(&self, batch: &Batch) -> bool {
+        let mut lasts = batch.tentative.iter().filter_map(|run| run.entries.last());
+        batch.commits.iter().all(|commits| commits.last() <= self.csn())
+            && lasts.all(|last| last.id.seq <= OriginRow::load(self.rows, last.id.origin).held)
     }
 
     /// The commit chain after `csn`, if the log is that long and goes back that far.

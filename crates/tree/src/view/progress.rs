@@ -142,6 +142,25 @@ impl View<'_> {
         records.map(|(id, value)| (id, self.needs(id, &decode_row(Table::Objects, &value))))
     }
 
+    /// Every object after `after`, with what [`Self::readable_of`] says of it.
+    pub fn readable(
+        &self,
+        after: Option<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, Vec<(Seen, Content)>)> {
+        let records = self.scan_after(Table::Objects, after);
+        records.map(|(id, value)| (id, readable(id, &decode_row(Table::Objects, &value))))
+    }
+
+    /// The logged versions of an object that this site shows, with their bytes, which are here.
+    pub fn readable_of(&self, id: ObjectId) -> Vec<(Seen, Content)> {
+        readable(id, &self.record(id))
+    }
+
+    /// The bytes of a version, if the log has it and it has any.
+    pub fn content_of(&self, seen: Seen) -> Option<Content> {
+        self.find(&self.object(seen.object)?, seen)?.version.body.bytes_apart()
+    }
+
     /// The content that this site needs for one object.
     pub fn retained_of(&self, id: ObjectId) -> Vec<(Content, Need)> {
         self.needs(id, &self.record(id))
@@ -216,4 +235,12 @@ impl View<'_> {
         let from = after.map_or_else(Key::new, |after| Key::of(after).successor());
         self.rows.scan(table, &[], from.as_ref()).map(|(key, value)| (Key::split_object(&key).0, value))
     }
+}
+
+fn readable(id: ObjectId, record: &Record) -> Vec<(Seen, Content)> {
+    record
+        .sealed_faces(id)
+        .into_iter()
+        .filter_map(|face| Some((face.seen, face.body.bytes_apart()?)))
+        .collect()
 }

@@ -132,7 +132,8 @@ impl Puller {
         let is_stale = |key: &Key, job: &Job| {
             matches!(key, Key::File(of, _) if *of == object)
                 && !wanted.iter().any(|wanted| job.is_for(wanted))
-                && (wanted.is_empty() || !job.begun)
+                && (!job.begun
+                    || wanted.iter().all(|wanted| wanted.base.map(FileTag::from) == Some(job.file)))
         };
         self.intake.suspended.retain(|key, job| !is_stale(key, job));
         let stale = self.jobs.range(Key::all_of(object)).filter(|(key, job)| is_stale(key, job));

@@ -1,0 +1,42 @@
+//! What a node remembers of an interrupted run. It is not on the removable disks, since those change.
+//!
+//! Losing a note costs only the work that it would have saved.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use hawser_model::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Error, at};
+
+pub(crate) struct Note {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Note {
+    /// Only one note in `dir` can be open at a time.
+    pub fn open(dir: &Path, name: &str) -> Result<Self, Error> {
+        let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(at(dir))?;
+        lock.try_lock().map_err(|_| Error::Busy)?;
+        Ok(Self { path: dir.join(name), _lock: lock })
+    }
+
+    pub fn load<T: DeserializeOwned>(&self) -> Option<T> {
+        let bytes = fs::read(&self.path).ok()?;
+        let (record, sum) = bytes.split_last_chunk()?;
+        (blake3::hash(record) == *sum).then(|| codec::decode(record).ok())?
+    }
+
+    pub fn save(&self, note: &impl Serialize) -> Result<(), Error> {
+        let (mut bytes, new) = (codec::encode(note), self.path.with_extension("new"));
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        fs::write(&new, bytes).and_then(|()| fs::rename(&new, &self.path)).map_err(at(&self.path))
+    }
+
+    pub fn discard(self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
