@@ -1,7 +1,7 @@
 # Stock Samba on the mount
 
 We wanted no Samba module of our own: it would have to be rebuilt for each of Samba's releases. So the configuration does what it can, and
-the mount does three things differently for a process named `smbd`. None gives it a right that others lack. Timings are medians from a
+the mount does three things differently (spelling, what counts as seen, and bytes that are not UTF-8) for a process named `smbd`. None gives it a right that others lack. Timings are medians from a
 machine with a load of about 240 on 32 cores, so compare them only with each other.
 
 ## Case
@@ -64,5 +64,5 @@ Two sites' `hull.dwl` clash, and the loser's program later deletes the *name*: t
 | Delete only the caller's own, and move the other into the name | That move meets the other site's delete, and a move outlives a delete |
 | **Delete the copies first, then the name** | Chosen. These are ordinary calls, so the tree's rules are as they were, and two equal deletes are no conflict. |
 
-The first program to close takes the other's mark away. Samba's delete-on-close skips a file whose name has become another's, so a
-lock file that is a copy when Samba closes it is removed too.
+The first program to close takes the other's mark away. I also removed a lock file that had become a copy when Samba closed it,
+believing that delete-on-close skips a name that has become another's. A trial showed that it deletes by name regardless, so that code is gone.

@@ -15,3 +15,4 @@ may, because that can be set only later. It cannot unmount, so the unit does.
 `ProtectSystem` and its like, each of which would hide the mount from everybody else.
 
 This machine does not run systemd. The test runs the unit's own command lines under its capabilities with `setpriv`, and reads the result in `/proc`.
+The system call filter has never been in force: under `strace`, two nodes that imported and traded files made 84 kinds of call, all of which it allows.

@@ -15,7 +15,6 @@ use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
-use crate::lock_files::is_lock_name;
 use crate::process::Process;
 use crate::save::Occasion;
 use crate::stage::{Piece, Stage};
@@ -464,12 +463,6 @@ impl FileSystem {
         }
         self.close_document(&handle);
         if handle.may_have_written() {
-            if handle.document.is_some() && handle.by_real_name {
-                let item = file.state.lock().await.item.clone();
-                if is_lock_name(&item.place.name) {
-                    self.remove_displaced_lock(handle.uid, item.ino).await;
-                }
-            }
             self.let_go(&handle, &file.turn.lock().await).await;
         }
         self.unlock_all(&handle).await;

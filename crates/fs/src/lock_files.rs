@@ -4,7 +4,7 @@
 //! knows only the real name, so none would ever remove that copy. Here it goes with the real name.
 
 use hawser_model::{Body, Name};
-use hawser_tree::{At, Call, Ino, Item};
+use hawser_tree::{At, Call};
 
 use crate::FileSystem;
 use crate::attributes::STICKY;
@@ -27,30 +27,19 @@ impl FileSystem {
     /// Call it before removing `at`, which would pin the copies: a move, that would outlive the
     /// other site's own delete.
     pub(crate) async fn remove_copies_of_lock(&self, uid: u32, at: &At) {
-        let copies = self.0.site.view().tree().copies_of(at.dir, &at.name);
-        for (name, copy) in copies.unwrap_or_default() {
-            self.remove_copy(uid, At { dir: at.dir, name }, &copy).await;
-        }
-    }
-
-    /// Samba deletes a file as it closes it, but not if the name has become another's meanwhile.
-    pub(crate) async fn remove_displaced_lock(&self, uid: u32, ino: Ino) {
-        let found = {
-            let rows = self.0.site.view();
-            let view = rows.tree();
-            view.locate(ino).zip(view.stat(ino).ok().filter(|item| item.is_copy))
+        let rows = self.0.site.view();
+        let (Ok(dir), Ok(copies)) = (rows.tree().stat(at.dir), rows.tree().copies_of(at.dir, &at.name))
+        else {
+            return;
         };
-        if let Some((at, copy)) = found {
-            self.remove_copy(uid, at, &copy).await;
-        }
-    }
-
-    async fn remove_copy(&self, uid: u32, at: At, copy: &Item) {
-        let Ok(dir) = self.0.site.view().tree().stat(at.dir) else { return };
-        let may_remove = dir.attrs.mode & STICKY == 0 || [0, dir.attrs.uid, copy.attrs.uid].contains(&uid);
-        if may_remove && matches!(copy.body, Body::File(content) if content.size <= MAX_BYTES) {
-            // It can fail only if the copy has gone already.
-            drop(self.0.site.call(uid, Call::Unlink(at)).await);
+        drop(rows);
+        for (name, copy) in copies {
+            let may_remove =
+                dir.attrs.mode & STICKY == 0 || [0, dir.attrs.uid, copy.attrs.uid].contains(&uid);
+            if may_remove && matches!(copy.body, Body::File(content) if content.size <= MAX_BYTES) {
+                // It can fail only if the copy has gone already.
+                drop(self.0.site.call(uid, Call::Unlink(At { dir: at.dir, name })).await);
+            }
         }
     }
 }

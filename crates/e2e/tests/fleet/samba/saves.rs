@@ -181,31 +181,46 @@ fn a_client_that_never_read_the_other_sites_version_keeps_it_as_a_copy() {
 }
 
 #[test]
-fn a_lock_file_that_loses_its_name_while_it_is_open_goes_when_it_is_closed() {
+fn a_lock_file_that_a_stale_client_writes_over_leaves_no_copy_either() {
     if !privileged() {
         return;
     }
     let lab = shore_and_vessel(&[]);
     let (mut alice, mut bob) = (Client::new(&lab, "shore", "alice"), Client::new(&lab, "vessel", "bob"));
+    bob.put("hull.dwl", "bob, yesterday");
+    converge(&lab);
+    alice.run("del hull.dwl");
+    converge(&lab);
+    alice.put("hull.dwl", "alice");
+    converge(&lab);
+
     lab.cut("vessel").unwrap();
-    alice.put("~$hull.doc", "alice");
-    bob.put("~$hull.doc", "bob");
-    let close = bob.hold("~$hull.doc");
-    // Too large to be a lock file, whatever its name.
+    bob.put("hull.dwl", "bob");
+    assert_eq!(bob.names("*").len(), 2);
+    seal(&lab, "vessel");
+    alice.run("del hull.dwl");
+    bob.run("del hull.dwl");
+    lab.heal("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(listing(lab.mount("shore")), [""; 0]);
+    assert!(lab.conflicts("shore").unwrap().is_empty());
+}
+
+#[test]
+fn a_copy_that_is_too_large_to_be_a_lock_file_stays() {
+    if !privileged() {
+        return;
+    }
+    let lab = shore_and_vessel(&[]);
+    let (mut alice, mut bob) = (Client::new(&lab, "shore", "alice"), Client::new(&lab, "vessel", "bob"));
+    let work = "bob's".repeat(1000);
+    lab.cut("vessel").unwrap();
     alice.put("~$sums.xls", "alice's");
-    bob.put("~$sums.xls", &"bob's".repeat(1000));
+    bob.put("~$sums.xls", &work);
     seal(&lab, "shore");
     lab.heal("vessel").unwrap();
     converge(&lab);
-    assert_eq!(bob.names("*").len(), 4);
-
-    bob.run(&close);
     alice.run("del ~$sums.xls");
-    hawser_e2e::eventually("the copy to go", || bob.names("*.doc").len() == 1);
     converge(&lab);
-    let left = listing(lab.mount("shore"));
-    assert!(
-        left.len() == 2 && left[0] == "~$hull.doc = alice" && left[1].starts_with("~$sums (conflict"),
-        "{left:?}"
-    );
+    assert_eq!(listing(lab.mount("shore")), [format!("~$sums (conflict from vessel).xls = {work}")]);
 }
