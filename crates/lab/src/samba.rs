@@ -33,7 +33,7 @@ impl Lab {
         self.members(who)?.into_iter().try_for_each(|node| self.start_samba(node, args))
     }
 
-    /// A node's `smb.conf`. Samba reads it again for each new client.
+    /// A node's `smb.conf`. An edit holds for the clients that connect after it.
     pub fn samba_config(&self, at: &str) -> PathBuf {
         self.dir().join("nodes").join(&self.first(at).name).join("samba/smb.conf")
     }
@@ -47,6 +47,10 @@ impl Lab {
         let log = self.dir().join(format!("logs/{}.samba.log", node.name));
         let write = |name: &str, text: String| fs::write(dir.join(name), text).doing("configure Samba");
         write("smb.conf", globals(dir, &log) + &self.ask(node, &share, PATIENCE)?)?;
+        // Samba notices an edit by the file's time in whole seconds, and one may follow at once.
+        let backdated = fs::File::open(&config)
+            .and_then(|file| file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1)));
+        backdated.doing("configure Samba")?;
         write("passwd", passwd())?;
         write("group", format!("root:x:0:\nnogroup:x:65534:\ndesign:x:{SAMBA_GROUP}:\n"))?;
         write("mtab", format!("tree {} fuse.hawser rw 0 0\n", mount.replace(' ', "\\040")))?;
