@@ -9,10 +9,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use ed25519_dalek::SigningKey;
 use hawser_content::{BlobId, Pin};
 use hawser_model::{Content, ObjectId, Seen, SiteName, Time};
-use hawser_replica::{Lacking, MAX_MESSAGE_BYTES};
+use hawser_replica::{Keys, Lacking, MAX_MESSAGE_BYTES};
 use hawser_site::{BytesError, Site};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -62,7 +61,7 @@ struct Outgoing {
 
 struct Exporter<'a> {
     site: &'a Site,
-    key: &'a SigningKey,
+    keys: Keys<'a>,
     progress: &'a watch::Sender<Progress>,
     cursor: Cursor,
     page: VecDeque<(ObjectId, Vec<(Seen, Content)>)>,
@@ -81,7 +80,7 @@ pub fn is_unfinished(notes: &Path, request: &Export) -> Result<bool, Error> {
 /// Writes what is `lacking`. If that ends early, for whatever reason, the next call carries on.
 pub async fn export(
     site: &Site,
-    key: &SigningKey,
+    keys: Keys<'_>,
     notes: &Path,
     request: &Export,
     lacking: Lacking,
@@ -94,7 +93,7 @@ pub async fn export(
         Cursor { next: Label { fleet, bundle, number: 0 }, lacking, after: None, written: BTreeMap::new() }
     });
     progress.send_modify(|progress| progress.resumed_parts = cursor.next.number);
-    let mut exporter = Exporter { site, key, progress, cursor, page: VecDeque::new(), file: None };
+    let mut exporter = Exporter { site, keys, progress, cursor, page: VecDeque::new(), file: None };
     for dir in &request.dirs {
         let size = |path: &PathBuf| path.metadata().map_or(0, |part| part.len());
         let mut used_bytes: u64 = part::list(dir)?.iter().map(size).sum();
@@ -152,7 +151,7 @@ impl Exporter<'_> {
     /// Writes a batch of the log, or else reads a page. Returns whether there was either.
     fn turn_page(&mut self, part: &mut Writer) -> Result<bool, Error> {
         let (rows, Cursor { lacking, after, .. }) = (self.site.view(), &mut self.cursor);
-        if let Some(batch) = lacking.next_batch(&rows.log(), self.key) {
+        if let Some(batch) = lacking.next_batch(&rows.log(), self.keys) {
             self.progress.send_modify(|progress| progress.entries += batch.entries().count() as u64);
             return part.write(&Record::Batch(batch)).map(|()| true);
         }

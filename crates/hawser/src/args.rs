@@ -58,6 +58,14 @@ pub(crate) enum Command {
     Fetch(Fetch),
     /// Show or set how long old versions and deleted files are kept
     Retention(crate::retention::Retention),
+    /// Move the office of primary to another site
+    #[command(subcommand)]
+    Primary(crate::fleet::Primary),
+    /// Retire a site, or void its keys
+    #[command(subcommand)]
+    Site(crate::fleet::Site),
+    /// Give a stopped node its site's new keys, after `hawser site revoke`
+    Rekey(crate::fleet::Rekey),
     /// List a site's nodes, or remove one
     #[command(subcommand)]
     Node(Node),

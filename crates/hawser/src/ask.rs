@@ -64,7 +64,10 @@ pub(crate) fn list_nodes(args: args::ListNodes) -> Result<()> {
 
 pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
     ask(&find(args.node)?, Request::RemoveNode(args.which.clone()))?;
-    eprintln!("Removed {}. Its data directory still holds the site's keys: erase it.", args.which);
+    eprintln!(
+        "Removed {}. Its data directory still holds the site's keys: erase it, or see `hawser site revoke --help`.",
+        args.which
+    );
     Ok(())
 }
 

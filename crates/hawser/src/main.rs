@@ -4,6 +4,7 @@ mod args;
 mod ask;
 mod bundle;
 mod conflicts;
+mod fleet;
 mod help;
 mod history;
 mod import;
@@ -45,6 +46,9 @@ fn main() -> ExitCode {
         Command::Wait(args) => ask::wait(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
+        Command::Primary(command) => fleet::primary(command),
+        Command::Site(command) => fleet::site(command),
+        Command::Rekey(args) => fleet::rekey(args),
         Command::Recover(args) => ask::recover(args),
         Command::SambaConfig(args) => samba::print_config(args),
         Command::Completions { shell } => help::completions(shell),

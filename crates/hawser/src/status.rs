@@ -42,7 +42,7 @@ pub(crate) fn status(args: Args) -> Result<()> {
     match ask(&data, request)? {
         Response::Path(report) => print::either(args.json, &report, path),
         Response::Site(report) => {
-            print::either(args.json, &report, site)?;
+            print::either(args.json, &*report, site)?;
             if !report.usable {
                 bail!(
                     "this node cannot reach a majority of its site, so calls on its mount are waiting\nhint: \
@@ -101,6 +101,13 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     let rank = if site == primary { "the primary".to_owned() } else { format!("the primary is {primary}") };
     writeln!(out, "Site       {site} ({rank})")?;
     writeln!(out, "Log        {} committed, {} tentative", report.committed_csn, report.tentative_entries)?;
+    if let Some(obstacle) = &report.succession {
+        writeln!(out, "Primary    changing; waiting for {obstacle}")?;
+    }
+    if report.commits_taken_back > 0 {
+        let commits = count(report.commits_taken_back, "commit");
+        writeln!(out, "Taken back {commits} so far, because the primary was restored or replaced")?;
+    }
     match (report.incoming_files, report.bytes_per_second) {
         (0, _) => writeln!(out, "Incoming   nothing")?,
         (files, 0) => {
@@ -141,7 +148,8 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     if report.peers.is_empty() {
         writeln!(out, "  none yet; add one with `hawser invite --site NAME`")?;
     }
-    report.peers.iter().try_for_each(|report| writeln!(out, "  {:width$}  {}", report.site, peer(report)))
+    report.peers.iter().try_for_each(|report| writeln!(out, "  {:width$}  {}", report.site, peer(report)))?;
+    report.retired.iter().try_for_each(|site| writeln!(out, "  {site:width$}  retired"))
 }
 
 fn peer(report: &PeerReport) -> String {

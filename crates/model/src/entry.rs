@@ -91,6 +91,7 @@ impl Entry {
             | Action::Delete { .. }
             | Action::Stored
             | Action::Dropped
+            | Action::Missing
             | Action::Lack { .. }
             | Action::Abandon
             | Action::Forget

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Csn, NameRules, SiteId};
+use crate::{Csn, NameRules, SiteId, Succession};
 
 const MAX_ADDRESSES: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -85,7 +85,7 @@ pub struct Genesis {
     pub fleet: FleetId,
     /// Which names are the same.
     pub names: NameRules,
-    /// The founding site.
+    /// The founding site. Its key checks all commits, also those of later primaries.
     pub primary: Member,
     /// The owner and group that the root directory starts with.
     pub root_owner: (u32, u32),
@@ -100,6 +100,12 @@ pub enum FleetChange {
     Addresses(Vec<String>),
     /// The primary resumes committing after a cold start.
     OpenEpoch(u64),
+    /// The office of primary passes on.
+    Succession(Succession),
+    /// The primary ends a site's membership, for good.
+    Retire(SiteId),
+    /// The primary has a site's keys replaced by those of this generation.
+    Rekey(SiteId, u32),
     /// The primary sets how long old versions, deleted files and the log are kept.
     Retain {
         /// The period.

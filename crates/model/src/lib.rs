@@ -12,6 +12,7 @@ mod fleet;
 mod id;
 mod name;
 mod nt_acl;
+mod office;
 mod op;
 mod time;
 
@@ -22,5 +23,6 @@ pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY};
 pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
 pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
+pub use office::{SealedAuthority, Succession, Tenure};
 pub use op::{Action, Op, Place};
 pub use time::Time;

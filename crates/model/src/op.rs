@@ -86,6 +86,8 @@ pub enum Action {
     },
     /// The primary has every site forget a version that was superseded or deleted long ago.
     Forget,
+    /// The primary site does not hold the version's bytes, although an earlier primary did.
+    Missing,
 }
 
 impl Op {

@@ -136,6 +136,9 @@ async fn connect(identity: Identity, to: &NodeAddr, service: Service) -> io::Res
     socket::tune_for_site(&tcp)?;
     within(GREETING_LIMIT, async {
         let mut stream = greeting::secure(identity.client, identity.me.site, tcp).await?;
+        if Peer::of(stream.get_ref().1).is_none_or(|peer| peer.generation != identity.me.generation) {
+            return Err(violation("one of the two has yet to be given the site's new keys"));
+        }
         greeting::greet(&mut stream, Purpose::Calls { node: to.id, service }).await?;
         greeting::welcome(&mut stream).await.map(|()| stream)
     })

@@ -48,6 +48,7 @@ struct Shared {
     handlers: serve::Handlers,
     doorman: Mutex<Option<join::Doorman>>,
     gateway: Mutex<Weak<link::Keeper>>,
+    distrusted: Mutex<std::collections::HashMap<SiteId, u32>>,
 }
 
 impl Net {
@@ -67,6 +68,7 @@ impl Net {
             handlers: serve::Handlers::default(),
             doorman: Mutex::default(),
             gateway: Mutex::default(),
+            distrusted: Mutex::default(),
         });
         shared.spawn(listen::accept_all(shared.clone(), listener));
         Ok(Self { _running: shared.stopped.clone().drop_guard().into(), shared })

@@ -106,10 +106,7 @@ async fn admit_link(shared: &Shared, port: Arc<Port>, incoming: quinn::Incoming)
     };
     match port.accept(incoming).await? {
         (site, _) if site == shared.identity.me.site => Err(violation("a site does not link to itself")),
-        (site, wire) => {
-            keeper.adopt(site, site, wire);
-            Ok(())
-        }
+        (site, wire) => keeper.adopt(site, site, wire),
     }
 }
 
@@ -120,7 +117,9 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
-        (Purpose::Calls { node, service }, Some(peer)) if peer.site == me.site => {
+        (Purpose::Calls { node, service }, Some(peer))
+            if (peer.site, peer.generation) == (me.site, me.generation) =>
+        {
             if node != me.node {
                 Refusal::OtherNode
             } else if shared.handlers.lock().contains_key(&service) {
@@ -135,8 +134,7 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
             Some(keeper) => {
                 socket::tune_for_link(stream.get_ref().0)?;
                 greeting::answer(&mut stream, Ok(())).await?;
-                keeper.adopt(peer.site, peer.site, stream.into());
-                return Ok(());
+                return keeper.adopt(peer.site, peer.site, stream.into());
             }
             None => Refusal::NotGateway,
         },

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use hawser_model::{FleetChange, Genesis, SiteName, Time, codec};
+use hawser_model::{FleetChange, Genesis, SiteName, Tenure, Time, codec};
 use hawser_replica::Command;
 use hawser_site::Role;
-use hawser_trust::{Credentials, Token};
+use hawser_trust::{Credentials, Token, TrustError};
 use serde::{Deserialize, Serialize};
 
 use crate::serve::Node;
@@ -23,6 +23,7 @@ pub(crate) struct Application {
 pub(crate) struct Grant {
     pub(crate) credentials: Credentials,
     pub(crate) genesis: Genesis,
+    pub(crate) tenure: Tenure,
     pub(crate) primary_addresses: Vec<String>,
     /// Empty if it is to start its site.
     pub(crate) neighbour_addresses: Vec<String>,
@@ -35,7 +36,23 @@ impl Node {
         let others = self.site.nodes().into_iter().filter(|node| node.member.id != self.identity.node);
         addresses.extend(others.filter(|node| node.role != Role::Down).map(|node| node.member.address));
         let expires = Time(Time::from(SystemTime::now()).0 + lifetime.as_nanos() as i128);
-        self.identity.credentials.invite(site, addresses, expires).map_err(|error| error.to_string())
+        self.credentials_to_invite(&site)?.invite(site, addresses, expires).map_err(|error| error.to_string())
+    }
+
+    /// A site that was the primary keeps the fleet's secret, but may not know who has been revoked since.
+    fn credentials_to_invite(&self, site: &SiteName) -> Result<Credentials, String> {
+        let (rows, ours) = (self.site.view(), self.credentials());
+        if site == ours.site_name() || !hawser_replica::is_started(&rows) {
+            return Ok(ours);
+        }
+        let view = rows.tree();
+        if !view.is_primary() {
+            return Err(TrustError::NotPrimary(site.clone()).to_string());
+        } else if view.members_ever().iter().any(|member| member.name == *site && view.is_retired(member.id))
+        {
+            return Err(format!("site `{site}` has been retired, and its name cannot be used again"));
+        }
+        Ok(ours)
     }
 
     /// Answers an [`Application`], which anybody may have sent.
@@ -51,7 +68,7 @@ impl Node {
     }
 
     async fn judge(&self, Application { token, address, rebuild }: Application) -> Result<Grant, String> {
-        let (ours, genesis) = (&self.identity.credentials, self.identity.genesis.clone());
+        let (ours, genesis) = (&self.credentials(), self.identity.genesis.clone());
         let (id, credentials) = ours.honour(&token, SystemTime::now().into()).map_err(|e| e.to_string())?;
         let (site, name) = (credentials.site(), credentials.site_name());
         if site == ours.site() && rebuild {
@@ -67,6 +84,9 @@ impl Node {
         }
 
         let rows = self.site.fresh().await;
+        self.credentials_to_invite(name)?;
+        let (tenure, generation) = (rows.tree().regime().tenure, rows.tree().key_generation(site));
+        let credentials = ours.for_generation(name, generation).map_err(|error| error.to_string())?;
         let addresses_of = |site| {
             if site == ours.site() {
                 Some(self.members().map(|node| node.address).collect())
@@ -74,7 +94,7 @@ impl Node {
                 rows.tree().member(site).filter(|_| !rebuild).map(|member| member.addresses)
             }
         };
-        let primary_addresses = rows.tree().member(genesis.primary.id).map(|member| member.addresses);
+        let primary_addresses = rows.tree().member(tenure.site).map(|member| member.addresses);
         // A node at the same address is this one's predecessor. If it was the only one, so is this.
         let mut neighbour_addresses: Vec<String> = addresses_of(site).unwrap_or_default();
         neighbour_addresses.retain(|other| *other != address);
@@ -86,11 +106,13 @@ impl Node {
                 .map_err(|refusal| format!("site `{name}` cannot join: {refusal}"))?;
         }
         tracing::info!(site = %name, address, "admitted a node");
-        let primary_addresses = if ours.site() == genesis.primary.id {
+        let primary_addresses = if ours.site() == tenure.site {
             token.addresses().to_vec()
         } else {
-            [self.identity.primary_addresses.clone(), primary_addresses.unwrap_or_default()].concat()
+            let told =
+                self.identity.primary_addresses.iter().filter(|_| self.identity.tenure.site == tenure.site);
+            told.cloned().chain(primary_addresses.unwrap_or_default()).collect()
         };
-        Ok(Grant { credentials, genesis, primary_addresses, neighbour_addresses })
+        Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses })
     }
 }

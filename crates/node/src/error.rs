@@ -79,12 +79,10 @@ pub enum Error {
     /// A reset would start a second commit order.
     #[error(
         "this is the only node of the primary site, so it cannot be refilled from others\nhint: restore the \
-         data directory from a backup; the site then takes later commits back from the other sites"
+         data directory from a backup; the site then takes later commits back from the other sites. \
+         If another site is the primary now, ask that for a token, and use `hawser join --rebuild`"
     )]
     OnlyPrimaryNode,
-    /// Only the primary can vouch for the commit order.
-    #[error("a seed must be made at the primary site, {0}\nhint: stop one of its nodes, and run this there")]
-    SeedElsewhere(hawser_model::SiteName),
     /// A node that joins a site must take that site's state, and no other.
     #[error(
         "that site has nodes already ({0}), and a seed only starts a site\nhint: get a new token and join without \

@@ -9,7 +9,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hawser_model::{Genesis, NodeId, codec};
+use hawser_model::{Genesis, NodeId, Tenure, codec};
 use hawser_net::NodeAddr;
 use hawser_trust::Credentials;
 use serde::Serialize;
@@ -24,14 +24,16 @@ const CONTACTS: &str = "contacts";
 const NEIGHBOURS: &str = "neighbours";
 const SET_ASIDE: &str = "set-aside-";
 
-/// What a node is told when it is made. It changes only at a reset.
+/// What a node is told when it is made. It changes at a reset, and when the node gets new keys.
 #[derive(Clone, Serialize, serde::Deserialize)]
 pub(crate) struct Identity {
     pub(crate) node: NodeId,
     pub(crate) addresses: Addresses,
     pub(crate) credentials: Credentials,
     pub(crate) genesis: Genesis,
-    /// Where the primary site's nodes were.
+    /// That of the primary at the time.
+    pub(crate) tenure: Tenure,
+    /// Where that site's nodes were.
     pub(crate) primary_addresses: Vec<String>,
     /// Where this site's other nodes were. Empty if this node started the site.
     pub(crate) neighbour_addresses: Vec<String>,
@@ -91,7 +93,7 @@ impl Home {
     }
 
     pub(crate) fn identity(&self) -> Result<Identity, Error> {
-        self.read(IDENTITY)?.ok_or_else(|| Error::NotPrepared(self.dir.clone()))
+        read(self.dir.join(IDENTITY))?.ok_or_else(|| Error::NotPrepared(self.dir.clone()))
     }
 
     pub(crate) fn set_identity(&self, identity: &Identity) -> Result<(), Error> {
@@ -101,7 +103,7 @@ impl Home {
 
     /// The site's other nodes when this one last ran. Only a hint, so damage to it is no error.
     pub(crate) fn neighbours(&self) -> Option<Vec<NodeAddr>> {
-        self.read(NEIGHBOURS).inspect_err(|error| tracing::warn!(%error)).ok().flatten()
+        read(self.dir.join(NEIGHBOURS)).inspect_err(|error| tracing::warn!(%error)).ok().flatten()
     }
 
     pub(crate) fn set_neighbours(&self, neighbours: &[NodeAddr]) -> Result<(), Error> {
@@ -110,7 +112,7 @@ impl Home {
 
     /// Only for reports, so damage to it is no error.
     pub(crate) fn contacts(&self) -> crate::peers::LastContacts {
-        self.read(CONTACTS).ok().flatten().unwrap_or_default()
+        read(self.dir.join(CONTACTS)).ok().flatten().unwrap_or_default()
     }
 
     pub(crate) fn set_contacts(&self, contacts: &crate::peers::LastContacts) -> Result<(), Error> {
@@ -144,21 +146,6 @@ impl Home {
         }
     }
 
-    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        let path = self.dir.join(name);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.map_err(at(&path))?,
-        };
-        let record = match bytes.split_last_chunk() {
-            Some((record, sum)) if blake3::hash(record) == *sum => {
-                codec::decode(record).map_err(|e| e.to_string())
-            }
-            _ => Err("its checksum is wrong".to_owned()),
-        };
-        record.map(Some).map_err(|reason| Error::Damaged { path, reason })
-    }
-
     /// Durably and atomically.
     fn write<T: Serialize + ?Sized>(&self, name: &str, record: &T) -> Result<(), Error> {
         let (path, next) = (self.dir.join(name), self.dir.join(format!("{name}.next")));
@@ -174,6 +161,26 @@ impl Home {
         };
         replace().map_err(at(&path))
     }
+}
+
+/// The keys in a copy of a node's identity file.
+pub fn read_credentials(path: &Path) -> Result<Credentials, Error> {
+    let identity: Option<Identity> = read(path.to_owned())?;
+    identity.map(|identity| identity.credentials).ok_or_else(|| at(path)(ErrorKind::NotFound.into()))
+}
+
+fn read<T: DeserializeOwned>(path: PathBuf) -> Result<Option<T>, Error> {
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read.map_err(at(&path))?,
+    };
+    let record = match bytes.split_last_chunk() {
+        Some((record, sum)) if blake3::hash(record) == *sum => {
+            codec::decode(record).map_err(|e| e.to_string())
+        }
+        _ => Err("its checksum is wrong".to_owned()),
+    };
+    record.map(Some).map_err(|reason| Error::Damaged { path, reason })
 }
 
 pub(crate) fn is_prepared(dir: &Path) -> bool {
@@ -198,13 +205,13 @@ mod tests {
         let home = Home::create(dir.path()).unwrap();
         home.write("record", "skarv").unwrap();
         let good = fs::read(dir.path().join("record")).unwrap();
-        assert_eq!(home.read::<String>("record").unwrap().unwrap(), "skarv");
+        assert_eq!(read::<String>(dir.path().join("record")).unwrap().unwrap(), "skarv");
         for index in 0..good.len() {
             let mut flipped = good.clone();
             flipped[index] ^= 1;
             for bad in [&flipped, &good[..index]] {
                 fs::write(dir.path().join("record"), bad).unwrap();
-                assert!(matches!(home.read::<String>("record"), Err(Error::Damaged { .. })));
+                assert!(matches!(read::<String>(dir.path().join("record")), Err(Error::Damaged { .. })));
             }
         }
     }

@@ -43,6 +43,7 @@ fn gauges(report: &SiteReport) -> String {
     for (name, value) in [
         ("usable", report.usable.into()),
         ("committed_csn", report.committed_csn),
+        ("commits_taken_back", report.commits_taken_back),
         ("tentative_entries", report.tentative_entries),
         ("incoming_bytes", report.incoming_bytes),
         ("outgoing_bytes", report.outgoing_bytes),

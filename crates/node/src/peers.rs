@@ -120,7 +120,7 @@ struct Peer {
 impl Peer {
     fn new(view: &View, contact: &Contact, member: &Member, site: &SiteReport) -> Self {
         let progress = contact.progress.peers.get(&member.id).copied().unwrap_or_default();
-        let (primary, said) = (view.genesis().primary.id, progress.bytes_out.map(|wait| wait.bytes));
+        let (primary, said) = (view.primary(), progress.bytes_out.map(|wait| wait.bytes));
         let is_primary = member.id == primary;
         // What the primary lacks is known here without asking it.
         let known = |told: Option<Drain>, now| {

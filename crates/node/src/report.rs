@@ -10,6 +10,12 @@ pub struct SiteReport {
     pub site: String,
     /// The site that commits.
     pub primary: String,
+    /// What a change of primary is waiting for, in words, while one is under way.
+    pub succession: Option<String>,
+    /// An alarm: how many commits it has ever had to take back, because the primary was restored or replaced.
+    pub commits_taken_back: u64,
+    /// The sites that have left the fleet.
+    pub retired: Vec<String>,
     /// The last commit that it has applied.
     pub committed_csn: u64,
     /// Entries that it holds, its own and others', which have no commit yet. Drafts count.

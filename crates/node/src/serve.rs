@@ -120,16 +120,17 @@ impl Node {
         seeds: Vec<hawser_net::NodeAddr>,
         max_rate: Option<NonZeroU64>,
     ) -> Result<Self, hawser_site::StartError> {
-        let Identity { credentials, addresses, genesis, primary_addresses, .. } = identity.clone();
+        let Identity { credentials, addresses, genesis, tenure, primary_addresses, .. } = identity.clone();
         let config = hawser_site::Config {
             dir: home.dir().to_owned(),
             address: addresses.advertise.clone(),
             genesis,
             site: credentials.member(vec![addresses.advertise]),
+            tenure: Some(tenure),
             seeds,
         };
         let site = Site::start(config, net.clone()).await?;
-        let config = hawser_wan::Config { key: credentials.signing_key(), primary_addresses, max_rate };
+        let config = hawser_wan::Config { credentials, primary: tenure.site, primary_addresses, max_rate };
         Ok(Self {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),
@@ -163,7 +164,11 @@ impl Node {
         self.site.ready().await;
         let (node, home) = (self.clone(), home.clone());
         tasks.spawn(async move {
-            tokio::join!(node.remember_neighbours(&home), node.remember_contacts(&home));
+            tokio::join!(
+                node.remember_neighbours(&home),
+                node.remember_contacts(&home),
+                node.keep_authority(&home)
+            );
         });
         let wan = self.wan.clone();
         tasks.spawn(async move { wan.run().await });

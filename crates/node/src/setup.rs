@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use hawser_model::{Genesis, NameRules, NodeId, SiteName, Time, codec};
+use hawser_model::{Genesis, NameRules, NodeId, SiteName, Tenure, Time, codec};
 use hawser_net::NodeAddr;
 use hawser_seed::Seed;
 use hawser_trust::{Credentials, Token};
@@ -41,8 +41,14 @@ pub fn init(dir: &Path, site: SiteName, addresses: Addresses, names: NameRules) 
         primary: credentials.member(vec![addresses.advertise.clone()]),
         root_owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
     };
-    let grant =
-        Grant { credentials, genesis, primary_addresses: Vec::new(), neighbour_addresses: Vec::new() };
+    let tenure = Tenure::first(credentials.site());
+    let grant = Grant {
+        credentials,
+        genesis,
+        tenure,
+        primary_addresses: Vec::new(),
+        neighbour_addresses: Vec::new(),
+    };
     settle(&home, addresses, grant, None)
 }
 
@@ -68,11 +74,11 @@ pub async fn join(
 pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed::Summary, Error> {
     let home = Home::open(dir)?;
     let Identity { credentials, genesis, .. } = home.identity()?;
-    if credentials.site() != genesis.primary.id {
-        return Err(Error::SeedElsewhere(genesis.primary.name));
-    }
+    let key = |view: &hawser_tree::View| {
+        credentials.with_authority(view.sealed_authority()).commit_key(&genesis.primary.name)
+    };
     let (existed, seed) = (to.exists(), Home::create(to)?);
-    let made = hawser_seed::make(dir, to, &credentials.signing_key(), || {
+    let made = hawser_seed::make(dir, to, key, || {
         drop(home);
         copied();
     });
@@ -83,16 +89,38 @@ pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed:
 /// Also returns where the old state has gone.
 pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
     let home = Home::open(dir)?;
-    let Identity { addresses, credentials, genesis, primary_addresses, neighbour_addresses, .. } =
+    let Identity { addresses, credentials, genesis, tenure, primary_addresses, neighbour_addresses, .. } =
         home.identity()?;
     let latest = home.neighbours().map(|nodes| nodes.into_iter().map(|node| node.address).collect());
     let neighbour_addresses = latest.unwrap_or(neighbour_addresses);
-    if neighbour_addresses.is_empty() && credentials.site() == genesis.primary.id {
+    if neighbour_addresses.is_empty() && credentials.site() == tenure.site {
         return Err(Error::OnlyPrimaryNode);
     }
     let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
-    let grant = Grant { credentials, genesis, primary_addresses, neighbour_addresses };
+    let grant = Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses };
     Ok((settle(&home, addresses, grant, None)?, aside))
+}
+
+/// Redeems `token` for the site's newest keys, and gives them to the stopped node in `dir`.
+pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
+    let (token, home): (Token, _) = (token.parse()?, Home::open(dir)?);
+    let identity = home.identity()?;
+    let (old, site) = (&identity.credentials, identity.credentials.site_name().clone());
+    if *token.site() != site {
+        return Err(Error::Refused(format!(
+            "the token is for {}, and this node belongs to {site}",
+            token.site()
+        )));
+    }
+    let application = Application { token, address: identity.addresses.advertise.clone(), rebuild: false };
+    let Grant { credentials, .. } = apply(&application).await?;
+    if credentials.site_key() != old.site_key() || credentials.generation() <= old.generation() {
+        return Err(Error::Refused(format!(
+            "the inviting site has no newer keys for this node\nhint: at the primary, run `hawser site revoke \
+             {site}` and then `hawser invite --site {site}`"
+        )));
+    }
+    home.set_identity(&Identity { credentials, ..identity }).map(|()| site)
 }
 
 fn open_seed(dir: &Path) -> Result<Seed, Error> {
@@ -114,7 +142,7 @@ async fn apply(application: &Application) -> Result<Grant, Error> {
 
 /// The identity is written last, so that a directory which has one is complete.
 fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) -> Result<Prepared, Error> {
-    let Grant { credentials, genesis, primary_addresses, neighbour_addresses } = grant;
+    let Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses } = grant;
     let node = NodeId(rand::random());
     if neighbour_addresses.is_empty() {
         let me = NodeAddr { id: node, address: addresses.advertise.clone() };
@@ -136,6 +164,7 @@ fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) 
         addresses,
         credentials,
         genesis,
+        tenure,
         primary_addresses,
         neighbour_addresses,
     })?;

@@ -9,6 +9,7 @@ use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
+use crate::fleet;
 use crate::report::{NodeReport, PathReport, SiteReport, State};
 use crate::serve::Node;
 
@@ -26,7 +27,10 @@ impl Node {
         let totals = view.totals();
         let mut report = SiteReport {
             site: self.identity.credentials.site_name().to_string(),
-            primary: view.genesis().primary.name.to_string(),
+            primary: fleet::name_of(&view, view.primary()),
+            succession: fleet::succession(&view, &log),
+            commits_taken_back: log.commits_taken_back(),
+            retired: view.retired().into_iter().map(|site| fleet::name_of(&view, site)).collect(),
             committed_csn: log.csn().0,
             tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
             incoming_bytes: totals.incoming_bytes,

@@ -4,7 +4,8 @@ use hawser_model::{Csn, Entry, EntryError, EntryId, SiteId};
 use hawser_tree::rules::Inapplicable;
 use serde::{Deserialize, Serialize};
 
-use crate::Signature;
+use crate::chain::Statement;
+use crate::{Chain, Signature, Term};
 
 /// A sender stops adding to a batch at this many entries or notices. A batch is applied as one step,
 /// so this bounds how long a local save can queue behind it.
@@ -37,6 +38,8 @@ pub struct Commits {
     pub runs: Vec<CommitRun>,
     /// The primary's, on the commit chain after the last.
     pub signature: Signature,
+    /// In which that was made.
+    pub term: Term,
 }
 
 /// Consecutive commits of consecutive entries of one origin.
@@ -55,8 +58,34 @@ pub struct CommitRun {
 pub struct Run {
     /// The entries.
     pub entries: Vec<Entry>,
-    /// Their site's, on its chain after the last.
+    /// Their site's, on its chain after the last. With `salvage`, a primary's.
     pub signature: Signature,
+    /// For entries whose commits have been taken back.
+    pub salvage: Option<Salvage>,
+}
+
+/// What leads from an entry to a primary's signature on commits that have since been taken back.
+///
+/// A site keeps no other signature on a committed entry, and its author may be gone for good.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The commit chain before the entry.
+    pub before: Chain,
+    /// For each later commit up to the signature, its entry's chain.
+    pub after: Vec<Chain>,
+    /// The last of those commits.
+    pub csn: Csn,
+    /// In which it was signed.
+    pub term: Term,
+}
+
+impl Salvage {
+    /// What was signed, if the entry's chain is `entry`.
+    pub(crate) fn statement(&self, entry: Chain) -> Statement {
+        let chain =
+            self.after.iter().fold(self.before.with_commit(entry), |chain, next| chain.with_commit(*next));
+        Statement::Commits(self.csn, chain, self.term)
+    }
 }
 
 /// Why a batch was refused. None of it has been applied.

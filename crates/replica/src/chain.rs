@@ -4,7 +4,7 @@
 //! all before it, so a relay can neither alter, drop nor reorder what it passes on.
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use hawser_model::{Csn, EntryId, FleetId, SiteKey, codec};
+use hawser_model::{Csn, EntryId, FleetId, SiteId, SiteKey, Tenure, codec};
 use serde::{Deserialize, Serialize};
 
 /// The hash of a sequence. The empty one is all zeros.
@@ -31,13 +31,33 @@ impl Chain {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(pub [[u8; 32]; 2]);
 
+/// One unbroken spell of committing. All that is signed in one term is part of one order, so two
+/// commit logs that contradict each other end in different terms, and the greater prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term {
+    /// Whose it is.
+    pub tenure: Tenure,
+    /// Greater than in any term that the primary knew of.
+    pub number: u64,
+    /// That of the primary's origin. A primary that was restored from old disks may use a number again.
+    pub nonce: u32,
+}
+
+impl Default for Term {
+    fn default() -> Self {
+        Self { tenure: Tenure::first(SiteId(0)), number: 0, nonce: 0 }
+    }
+}
+
 /// What a site vouches for.
 #[derive(Clone, Copy, Serialize)]
 pub(crate) enum Statement {
     /// "These are my entries up to this one."
     Entries(EntryId, Chain),
     /// "This is the commit order up to here."
-    Commits(Csn, Chain),
+    Commits(Csn, Chain, Term),
+    /// "This site is now the primary."
+    TakeOver(Tenure),
 }
 
 impl Statement {

@@ -1,14 +1,16 @@
 //! Every way in which a replica changes.
 
-use hawser_model::{FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Time};
+use hawser_model::{
+    Csn, FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Tenure, Time,
+};
 use hawser_tree::storage::{Changes, Remembered, Rows};
 use hawser_tree::{Call, CallError, Event, Item, Plan, Shipment, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::ingest::may_admit;
-use crate::log::OriginRow;
+use crate::log::{FIRST_RUN, OriginRow};
 use crate::writer::Writer;
-use crate::{Batch, BatchError, reclaim, rehearsal, transfer};
+use crate::{Batch, BatchError, Term, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -24,6 +26,8 @@ pub enum Command {
         site: Member,
         /// Random, for its first origin.
         nonce: u32,
+        /// The one in force when the site was invited, if it was.
+        tenure: Option<Tenure>,
     },
     /// The site takes a new origin, because its rows may be older than what it has told others.
     /// A primary that starts cold also stops committing until [`Self::OpenEpoch`].
@@ -86,7 +90,7 @@ pub enum Command {
         /// The step.
         step: transfer::Step,
     },
-    /// Admits a site, or publishes this site's addresses.
+    /// Changes the fleet's members or its primary, or publishes this site's addresses.
     Fleet(FleetChange),
     /// Several calls as one step. No file system is behind them, so every node hears of them as news.
     CarryOut {
@@ -94,6 +98,20 @@ pub enum Command {
         uid: u32,
         /// The calls.
         plan: Plan,
+    },
+    /// Takes a change of primary a step further. Repeat it while [`crate::Log::needs_tending`].
+    Tend,
+    /// A peer has proved that it has the commit log of a greater term, which differs from this site's.
+    GiveWay {
+        /// That term.
+        term: Term,
+        /// How many commits the two are known to share.
+        keep: Csn,
+    },
+    /// Takes back some of the commits that this site has given way on.
+    Retreat {
+        /// See [`EFFORT`].
+        effort: u64,
     },
 }
 
@@ -140,6 +158,18 @@ pub enum FleetError {
     #[error("the fleet already has a site called {0}")]
     NameTaken(SiteName),
     /// See the message.
+    #[error("that takes another site which is a member of the fleet")]
+    NotAnotherMember,
+    /// See the message.
+    #[error("the primary has changed meanwhile")]
+    Overtaken,
+    /// See the message.
+    #[error("that is not this fleet's authority")]
+    NoAuthority,
+    /// See the message.
+    #[error("that site has held the fleet's authority, so new keys would not shut a thief out")]
+    HasAuthority,
+    /// See the message.
     #[error("the change has too many addresses or too long a one, or is not one that can be asked for")]
     Invalid,
 }
@@ -184,12 +214,15 @@ pub fn is_started(rows: &dyn Rows) -> bool {
 pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
     let remembered = &Remembered::new(rows);
     let mut tree = match (command, is_started(remembered)) {
-        (Command::Start { genesis, site, nonce }, false) => {
+        (Command::Start { genesis, site, nonce, .. }, false) => {
             Tree::create(remembered, now, genesis, Origin { site: site.id, nonce: *nonce })
         }
         (Command::Start { .. }, true) => return Executed::unchanged(Ok(Reply::Done)),
         (_, false) => return Executed::unchanged(Err(Refusal::NotStarted)),
-        (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
+        (
+            Command::Ingest { effort, .. } | Command::OpenEpoch { effort } | Command::Retreat { effort },
+            true,
+        ) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
         (Command::Transfer { .. }, true) if rehearsal::is_in_the_way(rows) => {
@@ -209,9 +242,11 @@ pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
 
 fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply, Refusal> {
     match command {
-        Command::Start { site, .. } => {
+        Command::Start { site, tenure, .. } => {
             tree.put_member(site);
-            writer.head.committing = writer.is_primary;
+            tenure.iter().for_each(|tenure| tree.learn_of(*tenure));
+            writer.head.committing = tree.view().is_primary();
+            (writer.head.first_run, writer.head.next_run) = (FIRST_RUN, FIRST_RUN);
         }
         Command::Restart { nonce, cold } => {
             let origins =
@@ -228,7 +263,9 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
         }
-        Command::OpenEpoch { .. } | Command::Ingest { .. } => unreachable!("these may need a rehearsal"),
+        Command::OpenEpoch { .. } | Command::Ingest { .. } | Command::Retreat { .. } => {
+            unreachable!("these may need a rehearsal")
+        }
         Command::Call { uid, call } => {
             return Ok(tree.call(*uid, call, writer)?.map_or(Reply::Done, Reply::Item));
         }
@@ -259,6 +296,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Reclaim { effort } => reclaim::step(tree, writer, (*effort).max(1)),
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
+        Command::Tend => writer.tend(tree),
+        Command::GiveWay { term, keep } => writer.give_way(tree, *term, *keep),
     }
     Ok(Reply::Done)
 }
@@ -278,6 +317,7 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
         }
         FleetChange::Admit(new) => view.member(new.id).is_some(),
         FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
+        _ => office::check_request(&view, change).map(|()| false)?,
     };
     if !done {
         writer.write(tree, 0, Vec::new(), Some(change.clone()));

@@ -12,7 +12,9 @@ use hawser_tree::{Need, Tree, View};
 
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
 use crate::chain::Statement;
+use crate::log::RunRow;
 use crate::log::segment::Reader;
+use crate::office;
 use crate::replay::Expect;
 use crate::writer::Writer;
 
@@ -112,14 +114,16 @@ impl Intake<'_, '_> {
             }
         }
         let (head, signature) = (self.writer.head, commits.signature);
-        if !Statement::Commits(head.csn, head.chain).is_signed(
+        if !Statement::Commits(head.csn, head.chain, commits.term).is_signed(
             self.genesis.fleet,
             &self.genesis.primary.key,
             signature,
         ) {
             return Err(BatchError::ForgedCommits);
         }
-        self.writer.tail.sign(signature);
+        self.writer.tail.sign(signature, commits.term);
+        self.writer.head.term = commits.term;
+        self.tree.learn_of(commits.term.tenure);
         Ok(())
     }
 
@@ -143,13 +147,18 @@ impl Intake<'_, '_> {
             }
         }
         let author = self.tree.view().member(last.origin.site).ok_or(BatchError::Stranger(last))?;
-        let statement =
-            Statement::Entries(last, self.writer.tail.origin(self.tree.rows(), last.origin).chain);
-        if !statement.is_signed(self.genesis.fleet, &author.key, run.signature) {
+        let chain = self.writer.tail.origin(self.tree.rows(), last.origin).chain;
+        let (statement, key) = match &run.salvage {
+            None => (Statement::Entries(last, chain), author.key),
+            Some(salvage) if salvage.after.len() as u64 > MAX_ENTRIES => return Err(BatchError::Size),
+            Some(salvage) => (salvage.statement(chain), self.genesis.primary.key),
+        };
+        if !statement.is_signed(self.genesis.fleet, &key, run.signature) {
             return Err(BatchError::ForgedEntries(author.id));
         }
         if !self.writer.head.committing {
-            self.writer.end_run(self.tree, number, last, Some(run.signature));
+            let row = RunRow { last, signature: Some(run.signature), salvage: run.salvage.clone() };
+            self.writer.end_run(self.tree, number, &row);
         }
         Ok(())
     }
@@ -167,11 +176,15 @@ impl Intake<'_, '_> {
         if id.seq != origin.held + 1 || !timely {
             return Err(BatchError::OutOfOrder(id));
         }
+        let author = id.origin.site;
         let for_primary = entry.ashore
-            || matches!(entry.fleet, Some(FleetChange::Retain { .. } | FleetChange::Truncate(_)))
-            || entry.ops.iter().any(|op| matches!(op.action, Action::Stored | Action::Forget))
-            || matches!(entry.fleet, Some(FleetChange::Admit(_) | FleetChange::OpenEpoch(_)));
-        if for_primary && id.origin.site != self.genesis.primary.id {
+            || entry
+                .ops
+                .iter()
+                .any(|op| matches!(op.action, Action::Stored | Action::Missing | Action::Forget));
+        if for_primary && author != self.genesis.primary.id && !view.has_authority(author)
+            || entry.fleet.as_ref().is_some_and(|change| !office::is_entitled(&view, author, change))
+        {
             return Err(BatchError::NotPrimary(id));
         }
         if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if !may_admit(&view, member)) {
@@ -239,5 +252,5 @@ pub(crate) fn may_admit(view: &View, new: &Member) -> bool {
         let same_name = old.name.as_str().eq_ignore_ascii_case(new.name.as_str());
         if old.id == new.id { old.key == new.key && same_name } else { !same_name }
     };
-    new.id == new.key.site_id() && view.members().iter().all(compatible)
+    new.id == new.key.site_id() && view.members_ever().iter().all(compatible)
 }

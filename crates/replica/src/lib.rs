@@ -11,18 +11,23 @@ mod command;
 mod exchange;
 mod ingest;
 mod log;
+mod office;
 mod reclaim;
 mod rehearsal;
 mod replay;
+mod retreat;
 pub mod seed;
 mod status;
 pub mod transfer;
 mod vector;
 mod writer;
 
-pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run};
-pub use chain::{Chain, Signature};
+pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage};
+pub use chain::{Chain, Signature, Term};
 pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, is_started};
-pub use exchange::{Arrears, Exchange, ExchangeError, Lacking, MAX_MESSAGE_BYTES, Message, Status};
+pub use exchange::{
+    Arrears, Claim, Exchange, ExchangeError, Keys, Lacking, MAX_MESSAGE_BYTES, Message, Status,
+};
 pub use log::Log;
+pub use office::take_over;
 pub use vector::Vector;

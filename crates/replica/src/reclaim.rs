@@ -18,6 +18,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
 use crate::log::segment::{Commits, Entries, Reader};
+use crate::replay::Images;
 use crate::writer::Writer;
 use crate::{Chain, Command, Log, transfer};
 
@@ -74,6 +75,11 @@ impl Log<'_> {
     /// The last commit that has left this log. A peer that lacks it cannot catch up from here.
     pub fn floor(&self) -> Csn {
         Floor::load(self.rows).csn
+    }
+
+    /// The last commit that has left this log or is about to, and so cannot be taken back.
+    pub(crate) fn point_of_no_return(&self) -> Csn {
+        Agreed::load(self.rows).truncated.min(self.csn()).max(self.floor())
     }
 
     /// What there is to do in the background at `now`. Ask again when it is done.
@@ -220,6 +226,9 @@ fn sweep(tree: &mut Tree, limit: u64) {
     };
     let segments: Vec<_> = Log::new(tree.rows()).sweepable().take_while(has_room).collect();
     let mut floor = Floor::load(tree.rows());
+    if let Some(((first, segment), (last, _))) = segments.first().zip(segments.last()) {
+        Images::discard(tree.txn(), Csn(first.0 + 1 - segment.count()), *last);
+    }
     for (last, segment) in segments {
         segment.stretches().for_each(|(first, count)| Entries::delete(tree.txn(), first, count));
         tree.txn().delete(Table::Commits, Key::new().number(last.0));

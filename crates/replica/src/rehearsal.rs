@@ -36,7 +36,7 @@ enum Stage {
     Merging(Vec<u8>),
 }
 
-/// Executes [`Command::Ingest`] or [`Command::OpenEpoch`], or a slice of the one that is in its way.
+/// Executes a command that may need a long replay, or a slice of the one that is in its way.
 pub(crate) fn execute(rows: &dyn Rows, now: Time, command: &Command, effort: u64) -> Executed {
     let remembered = Remembered::new(rows);
     let mut tree = Tree::open(&remembered, now);
@@ -118,8 +118,12 @@ fn attempt(
     let horizon = rehearsing.then_some(writer.head.lamport);
     let arrived = match command {
         Command::Ingest { batches, .. } => Some(ingest(tree, &mut writer, batches)?),
-        Command::OpenEpoch { effort } if writer.is_primary => {
+        Command::OpenEpoch { effort } if writer.is_primary && writer.head.retreat.is_none() => {
             writer.open_epoch(tree, *effort).map(|()| None)?
+        }
+        Command::Retreat { .. } => {
+            writer.retreat(tree);
+            None
         }
         _ => return Err(FleetError::NotPrimary.into()),
     };

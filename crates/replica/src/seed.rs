@@ -17,16 +17,16 @@ use crate::log::{HEAD_KEY, Head};
 /// signatures, and another site can pass on only what it has one for.
 pub fn sign_commits<'a>(rows: &'a dyn Rows, key: &'a SigningKey) -> impl Iterator<Item = Changes> + 'a {
     let log = Log::new(rows);
-    let (fleet, last) = (log.view.genesis().fleet, log.csn());
+    let (fleet, last, term) = (log.view.genesis().fleet, log.csn(), log.head.term);
     let (mut load, mut reader) = (Load::default(), Reader::up_to(log.committed().heads()));
     Commits::scan(rows, log.floor().next()).filter_map(move |(before, mut segment)| {
         let csn = Csn(before.0 + segment.entries().count() as u64);
         segment.entries().for_each(|id| load.add(&reader.read(rows, id).encoded));
-        if !load.is_full() && csn < last {
+        if !load.is_full() && csn < last && segment.signature.is_none() {
             return None;
         }
         load = Load::default();
-        segment.signature = Some(Statement::Commits(csn, segment.chain).sign(fleet, key));
+        segment.signature = Some((Statement::Commits(csn, segment.chain, term).sign(fleet, key), term));
         let mut txn = Txn::new(rows);
         segment.store(&mut txn, csn);
         Some(txn.into_changes())
@@ -45,6 +45,6 @@ pub fn hand_over(rows: &dyn Rows, now: Time, site: &Member) -> Changes {
     let mut tree = Tree::open(rows, now);
     tree.change_origin(Origin { site: site.id, nonce: 0 });
     tree.put_member(site);
-    tree.txn().put(Table::Meta, HEAD_KEY, &Head { committing: false, ..Head::load(rows) });
+    tree.txn().put(Table::Meta, HEAD_KEY, &Head { committing: false, taken_back: 0, ..Head::load(rows) });
     tree.finish().0
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op, Seen, codec};
 use hawser_tree::storage::{Key, Table};
-use hawser_tree::{Journal, Tree};
+use hawser_tree::{Journal, Regime, Tree};
 
-use crate::Signature;
 use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::log::segment::{Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow};
 use crate::replay::{Agenda, committed_state};
+use crate::{Term, office};
 
 /// An entry ends with the operation that takes it past this.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
@@ -23,6 +23,7 @@ pub(crate) struct Writer {
     pub agenda: Agenda,
     pub is_primary: bool,
     loaded: Head,
+    regime: Regime,
     /// The primary has committed all that it had held back.
     opens_epoch: bool,
     /// Objects that a commit may have left alive without their newest bytes.
@@ -39,13 +40,14 @@ impl Writer {
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
-            is_primary: view.site() == view.genesis().primary.id,
+            is_primary: view.is_primary(),
+            regime: view.regime(),
         }
     }
 
     /// Returns whether there is anything new to tell peers.
     pub fn finish(mut self, tree: &mut Tree) -> bool {
-        if self.opens_epoch {
+        if self.opens_epoch && tree.view().is_primary() {
             self.head.committing = true;
             self.write(tree, 0, Vec::new(), Some(FleetChange::OpenEpoch(self.head.epoch + 1)));
         }
@@ -54,6 +56,11 @@ impl Writer {
             let committed = committed_state(&tree.view(), tree.rows(), id);
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
             self.write_from_here(tree, &ops);
+        }
+        if tree.view().regime() != self.regime {
+            // Only now, so that no run is half committed.
+            self.head.committing &= tree.view().regime().tenure == self.regime.tenure;
+            tree.index_doubts_anew();
         }
         self.tail.flush(tree.txn());
         let changed = self.head != self.loaded;
@@ -68,12 +75,13 @@ impl Writer {
         let origin = tree.view().origin();
         let id = EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 };
         let lamport = Lamport(self.head.lamport.0 + 1);
+        let makes_version = ops.iter().any(|op| op.made().is_some());
         let entry = Entry {
             id,
             lamport,
             wall_seconds: tree.now().parts().0,
             uid,
-            ashore: self.is_primary,
+            ashore: if makes_version { Self::may_store(tree) } else { tree.view().is_primary() },
             ops,
             fleet,
         };
@@ -88,7 +96,7 @@ impl Writer {
                 |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
             let run = newest.filter(own).unwrap_or(self.head.next_run);
             self.add_tentative(tree, &entry, run);
-            self.end_run(tree, run, id, None);
+            self.end_run(tree, run, &RunRow { last: id, signature: None, salvage: None });
         }
         std::mem::take(&mut self.agenda).show_own(tree);
     }
@@ -115,9 +123,14 @@ impl Writer {
         let unstored =
             versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
         let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
-        if self.is_primary {
+        if Self::may_store(tree) {
             self.write_all(tree, &stored);
         }
+    }
+
+    /// Whether bytes that are here count as stored. An heir could never catch up if more kept coming.
+    fn may_store(tree: &Tree) -> bool {
+        tree.view().is_primary() && tree.view().regime().heir.is_none()
     }
 
     /// Adds the next entry of its origin, as part of the run that [`Self::end_run`] will record.
@@ -127,8 +140,8 @@ impl Writer {
         self.hold(tree, entry, Some(run));
     }
 
-    pub fn end_run(&mut self, tree: &mut Tree, run: u64, last: EntryId, signature: Option<Signature>) {
-        tree.txn().put(Table::Runs, Key::new().number(run), &RunRow { last, signature });
+    pub fn end_run(&mut self, tree: &mut Tree, run: u64, row: &RunRow) {
+        tree.txn().put(Table::Runs, Key::new().number(run), row);
         self.head.next_run = run + 1;
     }
 
@@ -148,7 +161,7 @@ impl Writer {
         let now = tree.now();
         self.tail.commit(tree.txn(), held, self.head.csn, self.head.chain, now);
         if let Some(FleetChange::OpenEpoch(epoch)) = entry.fleet {
-            self.head.epoch = epoch;
+            self.head.epoch = epoch.max(self.head.epoch);
         }
         crate::reclaim::note_commit(tree, self, entry);
         let site = tree.view().site();
@@ -169,6 +182,10 @@ impl Writer {
     /// all done, opens the next epoch.
     pub fn open_epoch(&mut self, tree: &mut Tree, entries: u64) -> Result<(), BatchError> {
         let mut reader = Reader::default();
+        // Each slice has a term of its own, since another primary's commits may have been adopted in between.
+        let (view, number) =
+            (tree.view(), self.head.term.number.max(self.head.fence.number).saturating_add(1));
+        self.head.term = Term { tenure: view.regime().tenure, number, nonce: view.origin().nonce };
         for _ in 0..entries.clamp(1, TARGET_ENTRIES) {
             let Some((_, run)) = RunRow::scan(tree.rows(), self.head.first_run).next() else {
                 self.opens_epoch = !self.head.committing;
@@ -193,7 +210,7 @@ impl Writer {
                 let member = tree.view().member(id.origin.site).expect("entries come from members");
                 tree.put_member(&Member { addresses: addresses.clone(), ..member });
             }
-            _ => {}
+            _ => office::note(tree, entry),
         }
         self.tail.hold(tree.txn(), entry, run)
     }

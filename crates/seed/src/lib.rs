@@ -47,6 +47,9 @@ pub enum Error {
     #[error("the seed is damaged or incomplete: {0} {1}\nhint: copy it again from where it was made")]
     Damaged(PathBuf, String),
     /// It is whole, but not from this fleet's primary.
+    #[error("a seed must be made at the primary site, {0}\nhint: stop one of its nodes, and run this there")]
+    Elsewhere(String),
+    /// See the message.
     #[error("the seed was not made by this fleet's primary site\nhint: make one there with `hawser seed`")]
     Foreign,
 }
@@ -62,14 +65,25 @@ pub struct Summary {
 
 /// Makes a seed in the empty directory `seed`, from the stores of a stopped node of the primary site.
 /// Calls `copied` once that node may run again.
-pub fn make(node: &Path, seed: &Path, key: &SigningKey, copied: impl FnOnce()) -> Result<Summary, Error> {
+/// `key` gives the one that signs commits, which a later primary needs its rows for.
+pub fn make(
+    node: &Path,
+    seed: &Path,
+    key: impl FnOnce(&View) -> Option<SigningKey>,
+    copied: impl FnOnce(),
+) -> Result<Summary, Error> {
     files::list(node)?.iter().try_for_each(|path| files::copy(node, seed, path))?;
     copied();
 
     let mut store = Store::open(&seed.join(ROWS_DIR))?;
     if !hawser_replica::is_started(store.snapshot()) {
         return Err(Error::Behind("it holds nothing"));
-    } else if hawser_replica::Log::new(store.snapshot()).tentative_entries() > 0 {
+    }
+    let view = View::new(store.snapshot());
+    let primary =
+        view.member(view.primary()).map_or_else(|| view.primary().to_string(), |it| it.name.to_string());
+    let key = &key(&view).filter(|_| view.is_primary()).ok_or(Error::Elsewhere(primary))?;
+    if hawser_replica::Log::new(store.snapshot()).tentative_entries() > 0 {
         return Err(Error::Behind("it holds entries that it has yet to commit"));
     }
     hawser_site::disown(&mut store, key).map_err(files::at(seed))?;

@@ -91,6 +91,15 @@ const FORGETTING: [(u32, Draw<Step>); 6] = [
     (4, |_, _, s| Step::Restore(s)),
 ];
 
+/// What happens besides, in the seeds in which the primary and the members change.
+const UPHEAVALS: [(u32, Draw<Step>); 5] = [
+    (6, |_, _, s| Step::HandOver(s)),
+    (4, |_, _, s| Step::TakeOver(s)),
+    (1, |g, _, s| Step::Destroy(if g.rng.random() { s } else { PRIMARY })),
+    (1, |_, _, s| Step::Retire(s)),
+    (2, |g, _, _| if g.rng.random() { Step::Restore(PRIMARY) } else { Step::Lose(PRIMARY) }),
+];
+
 /// The source of one seed's steps.
 pub struct Generator {
     rng: ChaCha8Rng,
@@ -107,6 +116,7 @@ pub struct Generator {
     tidy: f64,
     /// The primary hears from nobody until the end.
     primary_away: bool,
+    has_upheavals: bool,
     /// Sites that will have next to no effort for replay, so that its slices are many.
     throttled: Vec<SiteIndex>,
     /// Only this site works, until the fleet next settles. Such a history has no concurrency.
@@ -136,11 +146,17 @@ impl Generator {
         if rng.random_ratio(1, 8) {
             names.extend(["x.dwg", "y.dwg"].map(|end| "\u{f8}".repeat(125) + end));
         }
+        let has_upheavals = rng.random_ratio(1, 3) && seed % 3 != 2;
         Self {
+            has_upheavals,
             setup: Setup { sites, names: if folded { NameRules::Folded } else { NameRules::Exact } },
             names,
             work: if rng.random_ratio(1, 6) { REARRANGING.to_vec() } else { tilt(&mut rng, &WORK) },
-            weather: tilt(&mut rng, &WEATHER),
+            weather: [
+                tilt(&mut rng, &WEATHER),
+                if has_upheavals { tilt(&mut rng, &UPHEAVALS) } else { Vec::new() },
+            ]
+            .concat(),
             busy: rng.random_range(0.3..0.7),
             hurried: *[0.2, 0.7, 1.0].choose(&mut rng).expect("not empty"),
             twins: *[0.0, 0.1, 0.5].choose(&mut rng).expect("not empty"),
@@ -208,6 +224,9 @@ impl Generator {
                 }
             } else {
                 let step = weighted(&mut self.rng, &self.weather)(self, world, site);
+                if !self.has_upheavals && matches!(step, Step::Restore(PRIMARY) | Step::Lose(PRIMARY)) {
+                    continue;
+                }
                 if step == Step::Settle && self.writer.is_some() {
                     self.running.clear();
                     self.writer = Some(site);

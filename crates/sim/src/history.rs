@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// A site, by its position in the fleet.
 pub type SiteIndex = usize;
 
-/// The site that commits.
+/// The site that founds the fleet, and commits until another takes its place.
 pub const PRIMARY: SiteIndex = 0;
 
 /// A user of a site. Each runs one process, with at most one open file.
@@ -87,12 +87,21 @@ pub enum Step {
     Restart(SiteIndex),
     /// A site's rows are copied.
     Backup(SiteIndex),
-    /// A site other than the primary starts from its last copy, and is not told so.
+    /// A site starts from its last copy, and is not told so.
     Restore(SiteIndex),
     /// Like `Restore`, but the bytes that it has gained since are gone too.
     Lose(SiteIndex),
     /// A site says which doubted versions it lacks.
     Doubt(SiteIndex),
+
+    /// Whoever is the primary begins to hand over to a site, or calls that off if the site is itself.
+    HandOver(SiteIndex),
+    /// A site makes itself the primary by force, whether or not the old one is gone.
+    TakeOver(SiteIndex),
+    /// A site is gone for good, with its disks, unless fewer than two would be left.
+    Destroy(SiteIndex),
+    /// Like `Destroy`, and whoever is the primary retires it. Otherwise that waits until the fleet settles.
+    Retire(SiteIndex),
 
     /// All files are closed, all faults end, and the fleet runs until it is quiet.
     Settle,
@@ -150,6 +159,23 @@ pub struct History {
     pub setup: Setup,
     /// What happens. A final [`Step::Settle`] is implied.
     pub steps: Vec<Step>,
+}
+
+impl Step {
+    /// The sites that it cannot do without.
+    pub fn sites(&self) -> Vec<SiteIndex> {
+        use Step::*;
+        match *self {
+            Connect(a, b) | Cut(a, b) | Mute(a, b) | Deliver(a, b, _) | Repeat(a, b) => vec![a, b],
+            Talk(a, b) | Meet(a, b) | Fetch(a, b, _) => vec![a, b],
+            Do(site, ..) | Wait(site, _) | Seal(site) | Reingest(site, _) | NodeDies(site, _) => vec![site],
+            Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {
+                vec![site]
+            }
+            Restore(site) | Lose(site) | Doubt(site) | HandOver(site) | TakeOver(site) => vec![site],
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl fmt::Display for History {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{Genesis, Member};
+use hawser_model::{Genesis, Member, Tenure};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::Command;
 use hawser_sitelog::{self as sitelog, SiteLog, Transport};
@@ -42,6 +42,8 @@ pub struct Config {
     pub genesis: Genesis,
     /// This site.
     pub site: Member,
+    /// The primary's, when this node was invited.
+    pub tenure: Option<Tenure>,
 }
 
 /// Why a node cannot start.
@@ -121,7 +123,7 @@ impl Site {
         site.serve_leases();
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
-        site.spawn(site.clone().arrive(config.genesis, config.site));
+        site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
         Ok(site)
     }
 
@@ -133,12 +135,12 @@ impl Site {
         });
     }
 
-    async fn arrive(self, genesis: Genesis, site: Member) {
+    async fn arrive(self, genesis: Genesis, site: Member, tenure: Option<Tenure>) {
         or_wait(self.0.log.ready().await).await;
         // Besides its effect, this gives a restarted node its first view.
         self.let_go().await;
         if !hawser_replica::is_started(&self.view()) {
-            let start = Command::Start { genesis, site, nonce: rand::random() };
+            let start = Command::Start { genesis, site, nonce: rand::random(), tenure };
             self.submit(Order::Replica(start)).await;
         }
         // The list of nodes follows the log with a delay.

@@ -179,6 +179,7 @@ impl Group {
             seeds: self.nodes.iter().map(|(other, _)| other.clone()).filter(|other| other != me).collect(),
             genesis: self.genesis.clone(),
             site: self.credentials.member(Vec::new()),
+            tenure: None,
         }
     }
 }

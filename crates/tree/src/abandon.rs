@@ -5,9 +5,11 @@
 //! that lacks the bytes says so too, with the newest earlier version that it has. Only when *all* have
 //! spoken is the version lost. Then the site with the newest earlier version saves that one again.
 //!
+//! A retired author says nothing any more, so all others speak at once, and it is not waited for.
+//!
 //! Time plays no part. While one vessel is away it may hold the bytes, so the file stays incoming.
 
-use hawser_model::{Action, Content, Op, Seen, SiteId};
+use hawser_model::{Action, Content, Op, Seen};
 
 use crate::object::{Branch, Doubt, Version};
 use crate::record::Record;
@@ -27,7 +29,7 @@ impl View<'_> {
     pub fn doubted(&self) -> impl Iterator<Item = (Seen, Content)> {
         self.scan_after(Table::Doubted, None).flat_map(|(object, _)| {
             let record = self.record(object);
-            let due = record.doubted(self.site()).filter(|branch| self.duty(&record, branch).is_some());
+            let due = record.doubted(self).filter(|branch| self.duty(&record, branch).is_some());
             let head = |branch: &Branch| {
                 Some((Seen { object, version: branch.head.id }, branch.head.body.bytes_apart()?))
             };
@@ -43,17 +45,23 @@ impl View<'_> {
             return Some(Duty::Speak(has));
         }
         let spoke = |site| branch.doubts.iter().any(|doubt| doubt.site == site);
-        let best = branch.doubts.iter().max_by_key(|doubt| (doubt.has, doubt.site))?;
+        let best = branch
+            .doubts
+            .iter()
+            .filter(|doubt| !self.is_retired(doubt.site))
+            .max_by_key(|doubt| (doubt.has, doubt.site))?;
         (best.site == site && self.members().iter().all(|member| spoke(member.id)))
             .then_some(Duty::PutBack(earlier))
     }
 }
 
 impl Record {
-    /// Incoming branches whose author, which may be `site`, has lost their bytes.
-    pub(crate) fn doubted(&self, site: SiteId) -> impl Iterator<Item = &Branch> {
+    /// Incoming branches whose author, which may be this site, has lost their bytes or has been retired.
+    pub(crate) fn doubted(&self, view: &View) -> impl Iterator<Item = &Branch> {
         self.incoming().filter(move |branch| {
-            !branch.head.stored && (branch.head.by.site == site || !branch.doubts.is_empty())
+            let author = branch.head.by.site;
+            !branch.head.stored
+                && (author == view.site() || !branch.doubts.is_empty() || view.is_retired(author))
         })
     }
 
@@ -70,12 +78,12 @@ impl Record {
 }
 
 impl Tree<'_> {
-    /// For rows that were another site's: what is in doubt depends on who asks.
-    pub(crate) fn index_doubts_anew(&mut self) {
+    /// What is in doubt depends on whose rows these are, and on who has been retired.
+    pub fn index_doubts_anew(&mut self) {
         let view = self.view();
-        let is_doubted = |object| view.record(object).doubted(view.site()).next().is_some();
+        let is_doubted = |object| view.record(object).doubted(&view).next().is_some();
         let incoming: Vec<_> =
-            view.scan_after(Table::Incoming, None).map(|(object, _)| (object, is_doubted(object))).collect();
+            view.scan_after(Table::Unstored, None).map(|(object, _)| (object, is_doubted(object))).collect();
         for (object, is_doubted) in incoming {
             match is_doubted {
                 true => self.txn.put(Table::Doubted, Key::of(object), &()),
@@ -88,7 +96,7 @@ impl Tree<'_> {
     pub fn lack(&mut self, seen: Seen) -> Vec<Op> {
         let view = self.view();
         let record = view.record(seen.object);
-        let Some(branch) = record.doubted(view.site()).find(|branch| branch.head.id == seen.version) else {
+        let Some(branch) = record.doubted(&view).find(|branch| branch.head.id == seen.version) else {
             return Vec::new();
         };
         let actions = match view.duty(&record, branch) {

@@ -18,7 +18,7 @@ impl Tree<'_> {
         let Some(object) = record.object.as_ref().filter(|_| record.sketch.is_none()) else {
             return Vec::new();
         };
-        let (site, is_primary) = (view.site(), view.site() == view.genesis().primary.id);
+        let (site, is_primary) = (view.site(), view.is_primary());
         let mut ops = Vec::new();
         record.landed.retain(|landed| {
             let Some(found) = object.find(landed.version, || landed.superseded.clone()) else { return true };

@@ -6,7 +6,7 @@ use hawser_model::{NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::versions::Overlay;
-use crate::{DraftId, Ino};
+use crate::{DraftId, Ino, Regime};
 
 pub(crate) const HEADER_KEY: &[u8] = b"tree";
 pub(crate) const GENESIS_KEY: &[u8] = b"genesis";
@@ -24,6 +24,7 @@ pub(crate) struct Header {
     pub shared_places: u64,
     pub totals: Totals,
     pub overlay: Overlay,
+    pub regime: Regime,
 }
 
 /// Figures for the whole tree, kept up to date with each change.
@@ -41,6 +42,8 @@ pub struct Totals {
     pub unstored_files: u64,
     /// The size of those of them that this site holds.
     pub outgoing_bytes: u64,
+    /// Versions that the primary is said to hold, and this site does not.
+    pub owed_files: u64,
     /// Drafts that a tick will seal.
     pub timed_drafts: u64,
     /// Objects whose draft hides bytes that another site has given them.
@@ -87,6 +90,7 @@ impl Totals {
         let swap = |total: &mut u64, old: u64, new: u64| *total = total.wrapping_sub(old).wrapping_add(new);
         self.digest.0 = self.digest.0.wrapping_sub(old.digest.0).wrapping_add(new.digest.0);
         swap(&mut self.hiding, old.hiding, new.hiding);
+        swap(&mut self.owed_files, old.owed_files, new.owed_files);
         swap(&mut self.items, old.items, new.items);
         swap(&mut self.incoming_files, old.incoming_files, new.incoming_files);
         swap(&mut self.incoming_bytes, old.incoming_bytes, new.incoming_bytes);

@@ -78,14 +78,18 @@ impl Tree<'_> {
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         self.touched.conflicts |= noted(&was) || noted(&is);
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
-        let doubted = |record: &Record| record.doubted(self.header.origin.site).next().is_some();
+        let doubted = |record: &Record| record.doubted(&self.view()).next().is_some();
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
         let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
         let version = |landed: &Landed| landed.version;
         // An earlier version may land by another way than the one that is fetching it.
         let has_new_base = new.incoming().next().is_some()
             && !old.landed.iter().map(version).eq(new.landed.iter().map(version));
-        if has_new_base || !old.incoming().map(wanted).eq(new.incoming().map(wanted)) {
+        let is_heir = self.header.regime.heir == Some(self.header.origin.site);
+        if has_new_base
+            || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
+            || is_heir && !old.owed_fallbacks().eq(new.owed_fallbacks())
+        {
             self.touched.add(Event::Wants(id));
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));
@@ -207,6 +211,7 @@ fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
         incoming_bytes: record.incoming().map(size).fold(0, u64::wrapping_add),
         unstored_files: record.unstored().count() as u64,
         outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
+        owed_files: record.owed().count() as u64,
         timed_drafts: 0,
         conflict_changes: 0,
         hiding: u64::from(!record.hidden_bodies(id).is_empty()),

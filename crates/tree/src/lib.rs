@@ -21,6 +21,7 @@ mod history;
 mod index;
 mod local;
 mod object;
+mod office;
 mod part;
 mod record;
 mod resolution;
@@ -40,6 +41,7 @@ pub use local::{Imported, Journal, Plan, Shipment};
 pub use object::{
     Arrival, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
 };
+pub use office::{Nomination, Office, Regime};
 pub use part::Part;
 pub use resolution::{Resolution, Unfit};
 pub use sketch::DraftId;

@@ -145,6 +145,17 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
+        Action::Missing if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Missing => {
+            seen.version.stored = seen.version.body.bytes_apart().is_none();
+            if branch.head.id == seen.version.id {
+                branch.head = seen.version;
+            } else {
+                branch.fallback.take_if(|(_, version)| *version == seen.version.id);
+                around.keep_old_version(op.seen.object, seen);
+            }
+            Ok(Outcome::Applied)
+        }
         Action::Lack { has } => {
             if branch.head.id == seen.version.id && !branch.head.stored {
                 let site = context.arrival.by.site;

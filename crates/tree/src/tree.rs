@@ -1,6 +1,6 @@
 //! The tree while one command changes it.
 
-use hawser_model::{Genesis, Member, ObjectId, Origin, Place, Seen, SiteId, Time};
+use hawser_model::{Genesis, Member, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::index::{Touched, name_key};
@@ -9,7 +9,7 @@ use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Changes, Key, Rows, Table, Txn};
 use crate::versions::Overlay;
-use crate::{Event, Ino, Totals, View};
+use crate::{Event, Ino, Regime, Totals, View};
 
 /// The tree while one command changes it. Dropping it instead of [`Self::finish`] changes nothing.
 pub struct Tree<'a> {
@@ -29,8 +29,18 @@ impl<'a> Tree<'a> {
     pub fn create(rows: &'a dyn Rows, now: Time, genesis: &Genesis, origin: Origin) -> Self {
         let (names, totals) = (genesis.names, Totals::default());
         let (last_ino, overlay) = (Ino::ROOT, Overlay::Off);
-        let header =
-            Header { origin, names, serial: 0, last_ino, clock_ms: 0, shared_places: 0, totals, overlay };
+        let regime = Regime::new(Tenure::first(genesis.primary.id));
+        let header = Header {
+            origin,
+            names,
+            serial: 0,
+            last_ino,
+            clock_ms: 0,
+            shared_places: 0,
+            totals,
+            overlay,
+            regime,
+        };
         let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default() };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);

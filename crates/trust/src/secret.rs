@@ -24,9 +24,25 @@ impl Secret {
         Self(self.authenticate(purpose, subject).into())
     }
 
+    /// Hides or reveals `message`. Each `purpose` may only ever be used for one.
+    pub(crate) fn pad(&self, purpose: &str, message: [u8; 32]) -> [u8; 32] {
+        let pad = self.derive(purpose, b"").0;
+        std::array::from_fn(|at| message[at] ^ pad[at])
+    }
+
+    pub(crate) fn bytes(&self) -> [u8; 32] {
+        self.0
+    }
+
     /// The Ed25519 key for `purpose`.
     pub(crate) fn key(&self, purpose: &str) -> SigningKey {
         SigningKey::from_bytes(&self.derive(purpose, b"").0)
+    }
+}
+
+impl From<[u8; 32]> for Secret {
+    fn from(bytes: [u8; 32]) -> Self {
+        Self(bytes)
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Peer {
     pub site: SiteId,
     /// Vouched for by that site.
     pub node: NodeId,
+    /// Of the site's keys. Vouched for by the fleet's authority.
+    pub generation: u32,
 }
 
 impl Peer {
@@ -37,7 +39,7 @@ impl Peer {
 
     /// Whom a certificate names. Only a finished handshake shows that it is genuine.
     pub fn named_by(certificate: &CertificateDer<'_>) -> Option<Self> {
-        certificate::subject(certificate).map(|(site, node)| Self { site, node })
+        certificate::subject(certificate)
     }
 }
 
@@ -205,19 +207,33 @@ mod tests {
     fn nodes_of_one_fleet_learn_each_others_names() {
         let (bergen, skarv) = fleet();
         let seen = handshake(skarv.identity(NodeId(7)).client, bergen.site(), &bergen.identity(NodeId(1)));
-        assert_eq!(seen, Ok(Some(Peer { site: skarv.site(), node: NodeId(7) })));
+        assert_eq!(seen, Ok(Some(Peer { site: skarv.site(), node: NodeId(7), generation: 0 })));
     }
 
     #[test]
     fn a_site_cannot_speak_for_another() {
         let (bergen, skarv) = fleet();
         let honest = bergen.identity(NodeId(1));
-        let impostor = skarv.identity_claiming(bergen.site(), NodeId(2));
+        let impostor = skarv.identity_claiming(Peer { site: bergen.site(), node: NodeId(2), generation: 0 });
         assert!(handshake(impostor.client.clone(), bergen.site(), &honest).is_err());
         assert!(handshake(honest.client.clone(), bergen.site(), &impostor).is_err());
         assert!(handshake(joining(bergen.fleet()), bergen.site(), &impostor).is_err());
         assert!(handshake(honest.client, bergen.site(), &skarv.identity(NodeId(2))).is_err());
         assert!(skarv.for_site(bergen.site_name()).is_err());
+    }
+
+    #[test]
+    fn old_keys_cannot_pass_for_new_ones() {
+        let (bergen, stolen) = fleet();
+        let (server, renewed) =
+            (bergen.identity(NodeId(1)), bergen.for_generation(stolen.site_name(), 1).unwrap());
+        let claim = Peer { site: stolen.site(), node: NodeId(2), generation: 1 };
+        assert_eq!(handshake(renewed.identity(claim.node).client, bergen.site(), &server), Ok(Some(claim)));
+        assert!(handshake(stolen.identity_claiming(claim).client, bergen.site(), &server).is_err());
+
+        let sealed = bergen.seal_authority(&renewed);
+        let key = renewed.with_authority(sealed).commit_key(bergen.site_name());
+        assert!(key == Some(bergen.signing_key()) && !stolen.with_authority(sealed).has_authority());
     }
 
     #[test]

@@ -57,6 +57,11 @@ impl Token {
         &self.terms.addresses
     }
 
+    /// The site that it invites to.
+    pub fn site(&self) -> &SiteName {
+        &self.terms.site
+    }
+
     /// The only site that may be shown this token.
     pub fn inviter(&self) -> SiteId {
         self.terms.inviter

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hawser_model::SiteId;
 use hawser_net::{Link, Links, Net, Route};
+use hawser_replica::Exchange;
 use hawser_site::Site;
 use tokio::task::JoinSet;
 
@@ -24,18 +25,31 @@ pub(crate) struct Gateway {
     trader: Arc<Trader>,
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
-    primary_addresses: Vec<String>,
+    /// See [`Config::primary`].
+    first_contact: Route,
     progress: parking_lot::Mutex<Progress>,
 }
 
 impl Gateway {
     pub(crate) fn open(site: Site, net: &Net, config: &Config) -> Self {
+        let (rows, key) = (site.view(), config.credentials.signing_key());
+        let (view, credentials) = (rows.tree(), &config.credentials);
+        let authority =
+            credentials.with_authority(view.sealed_authority()).commit_key(&view.genesis().primary.name);
+        let exchange = Exchange::for_log(&rows.log(), key.clone(), authority, Duration::ZERO);
+        net.distrust(
+            view.key_generations().into_iter().chain(view.retired().into_iter().map(|site| (site, u32::MAX))),
+        );
         Self {
             links: net.open_links(config.max_rate),
-            trader: Trader::new(site.clone(), config.key.clone()).into(),
+            trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
-            marks: Marks::new(site.clone(), net.site(), config.key.clone()).into(),
-            primary_addresses: config.primary_addresses.clone(),
+            marks: Marks::new(site.clone(), net.site(), key).into(),
+            first_contact: Route {
+                site: config.primary,
+                addresses: config.primary_addresses.clone(),
+                vital: true,
+            },
             progress: Default::default(),
             site,
         }
@@ -52,20 +66,26 @@ impl Gateway {
         }
     }
 
-    /// Runs until it is dropped.
+    /// Runs until the primary or the members change, or commits are taken back. All links must then begin afresh.
     pub(crate) async fn run(&self) {
         let (trader, fetcher) = (self.trader.clone(), self.fetcher.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { trader.run().await });
         tasks.spawn(async move { fetcher.run().await });
         let account = progress::watch((&self.site, &self.trader, &self.fetcher, &self.marks), &self.progress);
-        tokio::join!(
-            account,
-            self.serve_links(),
-            self.watch_fleet(),
-            self.watch_primary(),
-            doubt::answer(&self.site)
-        );
+        let work = async {
+            tokio::join!(
+                account,
+                self.serve_links(),
+                self.watch_fleet(),
+                self.watch_primary(),
+                doubt::answer(&self.site)
+            )
+        };
+        tokio::select! {
+            _ = work => {}
+            () = self.trader.outdated() => {}
+        }
     }
 
     async fn serve_links(&self) {
@@ -87,7 +107,7 @@ impl Gateway {
     }
 
     async fn watch_primary(&self) {
-        let (primary, mut lags) = (self.site.view().tree().genesis().primary.id, false);
+        let (primary, mut lags) = (self.site.view().tree().primary(), false);
         loop {
             if self.links.lags(primary) != lags {
                 lags = !lags;
@@ -131,16 +151,16 @@ impl Gateway {
     fn routes(&self) -> Vec<Route> {
         let rows = self.site.view();
         let view = rows.tree();
-        let founder = &view.genesis().primary;
+        let first = &self.first_contact;
         let others = view.members().into_iter().filter(|member| member.id != view.site());
         let route = |mut member: hawser_model::Member| {
-            let is_primary = member.id == founder.id;
-            if is_primary {
-                member.addresses.extend(self.primary_addresses.iter().cloned());
+            if member.id == first.site {
+                member.addresses.extend(first.addresses.iter().cloned());
             }
-            Route { site: member.id, addresses: member.addresses, vital: is_primary }
+            Route { site: member.id, addresses: member.addresses, vital: member.id == view.primary() }
         };
-        others.map(route).collect()
+        // A new site has yet to read the admission of any primary but the founder.
+        others.map(route).chain(view.member(first.site).is_none().then(|| first.clone())).collect()
     }
 
     fn name(&self, site: SiteId) -> String {

@@ -22,11 +22,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
 use hawser_model::{ObjectId, SiteId, codec};
 use hawser_net::{Net, Service};
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
+use hawser_trust::Credentials;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -44,9 +44,11 @@ const QUESTION_LIMIT: Duration = Duration::from_secs(30);
 
 /// What a node needs in order to speak for its site.
 pub struct Config {
-    /// Signs the site's log.
-    pub key: SigningKey,
-    /// Where the primary was when this site joined. The log has newer addresses, once it arrives.
+    /// The site's keys.
+    pub credentials: Credentials,
+    /// The primary when this site joined.
+    pub primary: SiteId,
+    /// Where that was. The log has newer addresses, once it arrives.
     pub primary_addresses: Vec<String>,
     /// The most bytes a second, each way, over all of the site's links together.
     pub max_rate: Option<NonZeroU64>,
@@ -117,7 +119,7 @@ impl Wan {
         });
         let mut leading = site.leading();
         while leading.wait_for(|leading| *leading).await.is_ok() {
-            tracing::info!("this node is now the site's gateway");
+            tracing::info!("this node is the site's gateway, and opens its links");
             let ours = Arc::new(Gateway::open(site.clone(), net, config));
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {
@@ -156,6 +158,12 @@ impl Wan {
                 return report;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn retirement_of(&self, site: SiteId) {
+        while !self.0.site.view().tree().is_retired(site) {
+            tokio::time::sleep(Duration::from_millis(250)).await;
         }
     }
 
@@ -198,9 +206,17 @@ impl Wan {
             }
             Question::Report(site, topic) => {
                 // Only the marks: holding the gateway would keep its links open after it is deposed.
-                let marks = gateway.marks.clone();
+                let (marks, open) = (gateway.marks.clone(), Arc::downgrade(&gateway));
                 drop(gateway);
-                tokio::time::timeout(QUESTION_LIMIT, marks.ask(site, topic)).await.ok().map(Answer::Report)
+                let closed = async {
+                    while open.strong_count() > 0 {
+                        tokio::time::sleep(Duration::from_millis(200)).await;
+                    }
+                };
+                tokio::select! {
+                    report = tokio::time::timeout(QUESTION_LIMIT, marks.ask(site, topic)) => report.ok().map(Answer::Report),
+                    () = closed => None,
+                }
             }
         }
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use ed25519_dalek::SigningKey;
 use hawser_model::{SiteId, codec};
 use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
 use hawser_replica::{Command, EFFORT, Exchange, Log, Message};
@@ -40,12 +39,11 @@ pub(crate) struct Trader {
 }
 
 impl Trader {
-    pub(crate) fn new(site: Site, key: SigningKey) -> Self {
-        let exchange = Exchange::new(key, Duration::ZERO).into();
+    pub(crate) fn new(site: Site, exchange: Exchange) -> Self {
         let (transferring, differing) = Default::default();
         Self {
             site,
-            exchange,
+            exchange: exchange.into(),
             started: Instant::now(),
             stirred: watch::Sender::new(()),
             transferring,
@@ -81,7 +79,14 @@ impl Trader {
         self.stirred.send_replace(());
     }
 
-    /// Passes on the time and the growth of the log, and lets a restarted primary commit again.
+    /// Resolves when [`Exchange::is_outdated`].
+    pub(crate) async fn outdated(&self) {
+        while !self.with(|exchange, _, log| exchange.is_outdated(log)) {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    /// Passes on the time and the growth of the log, and has the site do what the exchange asks.
     pub(crate) async fn run(&self) {
         let stir = async {
             let mut positions = self.site.positions();
@@ -89,13 +94,20 @@ impl Trader {
                 self.stirred.send_replace(());
             }
         };
-        let open_epochs = async {
+        let duties = async {
             loop {
-                if !self.with(|exchange, now, log| exchange.epoch_is_due(now, log)) {
+                let Some(duty) = self.with(|exchange, now, log| exchange.duty(now, log, EFFORT)) else {
                     tokio::time::sleep(TICK).await;
-                } else if let Err(refusal) =
-                    self.site.execute_remote(Command::OpenEpoch { effort: EFFORT }).await
-                {
+                    continue;
+                };
+                if let Command::GiveWay { keep, .. } = duty {
+                    let commits = self.site.view().log().csn().0.saturating_sub(keep.0);
+                    tracing::error!(
+                        commits,
+                        "ALARM: the fleet has gone on without commits that this site holds; they become tentative again"
+                    );
+                }
+                if let Err(refusal) = self.site.execute_remote(duty).await {
                     tracing::error!(%refusal, "the primary cannot resume committing");
                     tokio::time::sleep(Duration::from_secs(10)).await;
                 }
@@ -103,7 +115,7 @@ impl Trader {
         };
         tokio::select! {
             () = stir => {}
-            () = open_epochs => {}
+            () = duties => {}
         }
     }
 

@@ -77,7 +77,7 @@ pub(crate) async fn watch(
         *latest.lock() = tokio::task::block_in_place(|| {
             let rows = site.view();
             let (view, held) = (rows.tree(), rows.log().held());
-            let primary = view.genesis().primary.id;
+            let primary = view.primary();
             let is_full = is_waiting
                 && site
                     .content()

@@ -89,13 +89,24 @@ impl Wan {
         progress: &watch::Sender<Waiting>,
     ) -> Result<(), UnknownSite> {
         let rows = self.0.site.fresh().await;
-        let (me, primary) = (rows.tree().site(), rows.tree().genesis().primary.clone());
+        let me = rows.tree().site();
         drop(rows);
+        // A site that has just joined may know of no member but the founder, which may be gone.
+        self.until(progress, |rows| {
+            rows.tree().member(rows.tree().primary()).is_none().then_some(Waiting::Entries)
+        })
+        .await;
         let members = || self.0.site.view().tree().members();
         let unknown = || names.iter().find(|name| members().iter().all(|member| member.name != **name));
         if unknown().is_some() {
             // It may have been admitted while this site was away.
-            self.await_entries(vec![primary], Goal::Readable, progress).await;
+            let primary = self.0.site.view().tree().primary();
+            self.await_entries(
+                members().into_iter().filter(|member| member.id == primary).collect(),
+                Goal::Readable,
+                progress,
+            )
+            .await;
             unknown().map_or(Ok(()), |name| Err(UnknownSite(name.clone())))?;
         }
 
@@ -122,7 +133,12 @@ impl Wan {
         let mut silent: BTreeMap<_, _> = sites.into_iter().map(|member| (member.id, member.name)).collect();
         let ask = |&site: &SiteId| {
             let wan = self.clone();
-            async move { (site, wan.mark_of(site).await) }
+            async move {
+                tokio::select! {
+                    mark = wan.mark_of(site) => (site, mark),
+                    () = wan.retirement_of(site) => (site, Vector::default()),
+                }
+            }
         };
         let (mut answers, mut marks) = (silent.keys().map(ask).collect::<JoinSet<_>>(), Vector::default());
         progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));

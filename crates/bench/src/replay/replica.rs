@@ -38,6 +38,7 @@ impl Replica {
                 genesis: genesis.clone(),
                 site: member(name)?,
                 nonce: rand::random(),
+                tenure: None,
             })?;
             replica.commit()?;
             anyhow::Ok(Self { _dir: Some(dir), ..replica })

@@ -29,5 +29,6 @@ mod save_patterns;
 mod seeds;
 mod service;
 mod signals;
+mod succession;
 mod suites;
 mod trust;

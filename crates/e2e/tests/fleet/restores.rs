@@ -27,6 +27,10 @@ fn sees_a_fork(lab: &Lab, site: &str) -> bool {
     status.raw["peers"].as_array().unwrap().iter().any(|peer| peer["forked"].as_bool().unwrap())
 }
 
+fn commits_taken_back(lab: &Lab) -> u64 {
+    lab.sites().iter().map(|site| lab.status(site).unwrap().raw["commits_taken_back"].as_u64().unwrap()).sum()
+}
+
 /// `site` saves a batch, is copied, saves another that reaches the other site, and is rolled back.
 fn rolled_back(site: &str, nodes: usize) -> Lab {
     let build = |name| Site::new(name).nodes(if name == site { nodes } else { 1 });
@@ -57,7 +61,11 @@ fn a_restored_vessel_reuses_no_name_and_gets_its_work_back(nodes: usize) {
         converge(&lab);
         assert_holds_exactly(&lab, "vessel", batch + 1);
     }
-    assert!(lab.conflicts("shore").unwrap().is_empty() && !sees_a_fork(&lab, "shore"));
+    assert!(
+        lab.conflicts("shore").unwrap().is_empty()
+            && !sees_a_fork(&lab, "shore")
+            && commits_taken_back(&lab) == 0
+    );
 }
 
 #[test]
@@ -80,10 +88,10 @@ fn a_restored_primary_adopts_the_longer_log_of_a_site_that_it_can_reach() {
     save(&lab, "shore", 2);
     converge(&lab);
     assert_holds_exactly(&lab, "shore", 3);
-    assert!(!sees_a_fork(&lab, "shore") && !sees_a_fork(&lab, "vessel"));
+    assert!(!sees_a_fork(&lab, "shore") && !sees_a_fork(&lab, "vessel") && commits_taken_back(&lab) == 0);
 }
 
-fn a_primary_restored_out_of_reach_raises_the_fork_alarm(nodes: usize) {
+fn a_primary_restored_out_of_reach_has_commits_taken_back_and_loses_no_save(nodes: usize) {
     if !privileged() {
         return;
     }
@@ -93,16 +101,25 @@ fn a_primary_restored_out_of_reach_raises_the_fork_alarm(nodes: usize) {
     save(&lab, "shore", 2);
     lab.wait("shore", &["--site", "shore"], PATIENCE).unwrap();
     lab.heal("vessel").unwrap();
-    eventually("the alarm at both sites", || sees_a_fork(&lab, "shore") && sees_a_fork(&lab, "vessel"));
-    assert_holds_exactly(&lab, "vessel", 2);
+    converge(&lab);
+    assert_holds_exactly(&lab, "vessel", 3);
+    assert!(commits_taken_back(&lab) > 0 && lab.conflicts("shore").unwrap().is_empty());
+    let logs = lab
+        .sites()
+        .iter()
+        .flat_map(|site| lab.nodes(site))
+        .map(|node| fs::read_to_string(lab.log(&node)).unwrap())
+        .collect::<String>();
+    assert!(logs.contains("ALARM: the fleet has gone on without commits"));
+    eventually("the end of the fork", || !sees_a_fork(&lab, "shore") && !sees_a_fork(&lab, "vessel"));
 }
 
 #[test]
 fn a_forked_primary_of_one_node() {
-    a_primary_restored_out_of_reach_raises_the_fork_alarm(1);
+    a_primary_restored_out_of_reach_has_commits_taken_back_and_loses_no_save(1);
 }
 
 #[test]
 fn a_forked_primary_of_three_nodes() {
-    a_primary_restored_out_of_reach_raises_the_fork_alarm(3);
+    a_primary_restored_out_of_reach_has_commits_taken_back_and_loses_no_save(3);
 }

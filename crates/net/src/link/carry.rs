@@ -41,12 +41,15 @@ pub(crate) struct Wire {
     pub(super) writers: Vec<Writer>,
     /// `None` over TCP.
     pub(super) path: Option<Path>,
+    /// Whom the other end's certificate names.
+    pub(super) peer: Option<hawser_trust::Peer>,
 }
 
 impl From<Stream> for Wire {
     fn from(stream: Stream) -> Self {
+        let peer = hawser_trust::Peer::of(stream.get_ref().1);
         let (reader, writer) = tokio::io::split(stream);
-        Self { readers: vec![Box::new(reader)], writers: vec![Box::new(writer)], path: None }
+        Self { readers: vec![Box::new(reader)], writers: vec![Box::new(writer)], path: None, peer }
     }
 }
 
@@ -129,7 +132,7 @@ impl Carrier {
     /// Also returns the work of carrying, which ends when a stream breaks, the peer misbehaves or a
     /// lane is dropped.
     pub(super) fn new(
-        Wire { readers, writers, path }: Wire,
+        Wire { readers, writers, path, .. }: Wire,
         lanes: [Lane; LANES],
         dialled_here: bool,
         site_cap: Arc<Mutex<Throttle>>,

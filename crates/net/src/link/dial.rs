@@ -114,8 +114,7 @@ async fn open(
     keeper.peers.lock().entry(site).and_modify(|peer| {
         (peer.gateway_address, peer.udp_blocked) = (Some(address.to_owned()), wire.path.is_none());
     });
-    keeper.clone().adopt(site, keeper.identity.me.site, wire);
-    Ok(())
+    keeper.clone().adopt(site, keeper.identity.me.site, wire)
 }
 
 impl Keeper {

@@ -54,6 +54,8 @@ pub(crate) struct Keeper {
     pub(super) identity: Identity,
     pub(super) udp: Option<Arc<Port>>,
     cap: Option<NonZeroU64>,
+    /// See [`Net::distrust`].
+    distrusted: HashMap<SiteId, u32>,
     outgoing: Arc<Mutex<Throttle>>,
     pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
     /// Locked after `peers`.
@@ -120,6 +122,11 @@ impl PeerState {
 }
 
 impl Net {
+    /// Has the next [`Self::open_links`] refuse each of these sites, unless its keys are of at least that generation.
+    pub fn distrust(&self, sites: impl IntoIterator<Item = (SiteId, u32)>) {
+        *self.shared.distrusted.lock() = sites.into_iter().collect();
+    }
+
     /// Makes this node its site's gateway. `cap` bounds the bytes a second, each way, of all links together.
     pub fn open_links(&self, cap: Option<NonZeroU64>) -> Links {
         let (opened, unclaimed) = mpsc::channel(UNCLAIMED_LINKS);
@@ -128,6 +135,7 @@ impl Net {
             identity: self.shared.identity.clone(),
             udp: self.shared.udp.clone(),
             cap,
+            distrusted: self.shared.distrusted.lock().clone(),
             outgoing: Arc::new(Throttle::new(cap, Instant::now()).into()),
             peers: Mutex::default(),
             thrift: Mutex::default(),
@@ -199,12 +207,18 @@ impl Keeper {
     }
 
     /// Puts a new link in the place of the old. When two cross, both ends keep the same one.
-    pub(crate) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, wire: Wire) {
+    pub(crate) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, wire: Wire) -> io::Result<()> {
+        if wire.peer.is_none_or(|peer| self.distrusted.get(&site).is_some_and(|good| peer.generation < *good))
+        {
+            return Err(crate::violation(format!(
+                "site {site} has been retired, or these keys of its are revoked"
+            )));
+        }
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
             if old.dialler < dialler && old.since.elapsed() < CROSSING && peer.health() == Health::Well {
-                return;
+                return Ok(());
             }
             old.closed.cancel();
         }
@@ -231,6 +245,7 @@ impl Keeper {
             let ended = closed.run_until_cancelled(carrying).await.unwrap_or(Ok(()));
             self.forget(site, &carrier, ended);
         });
+        Ok(())
     }
 
     fn forget(&self, site: SiteId, carrier: &Arc<Carrier>, ended: io::Result<()>) {

@@ -94,10 +94,7 @@ impl Port {
         let mut config = self.server.clone();
         config.transport_config(transport);
         let path = Path { connection: incoming.accept_with(config.into())?.await?, governor };
-        let chain =
-            path.connection.peer_identity().and_then(|any| any.downcast::<Vec<CertificateDer>>().ok());
-        let peer = chain.and_then(|chain| Peer::named_by(chain.first()?));
-        let peer = peer.ok_or_else(|| violation("it showed no certificate"))?;
+        let peer = path.peer().ok_or_else(|| violation("it showed no certificate"))?;
         let mut streams = Vec::new();
         for _ in 0..LANES {
             streams.push(path.connection.accept_bi().await?);
@@ -121,8 +118,12 @@ impl Path {
         Ok(self.wire(streams))
     }
 
+    fn peer(&self) -> Option<Peer> {
+        Peer::named_by(self.connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.first()?)
+    }
+
     fn wire(self, streams: Vec<(quinn::SendStream, quinn::RecvStream)>) -> Wire {
-        let mut wire = Wire { readers: Vec::new(), writers: Vec::new(), path: Some(self) };
+        let mut wire = Wire { readers: Vec::new(), writers: Vec::new(), peer: self.peer(), path: Some(self) };
         for (lane, (writer, reader)) in (0..).zip(streams) {
             let _ = writer.set_priority(-lane);
             wire.writers.push(Box::new(writer));

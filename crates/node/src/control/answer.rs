@@ -31,7 +31,7 @@ pub(super) async fn answer(
 ) -> Result<Response, String> {
     let (opened, serving) = (|| opened(starting), || serving(starting));
     match request {
-        Request::Site => Ok(Response::Site(serving()?.site_report(caller).await)),
+        Request::Site => Ok(Response::Site(serving()?.site_report(caller).await.into())),
         Request::Retention => serving()?.retention().await.map(Response::Retention),
         Request::Nodes => Ok(Response::Nodes(opened()?.node_reports())),
         Request::Path(path) => serving()?.path_report(caller, &path).await.map(Response::Path),
@@ -69,6 +69,13 @@ pub(super) async fn answer(
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
         Request::RemoveNode(which) => opened()?.remove_node(&which).await.map(|()| Response::Done),
+        Request::Fleet { order, confirmed } => {
+            serving()?.order_fleet(order, confirmed).await.map(Response::Consequences)
+        }
+        Request::Unsent => {
+            let rows = serving()?.fresh().await?;
+            Ok(Response::Paths(tokio::task::block_in_place(|| rows.tree().unsent().collect())))
+        }
         Request::PlanRecovery => opened()?.site.log().plan_recovery().await.map(Response::Plan).map_err(text),
         Request::Recover(plan) => {
             opened()?.site.log().recover(&plan).await.map(|()| Response::Done).map_err(text)

@@ -49,7 +49,9 @@ pub(super) async fn work(
                 _ => Lacking::default(),
             };
             let key = node.identity.credentials.signing_key();
-            hawser_bundle::export(&node.site, &key, &notes, &export, lacking, progress).await
+            let authority = node.credentials().commit_key(&node.identity.genesis.primary.name);
+            let keys = hawser_replica::Keys { site: &key, authority: authority.as_ref() };
+            hawser_bundle::export(&node.site, keys, &notes, &export, lacking, progress).await
         }
     };
     outcome.map(|()| Response::Done).map_err(|error| error.to_string())

@@ -77,6 +77,15 @@ pub enum Request {
     },
     /// For administrators: takes the node with this address or id out of the site.
     RemoveNode(String),
+    /// For administrators. Answered with [`Response::Consequences`].
+    Fleet {
+        /// The change.
+        order: crate::FleetOrder,
+        /// Without this, nothing is changed.
+        confirmed: bool,
+    },
+    /// For administrators: the files that are here and not at the primary. Answered with [`Response::Paths`].
+    Unsent,
     /// For administrators. Answered with [`Response::Plan`].
     PlanRecovery,
     /// For administrators: carries on without the nodes that this plan gives up.
@@ -104,7 +113,7 @@ pub enum Response {
     /// How far work on a bundle has come. More follows.
     Bundling(hawser_bundle::Progress),
     /// The site's status.
-    Site(SiteReport),
+    Site(Box<SiteReport>),
     /// The site's nodes.
     Nodes(Vec<NodeReport>),
     /// One file's status.
@@ -121,6 +130,10 @@ pub enum Response {
     Bytes(Vec<u8>, u64),
     /// What has been brought back.
     Restored(crate::RestoreReport),
+    /// What a change to the fleet does, in words.
+    Consequences(String),
+    /// Some files.
+    Paths(Vec<Vec<Name>>),
     /// An invitation.
     Token(String),
     /// What a recovery would do, and what it may lose.

@@ -7,11 +7,37 @@ use ed25519_dalek::SigningKey;
 use hawser_model::{Csn, EntryId};
 use serde::{Deserialize, Serialize};
 
-use crate::batch::{Batch, CommitRun, Commits, Load, Run, TARGET_ENTRIES};
+use crate::batch::{Batch, CommitRun, Commits, Load, Run, Salvage, TARGET_ENTRIES};
 use crate::chain::Statement;
 use crate::log::segment::{self, Entries, Held, Reader};
 use crate::log::{OriginRow, RunRow};
-use crate::{Log, Vector};
+use crate::{Chain, Log, Signature, Term, Vector};
+
+/// What a site signs with.
+#[derive(Clone, Copy)]
+pub struct Keys<'a> {
+    /// For its own entries.
+    pub site: &'a SigningKey,
+    /// For commits, at a site that is or has been the primary.
+    pub authority: Option<&'a SigningKey>,
+}
+
+impl Keys<'_> {
+    pub(super) fn sign_commits(self, log: &Log, csn: Csn, chain: Chain) -> Option<(Signature, Term)> {
+        let term = log.head.term;
+        Some((Statement::Commits(csn, chain, term).sign(log.view.genesis().fleet, self.authority?), term))
+    }
+
+    /// Another site's entries need this only if this site had committed them, and has taken that back.
+    fn sign_entries(self, log: &Log, last: &Held) -> Option<(Signature, Option<Salvage>)> {
+        let fleet = log.view.genesis().fleet;
+        if last.id.origin.site == log.view.site() {
+            return Some((Statement::Entries(last.id, last.chain).sign(fleet, self.site), None));
+        }
+        let salvage = Salvage::default();
+        Some((salvage.statement(last.chain).sign(fleet, self.authority?), Some(salvage)))
+    }
+}
 
 /// What a peer has, or has been sent.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -37,19 +63,19 @@ impl Feed {
     }
 
     /// The next batch, unless the peer has everything.
-    pub fn next(&mut self, log: &Log, key: &SigningKey) -> Option<Batch> {
+    pub fn next(&mut self, log: &Log, keys: Keys) -> Option<Batch> {
         if self.csn < log.csn() && self.csn < log.floor() {
             return None;
         }
         let mut load = Load::default();
-        let commits = self.commits(log, key, &mut load);
-        let tentative = if self.csn >= log.csn() { self.tentative(log, key, &mut load) } else { Vec::new() };
-        (load.entries > 0).then_some(Batch { commits, tentative })
+        let commits = self.commits(log, keys, &mut load);
+        let tentative = if self.csn >= log.csn() { self.tentative(log, keys, &mut load) } else { Vec::new() };
+        (commits.is_some() || !tentative.is_empty()).then_some(Batch { commits, tentative })
     }
 
-    fn commits(&mut self, log: &Log, key: &SigningKey, load: &mut Load) -> Option<Commits> {
+    fn commits(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Option<Commits> {
         let first = Csn(self.csn.0.checked_add(1)?);
-        let (entries, last) = next_commits(log, first, load)?;
+        let (entries, last) = next_commits(log, first, keys.authority.is_some(), load)?;
         self.csn = Csn(self.csn.0 + entries.len() as u64);
         let mut runs = Vec::<CommitRun>::new();
         for held in entries {
@@ -65,13 +91,13 @@ impl Feed {
                 self.held.insert(id);
             }
         }
-        let own = || Statement::Commits(self.csn, last.chain).sign(log.view.genesis().fleet, key);
-        Some(Commits { first, runs, signature: last.signature.unwrap_or_else(own) })
+        let (signature, term) = last.signature.or_else(|| keys.sign_commits(log, self.csn, last.chain))?;
+        Some(Commits { first, runs, signature, term })
     }
 
-    fn tentative(&mut self, log: &Log, key: &SigningKey, load: &mut Load) -> Vec<Run> {
+    fn tentative(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Vec<Run> {
         let mut runs = Vec::new();
-        for (number, RunRow { last, signature }) in
+        for (number, RunRow { last, signature, salvage }) in
             RunRow::scan(log.rows, self.next_run.max(log.head.first_run))
         {
             if load.is_full() {
@@ -90,8 +116,11 @@ impl Feed {
                 load.add(&held.encoded);
                 entries.push(held.entry());
                 if id == last || load.is_full() && signature.is_none() {
-                    let own = || Statement::Entries(id, held.chain).sign(log.view.genesis().fleet, key);
-                    runs.push(Run { entries, signature: signature.unwrap_or_else(own) });
+                    let kept = signature.map(|signature| (signature, salvage));
+                    let Some((signature, salvage)) = kept.or_else(|| keys.sign_entries(log, &held)) else {
+                        return runs;
+                    };
+                    runs.push(Run { entries, signature, salvage });
                     self.held.insert(id);
                     break;
                 }
@@ -106,12 +135,17 @@ impl Feed {
 /// The receiver keeps only that signature, so it can pass all of this on only in one piece. Hence
 /// entries count even if it holds them already, and a relay stops short of the target if it can:
 /// by going past it, each relay in a chain could leave a longer piece than the one before.
-fn next_commits(log: &Log, first: Csn, load: &mut Load) -> Option<(Vec<Held>, segment::Commits)> {
+fn next_commits(
+    log: &Log,
+    first: Csn,
+    can_sign: bool,
+    load: &mut Load,
+) -> Option<(Vec<Held>, segment::Commits)> {
     if first > log.csn() {
         return None;
     }
     // Each possible end, with how many commits lead up to it.
-    let (mut ids, mut ends, can_sign) = (Vec::new(), Vec::new(), log.is_primary());
+    let (mut ids, mut ends) = (Vec::new(), Vec::new());
     for (before, segment) in segment::Commits::scan(log.rows, first) {
         ids.extend(segment.entries().skip(first.0.saturating_sub(before.0 + 1) as usize));
         ends.extend((can_sign || segment.signature.is_some()).then_some((ids.len(), segment)));

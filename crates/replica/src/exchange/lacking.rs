@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ed25519_dalek::SigningKey;
 use hawser_model::{Content, Csn, Op, Origin, Seen};
 use hawser_tree::View;
 use serde::{Deserialize, Serialize};
 
-use super::feed::Feed;
+use super::feed::{Feed, Keys};
 use crate::{Batch, Log};
 
 /// As many as fit in one small message.
@@ -47,9 +46,9 @@ impl Lacking {
     }
 
     /// The next entries that it lacks. From now on it lacks only their bytes.
-    pub fn next_batch(&mut self, log: &Log, key: &SigningKey) -> Option<Batch> {
+    pub fn next_batch(&mut self, log: &Log, keys: Keys) -> Option<Batch> {
         self.is_below_floor |= self.feed.csn < log.floor();
-        let batch = self.feed.next(log, key)?;
+        let batch = self.feed.next(log, keys)?;
         batch.entries().flat_map(|entry| &entry.ops).filter_map(Op::made).for_each(|seen| self.include(seen));
         Some(batch)
     }

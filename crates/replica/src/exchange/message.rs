@@ -1,10 +1,10 @@
 //! What two sites say to each other about their logs.
 
-use hawser_model::Csn;
+use hawser_model::{Csn, Tenure};
 use hawser_tree::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Chain, Vector, transfer};
+use crate::{Batch, Chain, Signature, Term, Vector, transfer};
 
 /// No honest message is longer, encoded. Most are under 16 KiB, but one entry can pass 1 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -25,12 +25,27 @@ pub enum Message {
     Batch(Batch),
     /// That is all that I have for this pull.
     CaughtUp(u64),
-    /// Our commit logs differ.
-    Forked,
     /// About my state. Whoever drives the exchange answers it, with [`transfer::answer`].
     Question(transfer::Question),
     /// To your question.
     Answer(transfer::Answer),
+    /// Our commit logs differ, and this is mine.
+    Forked(Claim),
+    /// Mine prevails. This is its chain at some points, newest first, so that you can find where yours parts.
+    Landmarks(Vec<(Csn, Chain)>),
+}
+
+/// Where a site's commit log ends, with the proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Its highest CSN.
+    pub csn: Csn,
+    /// Its commit chain there.
+    pub chain: Chain,
+    /// A primary's signature on those.
+    pub signature: Option<(Signature, Term)>,
+    /// The lowest CSN to which it could return.
+    pub floor: Csn,
 }
 
 /// What a site has.
@@ -42,13 +57,17 @@ pub struct Status {
     pub csn: Csn,
     /// Its commit chain there.
     pub chain: Chain,
+    /// In which that was signed.
+    pub term: Term,
     /// The entries that it holds, for the origins that have advanced since its last status.
     pub held: Vector,
     /// See [`crate::Log::floor`].
     pub floor: Csn,
     /// Its tree's, if that shows all that its commits give and nothing else.
     pub digest: Option<Digest>,
-    /// It has a link to the primary site.
+    /// Whom it takes for the primary.
+    pub tenure: Option<Tenure>,
+    /// It has a link to that site, which agrees.
     pub reaches_primary: bool,
     /// It is the primary site, and is committing.
     pub committing: bool,

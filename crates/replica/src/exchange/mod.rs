@@ -10,6 +10,7 @@
 
 mod audit;
 mod feed;
+mod fork;
 mod lacking;
 mod message;
 
@@ -18,12 +19,15 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{Csn, SiteId};
+use hawser_tree::Regime;
 
 pub use lacking::Lacking;
-pub use message::{MAX_MESSAGE_BYTES, Message, Status};
+pub use message::{Claim, MAX_MESSAGE_BYTES, Message, Status};
 
-use crate::{Batch, Log, Vector};
+use crate::{Batch, Command, Log, Term, Vector};
 use feed::Feed;
+pub use feed::Keys;
+use fork::Fork;
 
 /// A site that returns gets its links back one by one. Pulling from the first to come up would
 /// make a dozen offices fetch the same backlog from one vessel, so they wait this long for the primary's.
@@ -43,8 +47,14 @@ const MAX_ORIGINS: usize = 1 << 20;
 /// Report links and messages with `handle_*`, and take what is to be sent from [`Self::poll_message`].
 /// A batch that [`Self::handle_message`] returns must have been ingested before the same peer's next
 /// message is handled, unless that is a batch too. If it is refused, the link must be dropped.
+///
+/// The site must also execute whatever [`Self::duty`] returns. Once this [is outdated](Self::is_outdated)
+/// it falls silent, and must be replaced, with all links.
 pub struct Exchange {
     key: SigningKey,
+    authority: Option<SigningKey>,
+    /// As it was when this first spoke.
+    footing: Option<Footing>,
     started: Duration,
     peers: BTreeMap<SiteId, Peer>,
     forks: BTreeSet<SiteId>,
@@ -61,6 +71,15 @@ pub struct Arrears {
     pub to_receive: u64,
     /// It is the primary site, and is committing.
     pub is_committing: bool,
+}
+
+/// All that a link takes to be fixed: who is the primary, who is a member, and that logs only grow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Footing {
+    regime: Regime,
+    fence: Term,
+    /// `None` while it is rising.
+    taken_back: Option<u64>,
 }
 
 /// Why a link should be dropped.
@@ -94,6 +113,8 @@ struct Peer {
     resting: (Csn, Duration),
     /// When it was last told our digest.
     audited: Option<Duration>,
+    /// Its status was ahead of this site's log, so the two have yet to be compared.
+    was_ahead: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -109,22 +130,47 @@ enum News {
     EntriesOf(SiteId),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fork {
-    Untold,
-    Told,
-}
-
 impl Exchange {
     /// No links yet. `key` is the site's, and `now` is by a monotonic clock with any zero.
     pub fn new(key: SigningKey, now: Duration) -> Self {
+        let (peers, forks, diverged) = Default::default();
         Self {
             key,
+            authority: None,
+            footing: None,
             started: now,
-            peers: BTreeMap::new(),
-            forks: BTreeSet::new(),
-            diverged: BTreeSet::new(),
+            peers,
+            forks,
+            diverged,
             primary_lags: false,
+        }
+    }
+
+    /// Like [`Self::new`], for a site whose primary may change. It needs the key that signs commits, if it has that.
+    pub fn for_log(log: &Log, key: SigningKey, authority: Option<SigningKey>, now: Duration) -> Self {
+        Self { authority, footing: Some(Footing::of(log)), ..Self::new(key, now) }
+    }
+
+    /// Whether the primary or the members have changed, or commits have been taken back.
+    pub fn is_outdated(&self, log: &Log) -> bool {
+        self.footing.is_some_and(|footing| footing != Footing::of(log))
+    }
+
+    fn is_silent(&self, log: &Log) -> bool {
+        log.head.retreat.is_some() || self.is_outdated(log)
+    }
+
+    /// What the site should execute next, besides the batches. `effort` is as for [`Command::Ingest`].
+    pub fn duty(&self, now: Duration, log: &Log, effort: u64) -> Option<Command> {
+        if log.head.retreat.is_some() {
+            Some(Command::Retreat { effort })
+        } else if self.is_outdated(log) {
+            None
+        } else if self.epoch_is_due(now, log) {
+            Some(Command::OpenEpoch { effort })
+        } else {
+            let verdict = self.peers.values().find_map(|peer| peer.fork.as_ref()?.verdict(log));
+            verdict.or_else(|| log.needs_tending().then_some(Command::Tend))
         }
     }
 
@@ -151,21 +197,29 @@ impl Exchange {
         site: SiteId,
         message: Message,
     ) -> Result<Option<Batch>, ExchangeError> {
-        let Some(peer) = self.peers.get_mut(&site).filter(|peer| peer.fork.is_none()) else {
+        let is_silent = self.is_silent(log);
+        let Some(peer) = self.peers.get_mut(&site).filter(|_| !is_silent) else {
             return Ok(None);
         };
         match message {
+            Message::Forked(claim) => peer.fork.get_or_insert_default().handle_claim(log, claim),
+            Message::Landmarks(landmarks) => {
+                peer.fork.iter_mut().for_each(|fork| fork.handle_landmarks(log, &landmarks))
+            }
+            _ if peer.fork.is_some() => {}
             Message::Status(status) => {
                 let is_ahead = log.is_committing() && status.csn > log.csn();
                 let forked = log.chain_at(status.csn).map_or(is_ahead, |chain| chain != status.chain);
-                if forked {
-                    peer.fork = Some(Fork::Untold);
+                // Only a claim can prove a new primary to a site that will never get the entry.
+                let is_stranded = status.floor > log.csn() && status.term.tenure > log.view.regime().tenure;
+                if forked || is_stranded {
+                    peer.fork = Some(Fork::default());
                 } else if status.csn <= log.csn() {
                     self.forks.remove(&site);
                 }
+                peer.was_ahead = status.csn > log.csn();
                 peer.hear(status)?;
             }
-            Message::Forked => peer.fork = Some(Fork::Told),
             _ if peer.heard.is_none() => return Err(ExchangeError::Protocol),
             Message::Pull { number, follow } if number > peer.last_served => {
                 (peer.last_served, peer.serving) = (number, Some(Pull { number, follow, caught_up: false }));
@@ -192,19 +246,38 @@ impl Exchange {
 
     /// The next message for a peer. Ask whenever its link has room, since nothing is queued here.
     pub fn poll_message(&mut self, now: Duration, log: &Log, site: SiteId) -> Option<Message> {
-        let primary = log.view.genesis().primary.id;
+        if self.is_silent(log) {
+            return None;
+        }
+        let is_founder = log.view.site() == log.view.genesis().primary.id;
+        let keys =
+            Keys { site: &self.key, authority: self.authority.as_ref().or(is_founder.then_some(&self.key)) };
+        let primary = log.view.primary();
+        let agrees = |heard: &&Status| heard.tenure == Some(log.view.regime().tenure);
         let reaches_primary = !self.primary_lags
-            && self.peers.get(&primary).is_some_and(|peer| peer.heard.is_some() && peer.fork.is_none());
+            && self
+                .peers
+                .get(&primary)
+                .is_some_and(|peer| peer.heard.as_ref().filter(agrees).is_some() && peer.fork.is_none());
         let claimed: BTreeSet<News> =
             self.peers.values().flat_map(|peer| peer.claims.iter().copied()).collect();
         let peer = self.peers.get_mut(&site)?;
+        if peer.turns_out_forked(log) {
+            peer.claims.clear();
+            peer.fork.get_or_insert_default();
+            self.forks.insert(site);
+        }
         if let Some(fork) = &mut peer.fork {
-            return (std::mem::replace(fork, Fork::Told) == Fork::Untold).then_some(Message::Forked);
+            return fork.poll_message(log, keys);
         }
         peer.audit(now, log, site, &mut self.diverged);
-        let quiet = reaches_primary && peer.heard.as_ref().is_some_and(|heard| heard.reaches_primary);
+        let quiet =
+            reaches_primary && peer.heard.as_ref().filter(agrees).is_some_and(|heard| heard.reaches_primary);
         let follow = site == primary || log.is_primary();
-        let may_pull = peer.pulling.is_none() && !quiet && (follow || now >= peer.connected + PRIMARY_FIRST);
+        let may_pull = peer.pulling.is_none()
+            && !quiet
+            && !peer.is_astray(log)
+            && (follow || now >= peer.connected + PRIMARY_FIRST);
         let news = if may_pull { peer.news(log) } else { None };
         let news = news.filter(|news| (follow || !news.is_empty()) && news.is_disjoint(&claimed));
 
@@ -221,18 +294,18 @@ impl Exchange {
                 (Some(Pull { number: peer.last_pulled, follow, caught_up: false }), news);
             return Some(Message::Pull { number: peer.last_pulled, follow });
         }
-        peer.serve(log, &self.key, quiet)
+        peer.serve(log, keys, quiet)
     }
 
     /// Whether this is a primary that has started cold, and has adopted any longer commit log within reach.
-    pub fn epoch_is_due(&self, now: Duration, log: &Log) -> bool {
+    fn epoch_is_due(&self, now: Duration, log: &Log) -> bool {
         if !log.is_primary() || log.is_committing() {
             return false;
         }
         let heard = |site: &SiteId| self.peers.get(site).and_then(|peer| peer.heard.as_ref());
         let all_heard =
             || log.view.members().iter().all(|m| m.id == log.view.site() || heard(&m.id).is_some());
-        let mut sound = self.peers.values().filter(|peer| peer.fork.is_none());
+        let mut sound = self.peers.values().filter(|peer| peer.fork.is_none() && !peer.is_astray(log));
         sound.all(|peer| peer.heard.as_ref().is_none_or(|heard| heard.csn <= log.csn()))
             && (now >= self.started + ADOPTION_WAIT || all_heard())
     }
@@ -251,7 +324,7 @@ impl Exchange {
             self.peers.get(&site).filter(|peer| peer.fork.is_none()).and_then(|peer| peer.heard.as_ref());
         heard.is_some_and(|heard| heard.floor > log.csn())
             && !log.is_committing()
-            && (site == log.view.genesis().primary.id || log.is_primary())
+            && (log.is_primary() || log.view.has_authority(site) || site == log.view.primary())
     }
 
     /// What the link to `site` has still to carry, once the peer has said what it holds.
@@ -259,7 +332,7 @@ impl Exchange {
         let peer = self.peers.get(&site)?;
         let (heard, held) = (peer.heard.as_ref()?, log.held());
         // Two sites that both reach the primary do not keep each other informed.
-        let primary = log.view.genesis().primary.id;
+        let primary = log.view.primary();
         let is_direct = site == primary
             || log.is_primary()
             || !heard.reaches_primary
@@ -271,13 +344,34 @@ impl Exchange {
         })
     }
 
-    /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged with them.
+    /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged until one gives way.
     pub fn forks(&self) -> impl Iterator<Item = SiteId> {
         self.forks.iter().copied()
     }
 }
 
+impl Footing {
+    fn of(log: &Log) -> Self {
+        let taken_back = log.head.retreat.is_none().then_some(log.head.taken_back);
+        Self { regime: log.view.regime(), fence: log.head.fence, taken_back }
+    }
+}
+
 impl Peer {
+    /// Compares its last status with the log, once that is long enough.
+    fn turns_out_forked(&mut self, log: &Log) -> bool {
+        let Some(heard) = self.heard.as_ref().filter(|heard| self.was_ahead && heard.csn <= log.csn()) else {
+            return false;
+        };
+        self.was_ahead = false;
+        log.chain_at(heard.csn).is_some_and(|chain| chain != heard.chain)
+    }
+
+    /// Whether its further commits may be the very ones that this site has given up.
+    fn is_astray(&self, log: &Log) -> bool {
+        self.heard.as_ref().is_some_and(|heard| heard.term < log.head.fence && heard.csn > log.csn())
+    }
+
     fn hear(&mut self, mut status: Status) -> Result<(), ExchangeError> {
         if self.heard.as_ref().is_some_and(|heard| status.number <= heard.number) {
             return Ok(());
@@ -310,11 +404,12 @@ impl Peer {
             || self.serving.is_some() && self.feed.csn < log.csn() && is_left_behind()
     }
 
-    /// A status, if the site's role has changed, or if its log has and that is `wanted`.
+    /// A status, if the site's role or term has changed, or if its log has and that is `wanted`.
     fn tell(&mut self, now: Duration, log: &Log, reaches_primary: bool, wanted: bool) -> Option<Status> {
         let (told, committing) = (self.told.as_ref().map(|(told, _)| told), log.is_committing());
-        let same_role =
-            told.is_some_and(|told| (told.reaches_primary, told.committing) == (reaches_primary, committing));
+        let same_role = told.is_some_and(|told| {
+            (told.reaches_primary, told.committing, told.term) == (reaches_primary, committing, log.head.term)
+        });
         let same_role = same_role && !self.has_gap_to_tell(log) && !self.has_digest_to_tell(now, log);
         if same_role && !wanted {
             return None;
@@ -325,21 +420,31 @@ impl Peer {
             return None;
         }
         let number = told.map_or(0, |told| told.number) + 1;
-        let (chain, floor, digest) = (log.head.chain, log.floor(), log.settled_digest());
-        let status =
-            Status { number, csn, chain, held: advanced, floor, digest, reaches_primary, committing };
+        let digest = log.settled_digest();
+        let status = Status {
+            number,
+            csn,
+            chain: log.head.chain,
+            term: log.head.term,
+            tenure: Some(log.view.regime().tenure),
+            held: advanced,
+            floor: log.floor(),
+            digest,
+            reaches_primary,
+            committing,
+        };
         self.audited = digest.map(|_| now).or(self.audited);
         self.told = Some((Status { held, ..status.clone() }, now));
         Some(status)
     }
 
-    fn serve(&mut self, log: &Log, key: &SigningKey, quiet: bool) -> Option<Message> {
+    fn serve(&mut self, log: &Log, keys: Keys, quiet: bool) -> Option<Message> {
         let pull = self.serving.as_mut()?;
         // Every commit comes from the primary, so none is sent back to it.
         if self.heard.as_ref().is_some_and(|heard| heard.committing) {
             self.feed.csn = Csn::max(self.feed.csn, log.csn());
         }
-        if let Some(batch) = (!quiet).then(|| self.feed.next(log, key)).flatten() {
+        if let Some(batch) = (!quiet).then(|| self.feed.next(log, keys)).flatten() {
             return Some(Message::Batch(batch));
         }
         let Pull { number, follow, caught_up } = std::mem::replace(pull, Pull { caught_up: true, ..*pull });

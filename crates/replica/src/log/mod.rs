@@ -6,22 +6,35 @@
 pub(crate) mod segment;
 pub(crate) mod tail;
 
-use hawser_model::{Csn, Entry, EntryId, Lamport, Origin};
+use hawser_model::{Csn, Entry, EntryId, Lamport, ObjectId, Origin};
 use hawser_tree::View;
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Floor;
-use crate::{Batch, Chain, Signature, Vector};
+use crate::{Batch, Chain, Salvage, Signature, Term, Vector};
 use segment::{Commits, Entries, Reader};
 
 pub(crate) const HEAD_KEY: &[u8] = b"log";
+
+/// The number of a site's first run. Entries whose commits are taken back go before it.
+pub(crate) const FIRST_RUN: u64 = 1 << 40;
 
 /// Where the logs end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub csn: Csn,
     pub chain: Chain,
+    /// In which the last commit was signed, or will be.
+    pub term: Term,
+    /// The greatest term to which this site has given way.
+    pub fence: Term,
+    /// While it takes commits back, how many it will keep.
+    pub retreat: Option<Csn>,
+    /// How many commits it has ever taken back.
+    pub taken_back: u64,
+    /// How far the primary has come in comparing what it holds with what it is said to.
+    pub surveyed: Option<ObjectId>,
     pub epoch: u64,
     /// This is the primary site, and its epoch is open.
     pub committing: bool,
@@ -53,11 +66,13 @@ pub(crate) struct OriginRow {
 }
 
 /// Tentative entries of one origin that arrived together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunRow {
     pub last: EntryId,
-    /// `None` for entries made here, which this site can sign anywhere.
+    /// `None` for entries which this site can sign anywhere: its own, or any if it has the fleet's authority.
     pub signature: Option<Signature>,
+    /// See [`crate::Run::salvage`].
+    pub salvage: Option<Salvage>,
 }
 
 /// A site's logs, in one consistent state.
@@ -88,7 +103,7 @@ impl<'a> Log<'a> {
 
     /// Whether this is the primary site.
     pub fn is_primary(&self) -> bool {
-        self.view.site() == self.view.genesis().primary.id
+        self.view.is_primary()
     }
 
     /// Whether this is the primary site, and it has opened an epoch since it last started cold.
@@ -99,6 +114,16 @@ impl<'a> Log<'a> {
     /// How often the primary is known to have started cold.
     pub fn epoch(&self) -> u64 {
         self.head.epoch
+    }
+
+    /// How many commits this site has had to take back, in all. Only a disaster at the primary causes any.
+    pub fn commits_taken_back(&self) -> u64 {
+        self.head.taken_back
+    }
+
+    /// The hash of all its commits.
+    pub fn chain(&self) -> Chain {
+        self.head.chain
     }
 
     /// The origin of this site's next entry.

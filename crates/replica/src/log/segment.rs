@@ -11,7 +11,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Load;
-use crate::{Chain, Signature};
+use crate::{Chain, Signature, Term};
 
 /// Consecutive entries of one origin.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub(crate) struct Commits {
     /// The commit chain after the last.
     pub chain: Chain,
     /// If a batch ended here. The primary stores none of its own, since it can sign again.
-    pub signature: Option<Signature>,
+    pub signature: Option<(Signature, Term)>,
     /// When this site heard of them, by its own clock, which only ever delays reclaiming.
     pub seconds: i64,
 }
@@ -99,6 +99,27 @@ impl Entries {
             txn.scan(Table::Log, Key::new().origin(first.origin).as_ref(), Self::key(first).as_ref());
         let keys: Vec<_> = segments.map(|(key, _)| key).take_while(|key| &key[..] < end.as_ref()).collect();
         keys.iter().for_each(|key| txn.delete(Table::Log, key));
+    }
+
+    /// Has the entries from `first` to `last` belong to `run`, and cuts segments where need be.
+    pub fn move_to_run(txn: &mut Txn, first: EntryId, last: u64, run: u64) {
+        let mut next = first;
+        while next.seq <= last {
+            let prefix = Key::new().origin(first.origin);
+            let row = txn.scan(Table::Log, prefix.as_ref(), Self::key(next).as_ref()).next();
+            let (key, value) = row.unwrap_or_else(|| panic!("entry {next} is missing from the log"));
+            let Self { mut chain, run: old, encoded } = decode_row(Table::Log, &value);
+            next.seq = Key::split_number(Key::split_origin(&key).1).0 + 1;
+            let numbered: Vec<_> = (next.seq - encoded.len() as u64..).zip(encoded).collect();
+            let is_moved = |(seq, _): &(u64, Bytes)| (first.seq..=last).contains(seq);
+            for piece in numbered.chunk_by(|a, b| is_moved(a) == is_moved(b)) {
+                let encoded: Vec<_> = piece.iter().map(|(_, encoded)| encoded.clone()).collect();
+                let after = encoded.iter().fold(chain, |chain, entry| chain.with_entry(entry));
+                let run = if is_moved(&piece[0]) { Some(run) } else { old };
+                Self { chain, run, encoded }.store(txn, EntryId { seq: piece[piece.len() - 1].0, ..first });
+                chain = after;
+            }
+        }
     }
 
     fn key(id: EntryId) -> Key {

@@ -8,7 +8,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn};
 use super::OriginRow;
 use super::segment::{Commits, Entries, Held};
 use crate::batch::Load;
-use crate::{Chain, Signature};
+use crate::{Chain, Signature, Term};
 
 /// What has been added since the last [`Self::flush`]. Until then it is not in the rows.
 #[derive(Default)]
@@ -64,9 +64,14 @@ impl Tail {
         row.forgotten = row.forgotten.max(version.serial);
     }
 
+    /// Notes that an entry, and all later ones of its origin, are no longer committed.
+    pub fn uncommit(&mut self, rows: &dyn Rows, id: EntryId) {
+        self.growth(rows, id.origin).row.committed = id.seq - 1;
+    }
+
     /// Keeps the primary's signature on the last commit added.
-    pub fn sign(&mut self, signature: Signature) {
-        self.commits.as_mut().expect("something has been committed").0.signature = Some(signature);
+    pub fn sign(&mut self, signature: Signature, term: Term) {
+        self.commits.as_mut().expect("something has been committed").0.signature = Some((signature, term));
     }
 
     pub fn flush(&mut self, txn: &mut Txn) {

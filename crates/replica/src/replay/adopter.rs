@@ -20,7 +20,7 @@ impl Adopter {
     }
 
     pub fn adopt(&mut self, tree: &mut Tree, id: ObjectId, committed: Option<Object>) {
-        let Replay { work, moves } = &mut self.replay;
+        let Replay { work, moves, .. } = &mut self.replay;
         let work = work.entry(id).or_insert_with(|| Work::load(tree, id));
         work.changed = true;
         if committed.iter().chain(&work.shown).any(Object::is_directory) {

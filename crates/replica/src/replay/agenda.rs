@@ -11,7 +11,8 @@ use hawser_tree::rules::{Context, Inapplicable};
 use hawser_tree::storage::{Key, Remembered, Rows, Table};
 use hawser_tree::{Part, Tree, Version};
 
-use super::{Effort, Replay, Unfinished, Work};
+use super::undo::Before;
+use super::{Effort, Images, Replay, Unfinished, Work};
 use crate::BatchError;
 
 /// A part ends with the object that takes it past this many items. Fewer are not worth a thread.
@@ -36,6 +37,8 @@ enum Task {
         context: Context,
         was_tentative: bool,
     },
+    /// With the object as it was before.
+    Uncommit(Op, Context, Option<Before>),
 }
 
 /// What an entry takes for granted about a version.
@@ -86,6 +89,15 @@ impl Agenda {
     /// Adds an entry at the end of the committed order, taking it out of the tentative one if it was there.
     pub fn commit(&mut self, entry: &Entry, csn: Csn, was_tentative: bool) {
         self.add(entry, Some(csn), |op, context| Task::Commit { op, context, was_tentative });
+    }
+
+    /// Makes the last committed entry, which is at `csn`, tentative again.
+    pub fn uncommit(&mut self, entry: &Entry, csn: Csn, images: &mut Images) {
+        self.0.extend(entry.ops.iter().enumerate().rev().map(|(index, op)| Item {
+            entry: entry.id,
+            object: op.seen.object,
+            task: Task::Uncommit(op.clone(), Context::new(entry, index, None), images.before(csn, index)),
+        }));
     }
 
     fn add(&mut self, entry: &Entry, csn: Option<Csn>, task: impl Fn(Op, Context) -> Task) {
@@ -162,7 +174,7 @@ impl Agenda {
                         let forgotten = (*may_be_forgotten && !is_directory).then_some((false, Lamport(0)));
                         expect.check(work.find(&tree, *seen).or(forgotten)).map_err(|error| (place, error))?
                     }
-                    Task::Add(op, _) | Task::Commit { op, .. } => {
+                    Task::Add(op, _) | Task::Uncommit(op, ..) | Task::Commit { op, .. } => {
                         is_directory |=
                             matches!(&op.action, Action::Create { body, .. } if body.is_directory());
                     }
@@ -190,6 +202,7 @@ impl Replay {
     fn take(&mut self, tree: &mut Tree, task: &Task) -> Result<(), Inapplicable> {
         match task {
             Task::Check(..) => {}
+            Task::Uncommit(op, context, before) => self.uncommit(tree, op, context, before.clone()),
             Task::Add(op, context) => self.add_tentative(tree, op, context),
             Task::Commit { op, context, was_tentative } => self.commit(tree, op, context, *was_tentative)?,
         }

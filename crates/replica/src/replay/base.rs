@@ -52,7 +52,7 @@ impl Base {
 impl Marks {
     /// Notes what an operation in the queue did.
     pub fn note(&mut self, op: &Op, arrival: &Arrival, step: &Step) {
-        self.dropped |= op.action == Action::Dropped;
+        self.dropped |= matches!(op.action, Action::Dropped | Action::Missing);
         // These neither make nor name a branch's head, and come out the same whatever is saved on it.
         let is_aside = matches!(
             (&op.action, step.outcome),

@@ -20,6 +20,7 @@ mod base;
 mod fold;
 mod moves;
 mod queue;
+mod undo;
 
 use foldhash::HashMap;
 use hawser_model::{Action, ObjectId, Op, Seen};
@@ -34,12 +35,14 @@ use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
 use queue::{Line, Rank};
+pub(crate) use undo::Images;
 
 /// The objects that a command has touched, until they are shown.
 #[derive(Default)]
 struct Replay {
     work: HashMap<ObjectId, Work>,
     moves: Moves,
+    images: Vec<undo::Image>,
 }
 
 #[derive(Default)]
@@ -107,6 +110,7 @@ impl Replay {
     ) -> Result<(), Inapplicable> {
         let id = op.seen.object;
         self.work.entry(id).or_insert_with(|| Work::load(tree, id)).changed = true;
+        self.keep_image(tree, op, context);
         let step = self.apply(tree, Layer::Committed, op, context)?;
         let work = self.work.get_mut(&id).expect("just read");
         let is_move = work.is_moved_by(op);
@@ -169,8 +173,9 @@ impl Replay {
         tree: &mut Tree<'t>,
         mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Option<Object>, bool),
     ) {
-        let Self { work, moves } = self;
+        let Self { work, moves, images } = self;
         moves.finish(tree);
+        undo::store(tree.txn(), &images);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
         work.sort_by_cached_key(|(id, _)| *id);
         for (id, work) in work {

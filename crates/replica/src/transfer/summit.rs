@@ -1,8 +1,8 @@
 //! All that the commits give, apart from the objects.
 
-use hawser_model::{Csn, EntryId, Lamport, Member, Origin};
-use hawser_tree::Tree;
+use hawser_model::{Csn, EntryId, Lamport, Member, Origin, Tenure};
 use hawser_tree::storage::{Key, Table};
+use hawser_tree::{Office, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::TransferError;
@@ -19,6 +19,7 @@ pub struct Summit {
     /// As they would be without the tentative entries.
     origins: Vec<(Origin, OriginRow)>,
     members: Vec<Member>,
+    office: (Tenure, Office),
     agreed: Agreed,
     retention_seconds: u64,
 }
@@ -36,7 +37,8 @@ impl Summit {
         Self {
             head: log.head,
             origins: log.origins().map(committed).filter(|(_, row)| row.committed > 0).collect(),
-            members: log.view.members(),
+            members: log.view.members_ever(),
+            office: (log.view.regime().tenure, log.view.office()),
             agreed: Agreed::load(log.rows),
             retention_seconds: log.view.retention().as_secs(),
         }
@@ -88,6 +90,7 @@ impl Summit {
                 tree.put_member(member);
             }
         }
+        tree.merge_office(self.office.0, &self.office.1);
         self.agreed.store(tree.txn());
         tree.set_retention(self.retention_seconds);
         let Head { csn, chain, committed_lamport, .. } = self.head;
@@ -99,6 +102,10 @@ impl Summit {
             tentative_entries: ours.tentative_entries,
             first_run: left.first().map_or(ours.next_run, |(number, _)| *number),
             next_run: ours.next_run,
+            fence: ours.fence,
+            retreat: None,
+            taken_back: ours.taken_back,
+            surveyed: None,
             ..self.head
         };
         Ok(retired)

@@ -11,7 +11,7 @@ use super::{Checked, Promise::OneOrder, ensure};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Held {
     entries: BTreeMap<Origin, u64>,
-    commits: usize,
+    commits: Vec<EntryId>,
 }
 
 impl Held {
@@ -38,20 +38,25 @@ pub struct Archive {
     /// Every life of every site.
     pub origins: Vec<Origin>,
     entries: BTreeMap<EntryId, Entry>,
-    commits: Vec<EntryId>,
+    /// Every order of commits, as a tree: for each node, and the entry committed after it, the next node.
+    orders: BTreeMap<(usize, EntryId), usize>,
+    /// The commits of every log that a site has had, by its chain.
+    ends: BTreeMap<[u8; 32], Vec<EntryId>>,
+    /// A primary has been restored or replaced by force since the fleet last settled, so the order may fork.
+    pub may_fork: bool,
+    /// It has.
+    pub has_forked: bool,
 }
 
 impl Archive {
     /// Checks what a site's log has gained against what all others hold, and returns its new entries.
-    pub fn absorb(&mut self, log: &Log, held: &mut Held) -> Checked<Vec<Entry>> {
-        if log.floor().0 as usize > held.commits {
-            held.commits = log.floor().0 as usize;
-            ensure!(
-                held.commits <= self.commits.len(),
-                OneOrder,
-                "a site has adopted commits that were never made"
-            );
-            for id in &self.commits[..held.commits] {
+    pub fn absorb(&mut self, log: &Log, held: &mut Held, may_commit: bool) -> Checked<Vec<Entry>> {
+        if log.floor().0 as usize > held.commits.len() {
+            let adopted = self.ends.get(&log.chain().0);
+            let adopted =
+                adopted.ok_or_else(|| OneOrder.broken("a site has adopted commits that were never made"))?;
+            held.commits = adopted.clone();
+            for id in &held.commits {
                 let last = held.entries.entry(id.origin).or_default();
                 *last = id.seq.max(*last);
             }
@@ -63,24 +68,19 @@ impl Archive {
             ensure!(entry.check().is_ok(), OneOrder, "{entry:?} is malformed: {:?}", entry.check());
         }
         let csn = log.csn().0 as usize;
-        ensure!(csn >= held.commits, OneOrder, "a site went back from commit {} to {csn}", held.commits);
-        for index in held.commits..csn {
+        let had = held.commits.len();
+        ensure!(csn >= had || self.has_forked, OneOrder, "a site went back from commit {had} to {csn}");
+        held.commits.truncate(csn);
+        for index in held.commits.len()..csn {
             let id = log.commit_at(Csn(index as u64 + 1)).filter(|id| held.contains(*id));
             let id = id.ok_or_else(|| OneOrder.broken(format!("commit {} has no entry", index + 1)))?;
-            if index == self.commits.len() {
-                ensure!(log.is_primary(), OneOrder, "{id} was committed by a site that is not the primary");
-                ensure!(!self.commits.contains(&id), OneOrder, "{id} is committed twice");
-                self.commits.push(id);
-            }
-            ensure!(
-                self.commits[index] == id,
-                OneOrder,
-                "commit {} is {} and {id}",
-                index + 1,
-                self.commits[index]
-            );
+            ensure!(!held.commits.contains(&id), OneOrder, "{id} is committed twice");
+            held.commits.push(id);
         }
-        held.commits = csn;
+        if csn > had {
+            self.follow(&held.commits, may_commit)?;
+        }
+        self.ends.entry(log.chain().0).or_insert_with(|| held.commits.clone());
         let tentative = held.entries.values().sum::<u64>() - csn as u64;
         ensure!(
             log.tentative_entries() == tentative,
@@ -90,15 +90,36 @@ impl Archive {
         Ok(gained)
     }
 
+    /// Checks that `commits` are the beginning of an order that a primary has made.
+    fn follow(&mut self, commits: &[EntryId], may_commit: bool) -> Checked {
+        let mut node = 0;
+        for (index, &id) in commits.iter().enumerate() {
+            if !self.orders.contains_key(&(node, id)) {
+                ensure!(may_commit, OneOrder, "{id} was committed by a site that is not the primary");
+                let rival = self.orders.keys().find(|(before, _)| *before == node).map(|(_, rival)| *rival);
+                ensure!(
+                    rival.is_none() || self.may_fork,
+                    OneOrder,
+                    "commit {} is {rival:?} and {id}",
+                    index + 1
+                );
+                self.has_forked |= rival.is_some();
+                self.orders.insert((node, id), self.orders.len() + 1);
+            }
+            node = self.orders[&(node, id)];
+        }
+        Ok(())
+    }
+
     /// The entries that a site knows to be committed, in their order.
     pub fn committed(&self, held: &Held) -> impl Iterator<Item = &Entry> {
-        self.commits[..held.commits].iter().map(|id| &self.entries[id])
+        held.commits.iter().map(|id| &self.entries[id])
     }
 
     /// The other entries that a site holds, in no order.
     pub fn tentative<'a>(&'a self, held: &'a Held) -> impl Iterator<Item = &'a Entry> {
         let mut committed = BTreeMap::new();
-        committed.extend(self.commits[..held.commits].iter().map(|id| (id.origin, id.seq)));
+        committed.extend(held.commits.iter().map(|id| (id.origin, id.seq)));
         held.entries.iter().flat_map(move |(&origin, &last)| {
             let first = committed.get(&origin).map_or(1, |seq| seq + 1);
             (first..=last).map(move |seq| &self.entries[&EntryId { origin, seq }])

@@ -41,6 +41,7 @@ rules! {
     SetAttrs => "rule: set attributes",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
+    Missing => "rule: a new primary lacks what was stored",
     Lack => "rule: a site lacks a lost save",
     Abandon => "rule: a lost save is abandoned",
     Close => "rule: a record is closed",
@@ -117,6 +118,7 @@ impl Reference {
             Action::Stored | Action::Create { .. } => Rule::Stored,
             Action::Forget => self.forget(*seen),
             Action::Dropped => Rule::Dropped,
+            Action::Missing => Rule::Missing,
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
                 self.lines[index]

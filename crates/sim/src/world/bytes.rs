@@ -6,7 +6,7 @@ use hawser_replica::Command;
 
 use super::World;
 use crate::check::{Checked, Promise::Bytes, ensure};
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::SiteIndex;
 use crate::shown::describe;
 
 impl World {
@@ -54,7 +54,7 @@ impl World {
         let mut keep: HashSet<_> = retained.collect();
         let site = &mut self.sites[index];
         keep.extend(site.fetched.iter().map(|(_, content)| *content));
-        self.ashore.extend(site.bytes.iter().filter(|_| index == PRIMARY));
+        self.ashore.extend(site.bytes.iter().filter(|_| site.entrusted));
         site.backup.iter_mut().for_each(|backup| backup.bytes.extend(&site.bytes));
         if !site.restored {
             self.tally.count_if(!site.bytes.is_subset(&keep), "bytes: reclaimed");

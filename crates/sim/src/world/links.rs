@@ -12,7 +12,7 @@ use crate::check::{
     Promise::{Digest, Protocol},
     ensure,
 };
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::SiteIndex;
 
 /// How many messages a lane takes before its sender has to wait.
 const LANE_MESSAGES: usize = 4;
@@ -91,6 +91,12 @@ impl World {
                 lane.last = messages.last().cloned();
             }
             let refusal = self.receive(from, to, &messages)?;
+            // What was on its way may be from a log that has since turned out to differ.
+            if refusal.is_some() && self.archive.has_forked {
+                self.cut(from, to);
+                self.connect(from, to);
+                return Ok(true);
+            }
             ensure!(
                 refusal.is_none(),
                 Protocol,
@@ -116,7 +122,7 @@ impl World {
     pub(super) fn talk(&mut self, lanes: &[(SiteIndex, SiteIndex)]) -> Checked {
         let mut waited = false;
         for _ in 0..MAX_ROUNDS {
-            let mut busy = false;
+            let (mut busy, commands) = (false, self.commands);
             for &(from, to) in lanes {
                 busy |= self.deliver(from, to, LANE_MESSAGES)?;
             }
@@ -125,26 +131,37 @@ impl World {
             } else if !busy {
                 self.pass(PATIENCE)?;
             }
-            waited = !busy;
+            waited = !busy && commands == self.commands;
         }
         Err(Protocol.broken("the sites never stop talking"))
     }
 
     pub(super) fn pass(&mut self, span: Duration) -> Checked {
         self.elapsed += span;
-        let due = |world: &Self| {
-            let primary = &world.sites[PRIMARY];
-            primary.exchange.epoch_is_due(world.elapsed, &Log::new(&primary.disk.rows))
-        };
-        while due(self) {
-            self.tally.count("log: epoch opened");
-            self.order(PRIMARY, Command::OpenEpoch { effort: self.sites[PRIMARY].effort })?;
+        self.living().into_iter().try_for_each(|site| self.do_duties(site, span < PATIENCE))
+    }
+
+    fn do_duties(&mut self, index: SiteIndex, may_pause: bool) -> Checked {
+        for _ in 0..MAX_ROUNDS {
+            if self.sites[index].exchange.is_outdated(&Log::new(self.rows(index))) {
+                self.reopen(index);
+                self.commands += 1;
+            }
+            let site = &self.sites[index];
+            let Some(duty) = site.exchange.duty(self.elapsed, &Log::new(&site.disk.rows), site.effort) else {
+                return Ok(());
+            };
+            self.tally.count_if(matches!(duty, Command::OpenEpoch { .. }), "log: epoch opened");
+            let taken_back = Log::new(self.rows(index)).commits_taken_back();
+            self.order(index, duty)?;
+            let took_back = Log::new(self.rows(index)).commits_taken_back() > taken_back;
+            self.tally.count_if(took_back, "office: commits taken back");
             // Other things may happen between its steps.
-            if self.sites[PRIMARY].effort < EFFORT && span < PATIENCE {
-                break;
+            if self.sites[index].effort < EFFORT && may_pause {
+                return Ok(());
             }
         }
-        Ok(())
+        Err(Protocol.broken(format!("site {index} never ends its duties")))
     }
 
     fn fill(&mut self, from: SiteIndex, to: SiteIndex) -> Checked {
@@ -169,7 +186,8 @@ impl World {
         for bytes in messages {
             let message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
             let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
-            let sound = site.exchange.forks().next().is_none();
+            let sound =
+                site.exchange.forks().next().is_none() || self.archive.may_fork || self.archive.has_forked;
             ensure!(sound, Protocol, "site {to} sees a fork where there is none");
             let sound = site.exchange.diverged().next().is_none();
             ensure!(sound, Digest, "site {to} raises a false alarm");

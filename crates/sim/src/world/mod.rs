@@ -2,6 +2,7 @@
 
 mod bytes;
 mod links;
+mod office;
 mod oracle;
 mod reclaiming;
 mod settle;
@@ -12,8 +13,8 @@ mod watch;
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use hawser_model::{Body, Content, FleetChange, FleetId, Genesis, Origin, Time};
-use hawser_replica::{Command, Exchange};
+use hawser_model::{Body, Content, FleetChange, FleetId, Genesis, Lamport, Origin, Seen, Time};
+use hawser_replica::Command;
 use hawser_tree::View;
 use hawser_tree::storage::MemoryRows;
 
@@ -45,8 +46,10 @@ pub struct World {
     ledger: Ledger,
     overwrites: Overwrites,
     digests: Digests,
-    /// What the primary has held, and has since reclaimed.
+    /// What a primary has held, and has since reclaimed or lost.
     ashore: HashSet<Content>,
+    /// By the timestamp of a nomination, the versions that were committed then.
+    bequests: BTreeMap<Lamport, Vec<Seen>>,
     /// The only site that has changed the tree since the fleet last settled.
     writer: Option<SiteIndex>,
     /// Somebody has acted without having seen all that was done before.
@@ -69,6 +72,7 @@ impl World {
             overwrites: Overwrites::default(),
             digests: Digests::default(),
             ashore: HashSet::new(),
+            bequests: BTreeMap::new(),
             writer: None,
             concurrent: false,
             forgetful: false,
@@ -78,13 +82,17 @@ impl World {
         let genesis = Genesis { fleet: FleetId([7; 16]), names: setup.names, primary, root_owner: (0, 0) };
         for index in 0..setup.sites {
             let (site, nonce) = (world.sites[index].member(index), world.new_origin(index));
-            world.order(index, Command::Start { genesis: genesis.clone(), site: site.clone(), nonce })?;
+            world.order(
+                index,
+                Command::Start { genesis: genesis.clone(), site: site.clone(), nonce, tenure: None },
+            )?;
+            world.reopen(index);
             if index != PRIMARY {
                 world.order(PRIMARY, Command::Fleet(FleetChange::Admit(site)))?;
             }
         }
         (1..setup.sites).try_for_each(|site| world.step(&Step::Meet(PRIMARY, site)))?;
-        (1..setup.sites).try_for_each(|site| world.step(&Step::Backup(site)))?;
+        (0..setup.sites).try_for_each(|site| world.step(&Step::Backup(site)))?;
         Ok(world)
     }
 
@@ -115,6 +123,7 @@ impl World {
         self.tally.count("steps");
         self.pass(Duration::from_millis(100))?;
         match *step {
+            _ if step.sites().iter().any(|site| self.sites[*site].destroyed) => {}
             Step::Do(site, user, ref act) => self.act(site, user, act)?,
             Step::Wait(site, elapsed_ms) => {
                 self.pass(Duration::from_millis(elapsed_ms))?;
@@ -139,7 +148,13 @@ impl World {
                 if let Some(batches) = self.sites[site].batches.iter().rev().nth(age) {
                     self.tally.count("fault: batch ingested twice");
                     let effort = self.sites[site].effort;
-                    self.order(site, Command::Ingest { batches: batches.clone(), effort })?;
+                    let again = Command::Ingest { batches: batches.clone(), effort };
+                    // Its commits may have been taken back since.
+                    if self.archive.has_forked {
+                        self.execute(site, again).map(drop)?
+                    } else {
+                        self.order(site, again)?
+                    }
                 }
             }
             Step::Talk(a, b) => {
@@ -178,6 +193,14 @@ impl World {
             Step::Restore(site) => self.restore(site, true)?,
             Step::Lose(site) => self.restore(site, false)?,
             Step::Doubt(site) => self.doubt(site)?,
+
+            Step::HandOver(heir) => self.hand_over(heir)?,
+            Step::TakeOver(site) => self.take_over(site)?,
+            Step::Destroy(site) => self.destroy(site),
+            Step::Retire(site) => {
+                self.destroy(site);
+                self.retire_destroyed()?;
+            }
             Step::Settle => self.settle()?,
         }
         Ok(())
@@ -185,7 +208,7 @@ impl World {
 
     fn new_leader(&mut self, site: SiteIndex, cold: bool) -> Checked {
         self.cut_all(site);
-        self.sites[site].exchange = Exchange::new(self.sites[site].key.clone(), self.elapsed);
+        self.reopen(site);
         self.sites[site].fetched.clear();
         let nonce = self.new_origin(site);
         self.order(site, Command::Restart { nonce, cold })
@@ -201,16 +224,28 @@ impl World {
 
     fn restore(&mut self, index: SiteIndex, keeps_bytes: bool) -> Checked {
         let site = &mut self.sites[index];
-        let Some(Backup { disk, bytes, mark }) = site.backup.take().filter(|_| index != PRIMARY) else {
+        let Some(Backup { disk, bytes, mark }) = site.backup.take() else {
             return Ok(());
         };
+        if site.entrusted {
+            self.tally.count("fault: primary restored from an old disk");
+            self.ashore.extend(&site.bytes);
+            self.archive.may_fork = true;
+        }
         self.tally.count("fault: site restored from an old disk");
         let newer = std::mem::replace(&mut site.bytes, bytes);
         site.bytes.extend(newer.iter().filter(|_| keeps_bytes));
         site.shown = Tree::read(&View::new(&disk.rows))?;
         (site.disk, site.restored, self.concurrent) = (disk, true, true);
 
-        let sites = &self.sites;
+        self.forget(index, mark, newer);
+        self.restart(index)
+    }
+
+    /// Tells the checkers that a site has lost all that it did after `mark`, and perhaps some of `newer`.
+    fn forget(&mut self, index: SiteIndex, mark: usize, newer: HashSet<Content>) {
+        self.bequests.clear();
+        let sites: Vec<_> = self.sites.iter().filter(|site| !site.destroyed).collect();
         self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
         self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
         if self.forgetful {
@@ -218,7 +253,6 @@ impl World {
         }
         let lost = newer.into_iter().filter(|content| sites.iter().all(|site| !site.bytes.contains(content)));
         lost.for_each(|content| self.ledger.lose(Body::File(content)));
-        self.restart(index)
     }
 
     /// Nonces follow no order, as random ones would not.

@@ -11,7 +11,7 @@ use hawser_tree::storage::{Rows, Txn};
 use super::World;
 use crate::check::logs::{Held, version_made};
 use crate::check::{Checked, Promise, ensure, posix, replica};
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::SiteIndex;
 use crate::reference::{Naming, Reference, Thing};
 use crate::shown::{Node, Tree};
 
@@ -68,8 +68,10 @@ impl World {
         {
             let members = view.members_of(item.ino).unwrap_or_default();
             let has_csns = members.iter().any(|(seen, place)| reference.is_committed(seen.version, place));
-            let is_ashore =
-                |content| self.ashore.contains(&content) || self.sites[PRIMARY].bytes.contains(&content);
+            let is_ashore = |content| {
+                self.ashore.contains(&content)
+                    || self.sites.iter().any(|site| site.entrusted && site.bytes.contains(&content))
+            };
             let safe = has_csns && item.body.bytes_apart().is_none_or(is_ashore);
             ensure!(safe, Promise::NeverEarly, "{path} is called committed");
         }
@@ -100,7 +102,7 @@ impl World {
 
     /// Counts the rules that decided the committed order.
     pub(super) fn tally_rules(&mut self) {
-        let disk = &self.sites[PRIMARY].disk;
+        let disk = &self.sites[self.living()[0]].disk;
         let (reference, things) = self.reference(&disk.rows, &disk.held, &disk.here);
         reference.fired.iter().for_each(|rule| self.tally.count(rule.name()));
         for thing in things.values() {

@@ -5,7 +5,7 @@ use hawser_replica::{Command, Log};
 use super::World;
 use crate::check::replica::facts;
 use crate::check::{Checked, Promise::*, ensure};
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::SiteIndex;
 
 /// A little more than any draft may wait for the rest of a save.
 const DRAFT_MS: u64 = 2_100;
@@ -27,8 +27,9 @@ impl World {
     /// Links that are up stay as they are, so anti-entropy must recover from whatever state it is in.
     /// The new ones form a tree, so most sites hear from the primary only through others.
     pub(super) fn settle(&mut self) -> Checked {
-        let sites = 0..self.sites.len();
-        for site in sites.clone() {
+        let living = self.living();
+        let sites = living.iter().copied();
+        for (rank, site) in sites.clone().enumerate() {
             let users: Vec<_> = self.sites[site].processes.keys().copied().collect();
             users.into_iter().try_for_each(|user| self.release(site, user))?;
             self.order(site, Command::Tick { elapsed_ms: DRAFT_MS })?;
@@ -37,12 +38,13 @@ impl World {
                 Convergence,
                 "site {site} keeps a draft for too long"
             );
-            self.connect(site, site / 2);
+            self.connect(site, living[rank / 2]);
         }
         // Only the primary hands its state over.
         let floor = sites.clone().map(|site| Log::new(self.rows(site)).floor()).max();
         if sites.clone().any(|site| Some(Log::new(self.rows(site)).csn()) < floor) {
-            sites.clone().for_each(|site| self.connect(site, PRIMARY));
+            let primary = self.primary().unwrap_or(living[0]);
+            sites.clone().for_each(|site| self.connect(site, primary));
         }
         self.lanes.values_mut().for_each(|lane| lane.muted = false);
         let lanes: Vec<_> = self.lanes.keys().copied().collect();
@@ -56,18 +58,23 @@ impl World {
                 self.doubt(site)?;
             }
             if commands == self.commands {
+                self.administer()?;
+            }
+            if commands == self.commands {
                 break;
             }
         }
         lanes.into_iter().for_each(|(a, b)| self.cut(a, b));
-        sites.clone().try_for_each(|site| self.check_converged(site))?;
+        let primary = self.primary().expect("the administrator has seen to that");
+        sites.clone().try_for_each(|site| self.check_converged(site, primary))?;
+        self.archive.may_fork = false;
         self.sites.iter_mut().for_each(|site| site.restored = false);
         self.writer = None;
 
-        self.ledger.check_settled(self.shown(PRIMARY), |body| self.archive.versions_with(body))?;
-        self.overwrites.check_settled(self.shown(PRIMARY), &self.archive)?;
-        let conflicts = self.view(PRIMARY).conflicts();
-        let copies = self.shown(PRIMARY).nodes().any(|node| node.item.is_copy);
+        self.ledger.check_settled(self.shown(primary), |body| self.archive.versions_with(body))?;
+        self.overwrites.check_settled(self.shown(primary), &self.archive)?;
+        let conflicts = self.view(primary).conflicts();
+        let copies = self.shown(primary).nodes().any(|node| node.item.is_copy);
         ensure!(self.concurrent || conflicts.is_empty() && !copies, NoNeedlessConflict, "{conflicts:?}");
         Ok(())
     }
@@ -78,12 +85,18 @@ impl World {
         }
     }
 
-    fn check_converged(&self, site: SiteIndex) -> Checked {
-        let (view, log, primary) = (self.view(site), Log::new(self.rows(site)), self.view(PRIMARY));
-        let (tree, theirs) = (self.shown(site), self.shown(PRIMARY));
+    fn check_converged(&self, site: SiteIndex, index: SiteIndex) -> Checked {
+        let (view, log, primary) = (self.view(site), Log::new(self.rows(site)), self.view(index));
+        let (tree, theirs) = (self.shown(site), self.shown(index));
+        let (regime, agreed) = (view.regime(), primary.regime());
+        ensure!(
+            regime == agreed && agreed.heir.is_none(),
+            Convergence,
+            "site {site} has {regime:?}, and the primary {agreed:?}"
+        );
         let want = view.wants(None).next();
         ensure!(want.is_none(), Bytes, "site {site} wants {want:?}, which no site has");
-        let same_log = self.sites[site].disk.held == self.sites[PRIMARY].disk.held;
+        let same_log = self.sites[site].disk.held == self.sites[index].disk.held;
         ensure!(
             same_log && log.tentative_entries() == 0,
             Convergence,
@@ -95,7 +108,7 @@ impl World {
             "site {site} shows {tree}, and the primary {theirs}"
         );
 
-        self.check_same_state(site, PRIMARY)?;
+        self.check_same_state(site, index)?;
         let totals = view.totals();
         ensure!(
             totals.digest == primary.totals().digest,

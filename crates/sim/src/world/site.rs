@@ -13,7 +13,7 @@ use crate::check::called::Past;
 use crate::check::holds::Holds;
 use crate::check::logs::Held;
 use crate::check::replacement::Vacated;
-use crate::history::{SiteIndex, User};
+use crate::history::{PRIMARY, SiteIndex, User};
 use crate::shown::Tree;
 
 /// The first sites of every fleet. One name is as long as a name can be.
@@ -50,6 +50,9 @@ pub struct Site {
     pub fetched: Vec<(Seen, Content)>,
     /// It has been restored, so it may hold bytes that its rows do not know of yet.
     pub restored: bool,
+    /// It has been given the fleet's authority, though it may have forgotten that.
+    pub entrusted: bool,
+    pub destroyed: bool,
     /// What it showed after its last command.
     pub shown: Tree,
     pub exchange: Exchange,
@@ -74,6 +77,8 @@ impl Site {
             bytes: HashSet::new(),
             fetched: Vec::new(),
             restored: false,
+            entrusted: index == PRIMARY,
+            destroyed: false,
             shown: Tree::default(),
             batches: Vec::new(),
             effort: EFFORT,

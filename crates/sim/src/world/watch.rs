@@ -22,6 +22,8 @@ impl World {
         let drafts = if started { self.view(index).drafts() } else { Vec::new() };
         let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
         let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
+        let may_commit = started && self.view(index).is_primary();
+        let regime = started.then(|| self.view(index).regime());
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
 
@@ -108,7 +110,7 @@ impl World {
             }
             _ => {}
         }
-        self.watch_log(index, log_grew)?;
+        self.watch_log(index, log_grew, may_commit)?;
         if was_adopting {
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
             let bytesless = versions.filter(|(_, body)| body.bytes_apart().is_none()).map(|(seen, _)| seen);
@@ -121,8 +123,9 @@ impl World {
         events::bytes_stay(&before, self.shown(index), saved)?;
         for want in self.view(index).wants(None).filter(|want| wanted.iter().all(|old| old.seen != want.seen))
         {
+            // A gateway begins afresh when the regime changes, and looks at all that is wanted.
             ensure!(
-                events.contains(&Event::Wants(want.seen.object)),
+                events.contains(&Event::Wants(want.seen.object)) || regime != Some(self.view(index).regime()),
                 Promise::Events,
                 "no event for {want:?}"
             );
@@ -171,10 +174,10 @@ impl World {
         Ok(())
     }
 
-    fn watch_log(&mut self, index: SiteIndex, log_grew: bool) -> Checked {
+    fn watch_log(&mut self, index: SiteIndex, log_grew: bool, may_commit: bool) -> Checked {
         let disk = &mut self.sites[index].disk;
         let held = disk.held.clone();
-        let gained = self.archive.absorb(&Log::new(&disk.rows), &mut disk.held)?;
+        let gained = self.archive.absorb(&Log::new(&disk.rows), &mut disk.held, may_commit)?;
         ensure!(log_grew || disk.held == held, Promise::Events, "the log of site {index} grew unannounced");
         let view = View::new(&disk.rows);
         if gained.iter().any(|entry| entry.id.origin == view.origin()) {
@@ -192,6 +195,6 @@ impl World {
             };
             disk.here.extend(entry.ops.iter().filter_map(version_made).filter(is_here).map(|(seen, _)| seen));
         }
-        Ok(())
+        gained.iter().try_for_each(|entry| self.watch_succession(index, entry))
     }
 }

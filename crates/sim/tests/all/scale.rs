@@ -75,7 +75,8 @@ fn notices_that_repeat_or_skip_cost_no_more_reads_than_one() {
             |n| CommitRun { first: EntryId { origin, seq: next + n * stride }, held: 1, entries: vec![] };
         let mut runs: Vec<_> = (0..count).map(notice).collect();
         runs.push(CommitRun { first: EntryId { origin, seq: u64::MAX / 2 }, ..notice(0) });
-        let commits = Some(Commits { first, runs, signature: Signature([[0; 32]; 2]) });
+        let commits =
+            Some(Commits { first, runs, signature: Signature([[0; 32]; 2]), term: Default::default() });
         let rows = Metered::new(&site.rows);
         execute(&rows, Time(0), &Command::ingest(Batch { commits, tentative: vec![] })).reply.unwrap_err();
         rows.reads()

@@ -90,11 +90,13 @@ pub enum Table {
     Staged = 31,
     /// (Directory, name, object): things that have been deleted, by the place that they last had.
     Deleted = 32,
+    /// (CSN, object) → objects as they were before some commits, of which that is the last.
+    Undo = 33,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 33] = {
+    pub const ALL: [Self; 34] = {
         use Table::*;
         [
             Meta,
@@ -130,6 +132,7 @@ impl Table {
             Outdone,
             Staged,
             Deleted,
+            Undo,
         ]
     };
 }

@@ -215,8 +215,15 @@ impl<'a> View<'a> {
         self.header.origin
     }
 
-    /// The sites that this one has heard of, itself included.
+    /// The sites that this one has heard of, itself included, less those that have been retired.
     pub fn members(&self) -> Vec<Member> {
+        let (mut members, retired) = (self.members_ever(), self.retired());
+        members.retain(|member| !retired.contains(&member.id));
+        members
+    }
+
+    /// Like [`Self::members`], with the retired.
+    pub fn members_ever(&self) -> Vec<Member> {
         self.rows
             .scan(Table::Members, &[], &[])
             .map(|(_, value)| decode_row(Table::Members, &value))

@@ -77,7 +77,16 @@ impl View<'_> {
                 place: branch.place.clone(),
             })
         });
-        wants.collect()
+        // An heir needs all that the primary has stored, even under a newer version that is out of reach.
+        let inherited = record.owed_fallbacks().take_while(|_| self.regime().heir == Some(self.site()));
+        let inherited = inherited.filter_map(|version| {
+            let (seen, object) = (Seen { object: id, version }, record.object.as_ref()?);
+            let found = self.find(object, seen)?;
+            let (content, place) =
+                (found.version.body.bytes_apart()?, object.branches[found.branch].place.clone());
+            Some(Want { seen, content, base, author: self.primary(), stored: true, place })
+        });
+        inherited.chain(wants).collect()
     }
 
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.

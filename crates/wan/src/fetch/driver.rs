@@ -143,7 +143,7 @@ impl Wants for View {
     }
 
     fn primary(&self) -> SiteId {
-        self.tree().genesis().primary.id
+        self.tree().primary()
     }
 }
 

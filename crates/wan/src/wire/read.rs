@@ -20,18 +20,20 @@ pub(super) fn batch(bytes: &[u8], recent: &mut Recent) -> Result<Batch> {
     let mut coder = Coder { input: Reader::new(bytes)?, recent, room: MAX_MEMORY_BYTES };
     let commits = coder.input.take::<Option<usize>>(Shape)?.map(|runs| -> Result<Commits> {
         let (first, signature) = (coder.input.take(Numbers)?, coder.input.take(Random)?);
+        coder.recent.term = coder.input.take::<Option<_>>(Shape)?.unwrap_or(coder.recent.term);
         let runs = coder.list(runs, |coder| {
             let first = EntryId { origin: coder.origin()?, seq: coder.input.take(Numbers)? };
             let held = coder.input.take(Shape)?;
             let entries = coder.entries(Some(EntryId { seq: first.seq.wrapping_add(held), ..first }))?;
             Ok(CommitRun { first, held, entries })
         })?;
-        Ok(Commits { first, runs, signature })
+        Ok(Commits { first, runs, signature, term: coder.recent.term })
     });
     let commits = commits.transpose()?;
     let runs = coder.input.take(Shape)?;
     let tentative = coder.list(runs, |coder| {
-        Ok(Run { signature: coder.input.take(Random)?, entries: coder.entries(None)? })
+        let (signature, salvage) = (coder.input.take(Random)?, coder.input.take(Shape)?);
+        Ok(Run { signature, salvage, entries: coder.entries(None)? })
     })?;
     coder.input.finish()?;
     Ok(Batch { commits, tentative })

@@ -17,6 +17,7 @@ pub(super) struct Recent {
     versions: HashMap<ObjectId, VersionId>,
     pub object: Option<ObjectId>,
     pub lamport: u64,
+    pub term: hawser_replica::Term,
     pub wall_seconds: i64,
     pub mtime: Time,
     pub attrs: Attrs,

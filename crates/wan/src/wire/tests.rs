@@ -67,9 +67,11 @@ impl Maker {
         let (first, signature) =
             (EntryId { origin: self.version().origin, seq: self.number() }, Signature(self.0.random()));
         let runs = vec![CommitRun { first, held: self.0.random_range(0..2), entries: self.entries(first) }];
+        let term = hawser_replica::Term { number: self.0.random_range(0..2), ..Default::default() };
+        let salvage = self.0.random_bool(0.1).then(Default::default);
         let commits =
-            Some(Commits { first: Csn(self.number()), runs, signature }).filter(|_| self.0.random());
-        Batch { commits, tentative: vec![Run { entries: self.entries(first), signature }] }
+            Some(Commits { first: Csn(self.number()), runs, signature, term }).filter(|_| self.0.random());
+        Batch { commits, tentative: vec![Run { entries: self.entries(first), signature, salvage }] }
     }
 }
 

@@ -13,6 +13,8 @@ pub(super) fn batch(batch: &Batch, recent: &mut Recent) -> Writer {
     if let Some(commits) = &batch.commits {
         coder.out.put(Numbers, &commits.first);
         coder.out.put(Random, &commits.signature);
+        let term = std::mem::replace(&mut coder.recent.term, commits.term);
+        coder.out.put(Shape, &(term != commits.term).then_some(commits.term));
         for run in &commits.runs {
             coder.origin(run.first.origin);
             coder.out.put(Numbers, &run.first.seq);
@@ -26,6 +28,7 @@ pub(super) fn batch(batch: &Batch, recent: &mut Recent) -> Writer {
     coder.out.put(Shape, &batch.tentative.len());
     for run in &batch.tentative {
         coder.out.put(Random, &run.signature);
+        coder.out.put(Shape, &run.salvage);
         coder.entries(&run.entries, None);
     }
     coder.out

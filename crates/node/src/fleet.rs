@@ -1,0 +1,215 @@
+//! An administrator's changes to the fleet: its primary, and its members.
+
+use std::time::Duration;
+
+use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
+use hawser_replica::{Command, Log};
+use hawser_tree::View;
+use hawser_trust::Credentials;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::home::{Home, Identity};
+use crate::serve::Node;
+
+/// A change to the fleet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FleetOrder {
+    /// At the primary: begins to hand the office to this site.
+    HandOver(SiteName),
+    /// At the primary: keeps the office after all.
+    CancelHandOver,
+    /// Makes this site the primary, with keys that hold the fleet's authority unless it has that itself.
+    TakeOver(Option<Box<Credentials>>),
+    /// At the primary: ends this site's membership.
+    Retire(SiteName),
+    /// At the primary: voids this site's keys.
+    Revoke(SiteName),
+}
+
+/// A change, and what it would do in words.
+type Plan = (FleetChange, String);
+
+impl Node {
+    /// Says what `order` does, and does it if it is `confirmed`.
+    pub(crate) async fn order_fleet(&self, order: FleetOrder, confirmed: bool) -> Result<String, String> {
+        let (rows, contact) = (self.fresh().await?, self.wan.contact().await.unwrap_or_default());
+        let (change, plan) = block_in_place(|| {
+            let mut reached = [contact.connected, contact.on_demand].concat();
+            reached.retain(|site| !contact.forked.contains(site));
+            Planner { view: rows.tree(), ours: self.credentials(), reached }.plan(order)
+        })?;
+        drop(rows);
+        if confirmed {
+            tracing::warn!(plan, "an administrator is changing the fleet");
+            self.site.execute(Command::Fleet(change)).await.map_err(|refusal| refusal.to_string())?;
+        }
+        Ok(plan)
+    }
+
+    /// This node's keys, with the fleet's authority if the log has brought that to its site.
+    pub(crate) fn credentials(&self) -> Credentials {
+        let rows = self.site.view();
+        let sealed = hawser_replica::is_started(&rows).then(|| rows.tree().sealed_authority());
+        self.identity.credentials.with_authority(sealed.flatten())
+    }
+
+    /// Adds the authority to the identity file once it has come, so that a backup of that file has it.
+    pub(crate) async fn keep_authority(&self, home: &Home) {
+        while !self.identity.credentials.has_authority() {
+            let credentials = self.credentials();
+            if credentials.has_authority() {
+                match block_in_place(|| home.set_identity(&Identity { credentials, ..self.identity.clone() }))
+                {
+                    Ok(()) => return,
+                    Err(error) => tracing::warn!(%error, "cannot record the fleet's authority"),
+                }
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+/// What a change of primary is waiting for, if one is under way.
+pub(crate) fn succession(view: &View, log: &Log) -> Option<String> {
+    match view.regime().heir {
+        Some(heir) if heir == view.site() => Some(format!(
+            "this site to fetch {} more file(s), and become the primary",
+            view.totals().owed_files
+        )),
+        Some(heir) => {
+            Some(format!("{} to fetch all that is committed, and become the primary", name_of(view, heir)))
+        }
+        None if log.has_heard_from_primary() => None,
+        None => Some(format!("the first commit of {} as the primary", name_of(view, view.primary()))),
+    }
+}
+
+pub(crate) fn name_of(view: &View, site: SiteId) -> String {
+    view.member(site).map_or_else(|| site.to_string(), |member| member.name.to_string())
+}
+
+struct Planner<'a> {
+    view: View<'a>,
+    ours: Credentials,
+    reached: Vec<SiteId>,
+}
+
+impl Planner<'_> {
+    fn plan(&self, order: FleetOrder) -> Result<Plan, String> {
+        let (primary, during) = (name_of(&self.view, self.view.primary()), self.view.regime().tenure);
+        match order {
+            FleetOrder::TakeOver(keys) => self.take_over(keys.as_deref().unwrap_or(&self.ours)),
+            _ if !self.view.is_primary() => {
+                Err(format!("only the primary site can do that\nhint: run this at {primary}"))
+            }
+            FleetOrder::HandOver(name) => self.hand_over(&self.other(&name)?),
+            FleetOrder::CancelHandOver => {
+                let heir = self.view.regime().heir.ok_or("no handover is under way")?;
+                let plan = format!(
+                    "{primary} stays the primary. {} keeps the fleet's authority.",
+                    name_of(&self.view, heir)
+                );
+                Ok((FleetChange::Succession(Succession::Nominate { during, heir: None }), plan))
+            }
+            FleetOrder::Retire(name) => Ok(self.retire(&self.other(&name)?)),
+            FleetOrder::Revoke(name) => self.revoke(&self.other(&name)?),
+        }
+    }
+
+    fn other(&self, name: &SiteName) -> Result<Member, String> {
+        match self.view.members_ever().into_iter().find(|member| member.name == *name) {
+            None => {
+                Err(format!("the fleet has no site called `{name}`\nhint: `hawser status` lists its sites"))
+            }
+            Some(member) if member.id == self.view.site() => {
+                Err(format!("{name} is this site, and the primary"))
+            }
+            Some(member) if self.view.is_retired(member.id) => Err(format!("{name} has been retired")),
+            Some(member) => Ok(member),
+        }
+    }
+
+    fn hand_over(&self, Member { id, name, .. }: &Member) -> Result<Plan, String> {
+        let theirs = self.ours.for_generation(name, self.view.key_generation(*id)).ok();
+        let sealed = theirs.and_then(|theirs| self.ours.seal_authority(&theirs));
+        let heir = Some((*id, sealed.ok_or("this node does not hold the fleet's authority")?));
+        let mut plan = format!(
+            "{name} will become the primary, once it holds every committed file. No commit changes.\n\
+             Until then work goes on, but newly saved files stay tentative.\n\
+             {name} is given the fleet's authority for good, and this site keeps it too: guard both."
+        );
+        if !self.reached.contains(id) {
+            plan += &format!("\n{name} cannot be reached from here just now, so this may take long.");
+        }
+        Ok((FleetChange::Succession(Succession::Nominate { during: self.view.regime().tenure, heir }), plan))
+    }
+
+    fn take_over(&self, keys: &Credentials) -> Result<Plan, String> {
+        let (view, site) = (&self.view, self.ours.site_name());
+        if keys.fleet() != self.ours.fleet() {
+            return Err("that identity file is from another fleet".to_owned());
+        }
+        let (key, sealed) = keys.commit_key(&view.genesis().primary.name).zip(keys.seal_authority(&self.ours)).ok_or(
+            "that takes the fleet's authority\nhint: give --authority FILE, with a backup of the file `identity` \
+             from a node of the primary site",
+        )?;
+        let primary = name_of(view, view.primary());
+        if self.reached.contains(&view.primary()) {
+            return Err(format!(
+                "the primary, {primary}, is running\nhint: run `hawser primary hand-over {site}` there instead"
+            ));
+        } else if view.key_generation(view.site()) != self.ours.generation() {
+            return Err("this site's keys have been revoked\nhint: see `hawser rekey --help`".to_owned());
+        }
+        let is_away = |member: &Member| {
+            ![view.site(), view.primary()].contains(&member.id) && !self.reached.contains(&member.id)
+        };
+        let away: Vec<_> = view.members().into_iter().filter(is_away).map(|it| it.name.to_string()).collect();
+        let mut plan = format!(
+            "{site} will become the primary by force, in place of {primary}.\n\
+             Commits that no site within reach has will be taken back wherever they turn up, and made again later.\n\
+             {} committed file(s) have not arrived here, and will be tentative until some site supplies them.\n\
+             Saves that only {primary} holds are lost unless it returns.",
+            view.totals().owed_files
+        );
+        if !away.is_empty() {
+            plan += &format!("\nNot within reach: {}.", away.join(", "));
+        }
+        Ok((hawser_replica::take_over(view, &key, sealed), plan))
+    }
+
+    fn retire(&self, Member { id, name, .. }: &Member) -> Plan {
+        let unsent = self.view.wants(None).filter(|want| want.author == *id).count();
+        let mut plan = format!(
+            "{name} will leave the fleet for good. Every site that hears of it refuses its nodes, and its name \
+             cannot be used again.\n\
+             {unsent} file(s) that it saved have not arrived here. Those that no other site has go back to their \
+             previous versions.\n\
+             What it has not sent stays on its disks: see `hawser site unsent --help`."
+        );
+        if self.reached.contains(id) {
+            plan += &format!(
+                "\nIt is running. To lose nothing, stop work there and run `hawser wait --site {name}` first."
+            );
+        }
+        if self.view.has_authority(*id) {
+            plan += "\nIts disks hold the fleet's authority, which this does not void: erase them.";
+        }
+        (FleetChange::Retire(*id), plan)
+    }
+
+    fn revoke(&self, Member { id, name, .. }: &Member) -> Result<Plan, String> {
+        if self.view.has_authority(*id) {
+            return Err(format!(
+                "{name} has held the fleet's authority, so a thief could make new keys too\nhint: see docs/security.md"
+            ));
+        }
+        let plan = format!(
+            "The keys of every node of {name} will be void. Every site that hears of it refuses them.\n\
+             {name} goes on working, but is cut off until its remaining nodes have new keys. For each of them, run \
+             `hawser invite --site {name}` here, and give the token to `hawser rekey` there."
+        );
+        Ok((FleetChange::Rekey(*id, self.view.key_generation(*id) + 1), plan))
+    }
+}
