@@ -8,6 +8,7 @@ use std::path::Path;
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use hawser_lsm::Undertaker;
 use hawser_model::codec;
 use serde::de::DeserializeOwned;
 
@@ -21,6 +22,7 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 
 pub struct Index {
+    _undertaker: Undertaker,
     blobs: Keyspace,
     database: Database,
 }
@@ -40,7 +42,8 @@ impl Index {
                 // Nor is there anything to compress.
                 .data_block_compression_policy(CompressionPolicy::disabled())
         };
-        Ok(Self { blobs: database.keyspace("blobs", options)?, database })
+        let blobs = database.keyspace("blobs", options)?;
+        Ok(Self { _undertaker: Undertaker::start(&blobs)?, blobs, database })
     }
 
     pub fn get(&self, id: BlobId) -> fjall::Result<Option<Location>> {

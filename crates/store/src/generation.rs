@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
+use hawser_lsm::Undertaker;
 use hawser_reserve::Runway;
 
 use crate::hot::Hot;
@@ -33,6 +34,7 @@ const KEYSPACE: &str = "rows";
 
 pub(crate) struct Generation {
     pub number: u64,
+    _undertaker: Undertaker,
     pub rows: Keyspace,
     pub database: Database,
     pub hot: Hot,
@@ -104,7 +106,7 @@ impl Generation {
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
         let home = Home { dir: dir.to_owned(), path, retired: AtomicBool::new(false) };
-        Ok(Self { number, rows, database, hot: Hot::new(), home })
+        Ok(Self { number, _undertaker: Undertaker::start(&rows)?, rows, database, hot: Hot::new(), home })
     }
 
     /// Atomically puts and deletes rows.
