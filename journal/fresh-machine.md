@@ -24,3 +24,12 @@ The rest of `make test` was not run there, and nothing was run on two cores.
 - **A user who cannot install packages** got only `sudo`'s complaint. Set-up now prints the command for root to run.
 
 We had expected the newer clippy to find fault, or a test to use a program that is not in the list. Neither happened.
+
+## Two cores, and tests that hang
+
+Later the built tests ran pinned to two cores of a busy machine, at 639c3c6. The fleet tests passed in 19 minutes, the checker's in 4 and the simulator's
+in 3, and so did every other program up to `site`. We stopped it there, so those of `sitelog`, `store`, `tree`, `trust` and `wan` have not run on two cores.
+
+On 18 cores at a load of over 300, two tests of full disks hung on a mount, where no timeout inside a test can reach. `scripts/run-tests` now watches from
+outside. It ended those two, named them, and left no mount behind. nextest would have given each test a process, and so a fleet, of its own. The other
+programs took 6 minutes in all, and now run beside the fleet tests, which took 8.

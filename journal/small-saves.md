@@ -54,7 +54,7 @@ which bounds that last gain.
 Riding writes each byte three times (zeros, log, pack) and puts the pack's write on the one thread that applies. In a crowd syncs are shared anyway.
 Bytes also stay out while a node is away or short of room: the log would otherwise outgrow what it keeps for that node within seconds.
 
-Over five minutes the rate held, but p99 was 162 ms. I did not find out why it is worse than in a short run. In a profile of a crowd on the shared
+Over five minutes the rate held, but p99 was 162 ms. One cause was [found later](stalls.md). In a profile of a crowd on the shared
 machine, reading and decoding rows was 22% of all processor time, much of it the same rows again within one call.
 
 # Giving way during catch-up
@@ -67,5 +67,5 @@ A slice used to be one batch. But a primary that is keeping up sends a commit or
 took in its commits more slowly than it saved: 4,000 entries were tentative after 90 s. Small batches now share a slice, and the same test showed 24.
 
 Saves at p99 are [1.5 to 1.9 times quiet](../docs/performance.md#during-catch-up), so the target is still missed. A save that arrives during a slice
-waits for the rest of it, and a batch cannot be cut finer than its signature. What else is in the tail was not traced. The benchmark
+waits for the rest of it, and a batch cannot be cut finer than its signature. The rest of the tail was [traced later](stalls.md). The benchmark
 itself was part of the earlier figures: it ran `zstd -19` for its floors during the catch-up, and timed quiet opens from the page cache.
