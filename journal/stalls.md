@@ -24,6 +24,10 @@ The `lsm` crate keeps a reference to each memtable and each list of tables, and 
 | Before | 7.0 | 46.5 | 140 | 15 |
 | After | 6.3 | 10.4 | 37 | 0 |
 
+**On the real disk no gain could be shown.** In runs of 30 or 40 s, by turns, p99 was 60, 48, 56 and 801 ms before, and 732, 544, 67, 167 and 129 after.
+Where they were traced, the regular stalls had gone, and the tail was syncs of 50 to 870 ms, often on all three nodes at once. Others were writing to that disk,
+and we know of no way for the change to slow a sync. But most of the worse runs are after it, so this needs a quiet machine, as do the five minutes.
+
 Smaller memtables would only have traded long stalls for many short ones, and more compaction. Writing every commit on another thread would not have
 helped, because reads take the same lock. Neither was built. The cost of what we did is a use of fjall's undocumented interface, which a test
 watches, and a deleted table's space coming back up to 0.2 s later.
