@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `own/SITE/N-K/plan.dwg` | one process | its versions have one order, and any conflict is needless |
 //! | `own/SITE/board/plan.dwg`, `log`, `ledger`, `claims/` | every node of one site | the nodes must agree |
+//! | `own/SITE/dials/N-KIND` | one process | its changes of names and attributes have one order |
 //! | `shared/K/plan.dwg` | one editor at each site | each save names the version that its author saw |
 //! | `tree/` | everyone | moves, deletes and names collide |
 //! | `notes/SITE/` | that site, in a run's finale | no save depends on another |
@@ -138,6 +139,54 @@ impl Collection {
     pub fn at(path: &str) -> Option<Self> {
         let Area::Own(site) = Area::of(path) else { return None };
         Self::ALL.into_iter().find(|collection| collection.path(site) == path)
+    }
+}
+
+/// A number that is kept in a name or an attribute. One node changes it, and it begins as 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dial {
+    /// The name of the only file in a directory.
+    Name,
+    /// The name of the only directory in a directory. It holds a file.
+    Folder,
+    /// The name of an empty directory, which is made before its predecessor is removed.
+    Stock,
+    /// The target of a symbolic link, which is replaced by a rename.
+    Link,
+    /// A file's owner.
+    Owner,
+    /// A file's modification time.
+    Time,
+    /// A file's extended attribute.
+    Attribute,
+}
+
+impl Dial {
+    /// Each of them.
+    pub const ALL: [Self; 7] =
+        [Self::Name, Self::Folder, Self::Stock, Self::Link, Self::Owner, Self::Time, Self::Attribute];
+
+    /// Where a node keeps it.
+    pub fn path(self, node: &str) -> String {
+        format!("own/{}/dials/{}{}", site_of(node), index_of(node) + 1, self.suffix())
+    }
+
+    /// The one at this path.
+    pub fn at(path: &str) -> Option<Self> {
+        Self::around(path).filter(|&(dial, _)| dial == path)?;
+        Self::ALL.into_iter().find(|dial| path.ends_with(&dial.suffix()))
+    }
+
+    /// The path of the dial that this path leads to or through, and the number that comes next in it.
+    pub fn around(path: &str) -> Option<(&str, Option<u64>)> {
+        let (_, below) = path.strip_prefix("own/")?.split_once("/dials/")?;
+        let mut names = below.split('/');
+        let end = path.len() - below.len() + names.next()?.len();
+        Some((&path[..end], names.next().and_then(|name| name.parse().ok())))
+    }
+
+    fn suffix(self) -> String {
+        format!("-{self:?}").to_lowercase()
     }
 }
 

@@ -3,6 +3,7 @@
 //! They know a mount and perhaps the `hawser` program, and nothing of the lab, so they run as well
 //! on separate machines. They record what they see and judge none of it.
 
+mod clerk;
 mod content;
 mod editor;
 mod hoarder;
@@ -59,6 +60,8 @@ pub enum Role {
     Neighbour,
     /// Makes, moves, edits and deletes things in a tree that everyone changes
     Mover,
+    /// Renames things and sets attributes that are the node's own, and looks at everyone's
+    Clerk,
     /// Reads, lists and asks for the state of everyone's files
     Reader,
     /// Runs `hawser status` and `hawser wait`
@@ -73,8 +76,8 @@ pub enum Role {
 
 impl Role {
     /// Those that run on every node all the time.
-    pub const STEADY: [Self; 6] =
-        [Self::Author, Self::Editor, Self::Neighbour, Self::Mover, Self::Reader, Self::Watcher];
+    pub const STEADY: [Self; 7] =
+        [Self::Author, Self::Editor, Self::Neighbour, Self::Mover, Self::Clerk, Self::Reader, Self::Watcher];
 
     /// As it is spelt on the command line.
     pub fn name(self) -> String {
@@ -110,6 +113,7 @@ pub fn play(post: &Post, role: Role, seed: u64, duration: Duration) -> Result<()
                 break;
             }
             Role::Scribe => scribe::step(&mut session),
+            Role::Clerk => clerk::step(&mut session, resting),
             _ if resting => 100,
             Role::Author => desk.write_own(&mut session),
             Role::Editor => desk.edit_shared(&mut session),

@@ -8,13 +8,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use super::Post;
 use super::content::{Content, recognise};
 use super::neighbour::items_of;
-use super::session::{Session, names_in, state_of};
+use super::session::{STATE_ATTRIBUTE, Session, names_in, state_of};
+use super::{Post, clerk};
 use crate::history::{Entry, Error, Op, Outcome, Pattern};
 use crate::layout::{
-    Collection, FLEET_FILE, Fleet, RECOVERED, ROOT, SHARED_DOCUMENTS, notes, parent_of, shared_document,
+    Collection, Dial, FLEET_FILE, Fleet, RECOVERED, ROOT, SHARED_DOCUMENTS, notes, parent_of, shared_document,
 };
 
 /// No run makes a tree nearly so deep, so this is where a cycle ends.
@@ -34,6 +34,11 @@ pub fn prepare(post: &Post, fleet: &Fleet) -> Result<()> {
         fs::create_dir_all(top.join(notes(&site.name)))?;
         fs::write(top.join(Collection::Log.path(&site.name)), "")?;
         fs::write(top.join(Collection::Ledger.path(&site.name)), "")?;
+    }
+    for (node, dial) in fleet.nodes().iter().flat_map(|node| Dial::ALL.map(|dial| (node, dial))) {
+        let path = dial.path(node);
+        fs::create_dir_all(top.join(parent_of(&path)))?;
+        clerk::make(dial, &top.join(path))?;
     }
     fs::write(top.join(FLEET_FILE), serde_json::to_vec(fleet)?)?;
 
@@ -94,6 +99,9 @@ fn examine(top: &Path, path: &str) -> io::Result<(Entry, bool)> {
     } else {
         entry.state = Some(state_of(&full)?);
         let mut names: Vec<_> = xattr::list(&full)?.collect();
+        if names.iter().any(|name| name == STATE_ATTRIBUTE) {
+            return Err(io::Error::other(format!("{STATE_ATTRIBUTE} is listed, so copies would carry it")));
+        }
         names.sort();
         for name in names {
             let value = xattr::get(&full, &name)?.unwrap_or_default();
@@ -107,5 +115,8 @@ fn examine(top: &Path, path: &str) -> io::Result<(Entry, bool)> {
         entry.seen = Some(recognise(&bytes));
     }
     entry.items = Collection::at(path).map(|collection| items_of(collection, &full)).transpose()?;
+    if let Some(dial) = Dial::at(path) {
+        entry.items = Some(clerk::read(dial, &full)?);
+    }
     Ok((Entry { replicated: facts.join(" "), ..entry }, meta.is_dir()))
 }

@@ -13,7 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_lab::{Lab, Link, Options, Site, Topology};
 
 use self::injector::Injector;
@@ -59,8 +59,21 @@ fn link(site: usize, sites: usize) -> Link {
 }
 
 impl Run {
-    /// Makes the history. An error means that the fleet did not start or settle, or the lab failed.
+    /// Makes the history. An error means that the fleet did not start or settle, that a node panicked,
+    /// or that the lab failed.
     pub fn record(&self) -> Result<()> {
+        let worked = self.work();
+        // A panic on one thread need not end a node, so no client may have noticed it.
+        for log in fs::read_dir(self.dir.join("lab/logs")).into_iter().flatten() {
+            let path = log?.path();
+            if let Some(panic) = first_panic(&String::from_utf8_lossy(&fs::read(&path)?)) {
+                return worked.and(Err(anyhow!("{}: {panic}", path.display())));
+            }
+        }
+        worked
+    }
+
+    fn work(&self) -> Result<()> {
         let plan = |name: &&str| SitePlan { name: name.to_string(), nodes: self.nodes };
         let fleet = Fleet(SITE_NAMES.iter().take(self.sites).map(plan).collect());
         let lab = self.start_lab(&fleet).context("the fleet did not start")?;
@@ -192,6 +205,11 @@ impl Clients<'_> {
     }
 }
 
+fn first_panic(log: &str) -> Option<String> {
+    let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
+    (!lines.is_empty()).then(|| lines.join(" "))
+}
+
 /// Empties and makes the directory for a run.
 pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
     if dir.exists() {
@@ -200,4 +218,14 @@ pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
     }
     fs::create_dir_all(dir.join("lab")).with_context(|| format!("cannot make {}", dir.display()))?;
     Ok(dir.canonicalize()?)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_panic_is_found_with_its_message() {
+        assert_eq!(super::first_panic("serving\nstopping\n"), None);
+        let found = super::first_panic("serving\nthread 'a' panicked at b:\nwhy\nstopping\n");
+        assert_eq!(found.as_deref(), Some("thread 'a' panicked at b: why"));
+    }
 }

@@ -75,7 +75,9 @@ pub enum Op {
     List(String),
     /// Add an item to a [`Collection`](crate::layout::Collection).
     Add(String, u64),
-    /// Read a collection.
+    /// Set a [`Dial`](crate::layout::Dial) to this number.
+    Turn(String, u64),
+    /// Read a collection or a dial.
     Items(String),
     /// Unlink a file.
     Delete(String),
@@ -109,7 +111,7 @@ impl Op {
             Save(save) => &save.path,
             Read(path) | Stat(path) | State(path) | PathStatus(path) | List(path) | Items(path) => path,
             Add(path, _) | Delete(path) | Move(path, _) | MakeDir(path) | RemoveDir(path) => path,
-            Link(path) | Mark(path) => path,
+            Link(path) | Mark(path) | Turn(path, _) => path,
             Attach | Refill(_) | Status | Wait | Conflicts | Survey => "",
         }
     }
@@ -278,7 +280,7 @@ pub struct Entry {
     pub replicated: String,
     /// What a file holds.
     pub seen: Option<Seen>,
-    /// What a collection holds.
+    /// What a collection holds, or a dial shows.
     pub items: Option<Vec<Option<u64>>>,
     /// A file's or directory's `user.hawser.state`.
     pub state: Option<String>,

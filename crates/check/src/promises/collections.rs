@@ -58,6 +58,12 @@ fn check_one(evidence: &Evidence, site: &str, collection: Collection, verdict: &
         {
             let promise = if at_the_end { Promise::NoLostSave } else { Promise::FreshReads };
             verdict.accuse(promise, format!("{path} lacks item {item}"), &[look, add]);
+        } else if let Some(wait) = evidence.last_wait_before(look)
+            && let Some((item, add)) = acknowledged
+                .iter()
+                .find(|&(&item, add)| evidence.before(add.end, wait.start) && !present.contains(&Some(item)))
+        {
+            verdict.accuse(Promise::WaitMeansHere, format!("{path} lacks item {item}"), &[look, wait, add]);
         }
     }
 }

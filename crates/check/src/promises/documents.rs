@@ -8,7 +8,7 @@ use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Seen};
 use crate::layout::{Area, SHARED_DOCUMENTS, is_note, shared_document};
 
 /// By how much one node may lead another in showing a change that has not returned at their site.
-const NODE_LAG: Micros = 300_000;
+pub const NODE_LAG: Micros = 300_000;
 
 /// One look at one path, by a client or in a survey.
 #[derive(Clone, Copy)]
@@ -60,15 +60,13 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     }
 
     let commits = super::commit::answers(evidence);
-    let waits: Vec<_> =
-        evidence.calls.iter().filter(|call| call.op == Op::Wait && call.acknowledged()).collect();
     for (&(path, site), looks) in &looks {
         verdict.count("reads", looks.len());
         let whole: Vec<_> =
             looks.iter().copied().filter(|&look| check_whole(evidence, look, verdict)).collect();
         match Area::of(path) {
             Area::Own(owner) => {
-                let mut floors = floors(evidence, path, site, owner, &whole, &waits);
+                let mut floors = floors(evidence, path, site, owner, &whole);
                 if site == evidence.fleet.primary() {
                     let committed = commits.iter().filter(|answer| answer.committed && answer.path == path);
                     floors.extend(committed.map(|answer| Floor {
@@ -136,7 +134,6 @@ fn floors<'a>(
     site: &str,
     owner: &str,
     looks: &[Look<'a>],
-    waits: &[&'a Call],
 ) -> Vec<Floor<'a>> {
     let floor = |saved, promise, witness: &'a Call| Floor { saved, promise, witness };
     let acknowledged = || evidence.saves_of(path).iter().copied().filter(|saved| saved.call.acknowledged());
@@ -153,7 +150,7 @@ fn floors<'a>(
             floors.push(floor(saved, Promise::FreshReads, look.call));
         }
     }
-    for wait in waits.iter().filter(|wait| wait.site() == site && site != owner) {
+    for wait in evidence.waits.iter().filter(|wait| wait.site() == site && site != owner) {
         let earlier = acknowledged().filter(|saved| evidence.before(saved.call.end, wait.start));
         let last = earlier.max_by_key(|saved| saved.call.start);
         floors.extend(last.map(|saved| floor(saved, Promise::WaitMeansHere, wait)));

@@ -65,6 +65,8 @@ pub struct Evidence<'a> {
     pub saves: BTreeMap<&'a str, Vec<Saved<'a>>>,
     pub by_version: HashMap<Version, Saved<'a>>,
     pub surveys: Vec<Survey<'a>>,
+    /// Each `hawser wait` that succeeded.
+    pub waits: Vec<&'a Call>,
 }
 
 impl Deref for Evidence<'_> {
@@ -77,8 +79,15 @@ impl Deref for Evidence<'_> {
 
 impl<'a> Evidence<'a> {
     pub fn new(history: &'a History, slowness: u64) -> Self {
-        let mut evidence =
-            Self { history, slowness, saves: BTreeMap::new(), by_version: HashMap::new(), surveys: vec![] };
+        let waits = history.calls.iter().filter(|call| call.op == Op::Wait && call.acknowledged()).collect();
+        let mut evidence = Self {
+            history,
+            slowness,
+            saves: BTreeMap::new(),
+            by_version: HashMap::new(),
+            surveys: vec![],
+            waits,
+        };
         for call in &history.calls {
             if let Op::Save(save) = &call.op {
                 evidence.saves.entry(file_key(&save.path)).or_default().push(Saved { call, save });
@@ -100,6 +109,12 @@ impl<'a> Evidence<'a> {
         let is_new =
             |index: usize| self.surveys[..index].iter().all(|seen| seen.tree != self.surveys[index].tree);
         (0..self.surveys.len()).filter(move |&index| is_new(index)).map(|index| &self.surveys[index])
+    }
+
+    /// Of the waits that had succeeded at a call's site when it began, the one that covers most.
+    pub fn last_wait_before(&self, call: &Call) -> Option<&'a Call> {
+        let over = |wait: &&Call| wait.site() == call.site() && self.before(wait.end, call.start);
+        self.waits.iter().copied().filter(over).max_by_key(|wait| wait.start)
     }
 
     /// Whether a partition kept two sites from hearing of each other for all of this time.

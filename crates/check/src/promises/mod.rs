@@ -5,6 +5,7 @@
 
 mod collections;
 mod commit;
+mod dials;
 mod documents;
 mod evidence;
 mod notes;
@@ -93,6 +94,7 @@ pub fn judge(history: &History, slowness: u64) -> Verdict {
     for check in [
         documents::check,
         collections::check,
+        dials::check,
         survival::check,
         notes::check,
         commit::check,

@@ -6,7 +6,7 @@ use super::evidence::{Evidence, LOST_RACE};
 use super::outages::{ever, holds, longest_without};
 use super::{Promise, Verdict, Violation, seconds};
 use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, SECOND};
-use crate::layout::{Area, Collection, site_of};
+use crate::layout::{Area, Collection, Dial, site_of};
 
 /// Far longer than an election on a busy machine, and shorter than most wide-area cuts.
 const LONGEST_CALL: Micros = 10 * SECOND;
@@ -68,7 +68,10 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
                 || during(|it| it.is_degraded())
                 || matches!(call.op, Op::PathStatus(_)) && was_missing(evidence, call)
         }
-        Op::State(_) => call.failed_with(&[Errno::NOENT]) && was_missing(evidence, call),
+        // A dial may turn between the listing and the question.
+        Op::State(_) => {
+            call.failed_with(&[Errno::NOENT]) && (Dial::around(path).is_some() || was_missing(evidence, call))
+        }
         // A lock is lost when its node is given up for dead.
         Op::Add(..) if Collection::at(path) == Some(Collection::Ledger) && call.failed_with(&[Errno::IO]) => {
             unrecorded || during(|it| it.is_stranded())
@@ -84,10 +87,13 @@ fn crowded_out(evidence: &Evidence, call: &Call) -> bool {
         && evidence.faults().iter().any(|fault| fault.kind == FaultKind::Influx && met(fault))
 }
 
-/// Whether the call needs room, and met a full disk. Reads and deletes need none.
+/// Whether the call needs room, and met a full disk. Reads, renames and deletes need none.
 fn lacks_room(evidence: &Evidence, call: &Call) -> bool {
-    matches!(call.op, Op::Save(_) | Op::Add(..) | Op::Move(..) | Op::MakeDir(_) | Op::Link(_) | Op::Mark(_))
-        && ever(evidence, &call.node, call.start, call.end, |it| it.is_full())
+    let needs_room = match &call.op {
+        Op::Turn(path, _) => !matches!(Dial::at(path), Some(Dial::Name | Dial::Folder)),
+        op => matches!(op, Op::Save(_) | Op::Add(..) | Op::MakeDir(_) | Op::Link(_) | Op::Mark(_)),
+    };
+    needs_room && ever(evidence, &call.node, call.start, call.end, |it| it.is_full())
 }
 
 /// Whether the file may have been without its name, in the gap of a save.

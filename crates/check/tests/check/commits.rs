@@ -7,6 +7,17 @@ use hawser_check::promises::Promise::*;
 use crate::story::*;
 
 #[test]
+fn wait_covers_appends() {
+    const LOG: &str = "own/ship/log";
+    only_if_guilty(WaitMeansHere, |story, guilty| {
+        story.call(5.0, "ship-1", Op::Add(LOG.into(), 7), Outcome::Done);
+        story.call(if guilty { 6.0 } else { 4.0 }, "shore-1", Op::Wait, Outcome::Done);
+        story.call(7.0, "shore-2", Op::Items(LOG.into()), Outcome::Items(vec![]));
+        story.tree.insert(LOG.into(), Entry { items: Some(vec![Some(7)]), ..Entry::default() });
+    });
+}
+
+#[test]
 fn the_primary_shows_what_is_committed() {
     only_if_guilty(NoEarlyCommit, |story, guilty| {
         story.save_own_twice(Truncate);

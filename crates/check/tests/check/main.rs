@@ -1,6 +1,7 @@
 //! That each check can fail, and lets the nearest innocent history pass.
 
 mod commits;
+mod dials;
 mod finales;
 mod fleets;
 mod reads;

@@ -29,6 +29,20 @@ fn a_full_disk_refuses_no_delete() {
 }
 
 #[test]
+fn a_full_disk_refuses_no_rename() {
+    only_if_guilty(NoRefusal, |story, guilty| {
+        story.fault(FullDisk, &["ship-1"], 4.0, 6.0);
+        let (hull, keel) = ("tree/hull".into(), "tree/keel".into());
+        story.call(
+            5.0,
+            "ship-1",
+            if guilty { Op::Move(hull, keel) } else { Op::Link(hull) },
+            failure(ENOSPC),
+        );
+    });
+}
+
+#[test]
 fn deleting_makes_room() {
     only_if_guilty(DeletingFreesSpace, |story, guilty| {
         story.fault(Hoard, &["ship-1"], 4.0, 6.0);
