@@ -22,6 +22,8 @@ use crate::history::FaultKind::{self, *};
 const TURN: Duration = Duration::from_secs(15);
 /// How long a node may take to notice that its disk has room again.
 const NOTICE: Duration = Duration::from_secs(3);
+/// For how long a disk stays full after a node is started on it.
+const STILL_FULL: Duration = Duration::from_secs(3);
 /// What a hoarder finds free.
 const HOARDING_ROOM: u64 = 200 << 20;
 const DAY: i64 = 86_400;
@@ -138,6 +140,7 @@ impl<'a> Injector<'a> {
         let wait = || self.rest(planned.lasts);
 
         let mut ongoing = self.begin(kind, &nodes, format!("{:?}", planned.scope));
+        let mut restart = None;
         match kind {
             Pause => {
                 each(&|who| lab.pause(who))?;
@@ -151,6 +154,8 @@ impl<'a> Injector<'a> {
                 let hoard = || self.clients.run(nodes.choose(rng).expect("some nodes"), Role::Hoarder);
                 if kind == Hoard {
                     ongoing.lasts(|| self.part(Partition, &whole, hoard))??;
+                } else if rng.random_ratio(1, 3) {
+                    restart = ongoing.lasts(|| self.restart_while_full(planned, &nodes[0]))?;
                 } else {
                     ongoing.lasts(wait);
                 }
@@ -169,7 +174,29 @@ impl<'a> Injector<'a> {
         }
         pass.release_nodes();
         ongoing.finish();
+        if let Some((kill, _pass)) = restart {
+            kill.finish();
+        }
         Ok(())
+    }
+
+    /// Once a full disk has had its time, kills a node and starts it there, unless another is being rebuilt.
+    fn restart_while_full(
+        &'a self,
+        planned: &Planned,
+        node: &String,
+    ) -> Result<Option<(Ongoing<'a>, Pass<'a>)>> {
+        self.rest(planned.lasts);
+        let restart = |pass| {
+            let mut kill = self.begin(Kill, slice::from_ref(node), "on a full disk");
+            self.lab.kill(node)?;
+            kill.lasts(|| ());
+            self.bring_up(slice::from_ref(node)).map(|()| (kill, pass))
+        };
+        let pass = self.sites[planned.site].gate.enter(&[], Need::Restart, Instant::now());
+        let restarted = pass.map(restart).transpose()?;
+        self.rest(STILL_FULL);
+        Ok(restarted)
     }
 
     fn take_down(
