@@ -59,15 +59,16 @@ fn link(site: usize, sites: usize) -> Link {
 }
 
 impl Run {
-    /// Makes the history. An error means that the fleet did not start or settle, that a node panicked,
-    /// or that the lab failed.
+    /// Makes the history. An error means that the fleet did not start or settle, that a node panicked
+    /// or raised an alarm, or that the lab failed.
     pub fn record(&self) -> Result<()> {
         let worked = self.work();
-        // A panic on one thread need not end a node, so no client may have noticed it.
+        // A panic on one thread need not end a node, so no client may have noticed it. And no fault
+        // here forks the commit log, so an alarm is false or else a disaster.
         for log in fs::read_dir(self.dir.join("lab/logs")).into_iter().flatten() {
             let path = log?.path();
-            if let Some(panic) = first_panic(&String::from_utf8_lossy(&fs::read(&path)?)) {
-                return worked.and(Err(anyhow!("{}: {panic}", path.display())));
+            if let Some(outcry) = first_outcry(&String::from_utf8_lossy(&fs::read(&path)?)) {
+                return worked.and(Err(anyhow!("{}: {outcry}", path.display())));
             }
         }
         worked
@@ -205,8 +206,9 @@ impl Clients<'_> {
     }
 }
 
-fn first_panic(log: &str) -> Option<String> {
-    let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
+fn first_outcry(log: &str) -> Option<String> {
+    let is_calm = |line: &&str| !line.contains("panicked") && !line.contains("ALARM");
+    let lines: Vec<_> = log.lines().skip_while(is_calm).take(2).collect();
     (!lines.is_empty()).then(|| lines.join(" "))
 }
 
@@ -223,9 +225,10 @@ pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn a_panic_is_found_with_its_message() {
-        assert_eq!(super::first_panic("serving\nstopping\n"), None);
-        let found = super::first_panic("serving\nthread 'a' panicked at b:\nwhy\nstopping\n");
+    fn panics_and_alarms_are_found() {
+        assert_eq!(super::first_outcry("serving\nstopping\n"), None);
+        let found = super::first_outcry("serving\nthread 'a' panicked at b:\nwhy\nstopping\n");
         assert_eq!(found.as_deref(), Some("thread 'a' panicked at b: why"));
+        assert!(super::first_outcry("ERROR gateway: ALARM: forked\n").is_some());
     }
 }
