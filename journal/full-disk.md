@@ -60,6 +60,9 @@ handed a file, so blocks are allocated beyond the end of their journals, and a w
 the ballast is still released the old way, for fjall's tables. Three tests run a filler that takes every free block thousands of
 times a second.
 
+A restart is still a race, since fjall cuts its journal to length as it opens, and that frees the runway. One of those tests lost it three times running, with the last
+three pieces. A piece is now released in sixteen parts, and the journal takes what it can of each.
+
 It is a reserve, so it ends. Two tests need a node that is stuck, and used to get one by taking the ballast. They now also write
 metadata until the node has used its reserve up.
 

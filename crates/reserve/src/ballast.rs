@@ -84,12 +84,23 @@ impl Ballast {
 
     /// Gives a piece back to the file system, where another program may be the first to take it.
     pub fn release(&self) -> io::Result<()> {
+        self.release_in(1, || {})
+    }
+
+    /// Like [`Self::release`], a part at a time, with a call to `seize` after each. Another program may win
+    /// any one of those races, but hardly all.
+    pub(crate) fn release_in(&self, parts: u64, mut seize: impl FnMut()) -> io::Result<()> {
         self.take(|piece| {
             tracing::warn!("the disk is completely full; releasing some of the space kept for this");
             let file = File::options().write(true).open(piece)?;
-            file.set_len(0)?;
-            // Some file systems reuse freed blocks only once that is on the disk.
-            file.sync_all()?;
+            file.set_len(PIECE_BYTES)?;
+            for left in (0..parts).rev() {
+                file.set_len(PIECE_BYTES / parts * left)?;
+                seize();
+                // Some file systems reuse freed blocks only once that is on the disk.
+                file.sync_all()?;
+                seize();
+            }
             fs::remove_file(piece)
         })
     }

@@ -11,6 +11,8 @@ use crate::{Ballast, PIECE_BYTES, allocate, allocated_bytes, is_full};
 /// The blocks of a file include a few that say where the others are.
 const SLACK_BYTES: u64 = 64 << 10;
 
+const RACES_PER_PIECE: u64 = 16;
+
 /// The journal that a fjall database is writing: the one with the highest number.
 pub struct Runway(File);
 
@@ -48,9 +50,13 @@ impl Runway {
     pub fn claim(&self, bytes: u64, ballast: &Ballast) -> io::Result<()> {
         while self.bytes()? < bytes {
             // Most of a piece, if it can be had, so that the next writes need not race for the rest.
-            match self.extend(bytes.max(PIECE_BYTES / 4 * 3)).or_else(|_| self.extend(bytes)) {
+            let wanted = bytes.max(PIECE_BYTES / 4 * 3);
+            match self.extend(wanted).or_else(|_| self.extend(bytes)) {
                 Err(error) if is_full(&error) && bytes > ballast.bytes() => return Err(error),
-                Err(error) if is_full(&error) => ballast.release()?,
+                Err(error) if is_full(&error) => {
+                    // What a failed allocation did get stays with the file.
+                    ballast.release_in(RACES_PER_PIECE, || _ = self.extend(wanted))?
+                }
                 Err(_cannot_allocate_ahead) => return self.expect_room(bytes),
                 Ok(()) => break,
             }

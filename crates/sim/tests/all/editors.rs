@@ -17,7 +17,7 @@ use crate::story::*;
 const DRAWING: &str = "f.dwg";
 const BACKUP: &str = "f.dwg.bak";
 /// Bytes that any site may come to save, as when a full disk refuses all of a save but its truncation.
-/// Such saves merge, so how many remain is not judged.
+/// Such saves merge, so it is not judged how many remain, only that one does if no editor has built on any.
 const COMMON: &str = "common";
 
 /// Any list of turns makes sense, so a failure can be shrunk by dropping some.
@@ -74,6 +74,7 @@ fn play(turns: &[Turn]) -> Result<(), String> {
         editor.has = "v0".into();
     }
     let (mut leaves, mut saves) = (BTreeSet::from(["v0".to_owned()]), 0);
+    let (mut has_saved_common, mut has_built_on_common) = (false, false);
     for turn in turns {
         let mut steps = Vec::new();
         match *turn {
@@ -88,6 +89,7 @@ fn play(turns: &[Turn]) -> Result<(), String> {
                 let editor = &mut editors[site];
                 if editor.calls.is_empty() {
                     saves += 1;
+                    has_built_on_common |= editor.has == COMMON;
                     let text = format!("v{saves}");
                     editor.calls = match std::mem::take(&mut editor.is_open) {
                         true => [Act::Fsync(text.clone()), Act::Release].into(),
@@ -101,6 +103,7 @@ fn play(turns: &[Turn]) -> Result<(), String> {
             }
             Turn::SaveCommon(site) if editors[site].calls.is_empty() => {
                 leaves.remove(&std::mem::replace(&mut editors[site].has, COMMON.into()));
+                has_saved_common = true;
                 let acts = match std::mem::take(&mut editors[site].is_open) {
                     true => vec![Act::Fsync(COMMON.into()), Act::Release],
                     false => vec![write(DRAWING, COMMON)],
@@ -127,15 +130,17 @@ fn play(turns: &[Turn]) -> Result<(), String> {
 
     let shown = story.0.shown(BERGEN).listing();
     let drawings = shown.iter().filter_map(|line| Some(line.split_once(".dwg=")?.1.to_owned()));
-    let mut texts: Vec<String> = drawings.filter(|text| text != COMMON).collect();
+    let (common, mut texts): (Vec<String>, Vec<String>) = drawings.partition(|text| text == COMMON);
     texts.sort();
-    let is_right = texts.iter().eq(&leaves) && text_of(&story, BERGEN).is_some();
+    let is_right = texts.iter().eq(&leaves)
+        && (!has_saved_common || has_built_on_common || !common.is_empty())
+        && text_of(&story, BERGEN).is_some();
     if is_right { Ok(()) } else { Err(format!("{leaves:?} should remain, and all show {shown:?}")) }
 }
 
 #[test]
 fn exactly_the_versions_that_no_editor_built_on_remain() {
-    for seed in 0..300 {
+    for seed in 0..500 {
         let mut turns = draw(seed);
         let Err(mut failure) = play(&turns) else { continue };
         for at in (0..turns.len()).rev().cycle().take(3 * turns.len()) {
