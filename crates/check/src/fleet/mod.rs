@@ -13,7 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_lab::{Lab, Link, Options, Site, Topology};
 
 use self::injector::Injector;
@@ -59,8 +59,22 @@ fn link(site: usize, sites: usize) -> Link {
 }
 
 impl Run {
-    /// Makes the history. An error means that the fleet did not start or settle, or the lab failed.
+    /// Makes the history. An error means that the fleet did not start or settle, that a node panicked
+    /// or raised an alarm, or that the lab failed.
     pub fn record(&self) -> Result<()> {
+        let worked = self.work();
+        // A panic on one thread need not end a node, so no client may have noticed it. And no fault
+        // here forks the commit log, so an alarm is false or else a disaster.
+        for log in fs::read_dir(self.dir.join("lab/logs")).into_iter().flatten() {
+            let path = log?.path();
+            if let Some(outcry) = first_outcry(&String::from_utf8_lossy(&fs::read(&path)?)) {
+                return worked.and(Err(anyhow!("{}: {outcry}", path.display())));
+            }
+        }
+        worked
+    }
+
+    fn work(&self) -> Result<()> {
         let plan = |name: &&str| SitePlan { name: name.to_string(), nodes: self.nodes };
         let fleet = Fleet(SITE_NAMES.iter().take(self.sites).map(plan).collect());
         let lab = self.start_lab(&fleet).context("the fleet did not start")?;
@@ -192,6 +206,12 @@ impl Clients<'_> {
     }
 }
 
+fn first_outcry(log: &str) -> Option<String> {
+    let is_calm = |line: &&str| !line.contains("panicked") && !line.contains("ALARM");
+    let lines: Vec<_> = log.lines().skip_while(is_calm).take(2).collect();
+    (!lines.is_empty()).then(|| lines.join(" "))
+}
+
 /// Empties and makes the directory for a run.
 pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
     if dir.exists() {
@@ -200,4 +220,15 @@ pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
     }
     fs::create_dir_all(dir.join("lab")).with_context(|| format!("cannot make {}", dir.display()))?;
     Ok(dir.canonicalize()?)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn panics_and_alarms_are_found() {
+        assert_eq!(super::first_outcry("serving\nstopping\n"), None);
+        let found = super::first_outcry("serving\nthread 'a' panicked at b:\nwhy\nstopping\n");
+        assert_eq!(found.as_deref(), Some("thread 'a' panicked at b: why"));
+        assert!(super::first_outcry("ERROR gateway: ALARM: forked\n").is_some());
+    }
 }
