@@ -51,6 +51,8 @@ pub(crate) enum Command {
     ///
     /// It never replaces a file. If it is interrupted, run it again: what is there already is skipped.
     Import(Import),
+    /// Print the address that opens the web console, with its credential
+    Console(Running),
     /// Carry changes between sites on removable disks
     #[command(subcommand)]
     Bundle(crate::bundle::Bundle),
@@ -200,8 +202,8 @@ pub(crate) struct Serve {
     /// Start as root, mount, and then run as this user, who must own the data directory
     #[arg(long, value_name = "NAME")]
     pub(crate) user: Option<String>,
-    /// Serve /health and /metrics here
-    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    /// Serve the console, /health and /metrics here. A port alone is on loopback
+    #[arg(long, value_name = "[HOST:]PORT", value_parser = local_address)]
     pub(crate) http: Option<String>,
     /// Cap the traffic with other sites, each way, such as 500kbit or 2mbit. Give all of a site's nodes the same
     #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = bytes_a_second)]
@@ -302,6 +304,10 @@ fn address(text: &str) -> Result<String, &'static str> {
     let (host, port) = text.rsplit_once(':').unwrap_or_default();
     let valid = (1..=255).contains(&host.len()) && port.parse::<std::num::NonZeroU16>().is_ok();
     valid.then(|| text.to_owned()).ok_or("expected HOST:PORT, such as bergen-1:7400")
+}
+
+fn local_address(text: &str) -> Result<String, &'static str> {
+    address(text).or_else(|error| address(&format!("127.0.0.1:{text}")).map_err(|_| error))
 }
 
 fn bytes_a_second(text: &str) -> Result<NonZeroU64, &'static str> {

@@ -22,6 +22,10 @@ pub(crate) fn invite(args: args::Invite) -> Result<()> {
     }
 }
 
+pub(crate) fn console(node: Running) -> Result<()> {
+    Ok(writeln!(stdout(), "{}", hawser_node::console_address(&find(node)?)?)?)
+}
+
 pub(crate) fn wait(args: args::Wait) -> Result<()> {
     let goal = if args.readable { Goal::Readable } else { Goal::Committed };
     follow(Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?, args.timeout)

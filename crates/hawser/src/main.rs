@@ -41,6 +41,7 @@ fn main() -> ExitCode {
         Command::History(args) => history::list(args),
         Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),
+        Command::Console(node) => ask::console(node),
         Command::Bundle(command) => bundle::run(command),
         Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),

@@ -27,6 +27,9 @@ pub(crate) enum PathError {
 }
 
 impl Caller {
+    /// Has every right, as the holder of the console's credential does.
+    pub(crate) const ROOT: Self = Self { uid: 0, groups: Vec::new() };
+
     /// Has the rights that everybody has.
     pub(crate) const ANYBODY: Self = Self { uid: u32::MAX, groups: Vec::new() };
 

@@ -224,7 +224,7 @@ fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (V
     (last.into_iter().map(report).collect(), complete)
 }
 
-fn kind_of(body: &Body) -> &'static str {
+pub(crate) fn kind_of(body: &Body) -> &'static str {
     match body {
         Body::Directory => "directory",
         Body::File(_) => "file",

@@ -34,6 +34,7 @@ pub use hawser_import::Progress as ImportProgress;
 pub use hawser_tree::Resolution;
 pub use hawser_wan::Goal;
 pub use home::read_credentials;
+pub use http::console_address;
 pub use report::*;
 pub use restore::Restore;
 pub use serve::{ServeOptions, serve};

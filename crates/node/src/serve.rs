@@ -32,7 +32,7 @@ pub struct ServeOptions {
     pub mount: PathBuf,
     /// That mount, if it was made before root was given up.
     pub early_mount: Option<Arc<EarlyMount>>,
-    /// `HOST:PORT` for health checks and metrics.
+    /// `HOST:PORT` for the console, health checks and metrics.
     pub http: Option<String>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
     pub max_rate: Option<NonZeroU64>,
@@ -63,9 +63,10 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
 
     let (starting, mut tasks) = (Starting::default(), JoinSet::new());
     if let Some(address) = &options.http {
-        let listener =
-            TcpListener::bind(address).await.map_err(|error| Error::Listen(address.clone(), error))?;
-        tasks.spawn(http::serve(listener, starting.clone()));
+        let failed = |error| Error::Listen(address.clone(), error);
+        let listener = TcpListener::bind(address).await.map_err(failed)?;
+        let credential = http::Credential::establish(home.dir(), listener.local_addr().map_err(failed)?);
+        tasks.spawn(http::serve(listener, credential, starting.clone()));
     }
     tasks.spawn(control::Socket::bind(home.dir())?.serve(starting.clone()));
     tracing::info!(site = %identity.credentials.site_name(), node = %identity.node, listen, "starting");

@@ -5,6 +5,7 @@ mod bundles;
 mod by_hand;
 mod commit;
 mod conflicts;
+mod console;
 mod content;
 mod crashes;
 mod data_directory;

@@ -19,7 +19,7 @@ fn opened(starting: &Starting) -> Result<&Node, String> {
     starting.get().map(|node| &**node).ok_or_else(|| STARTING.to_owned())
 }
 
-pub(super) fn serving(starting: &Starting) -> Result<&Node, String> {
+pub(crate) fn serving(starting: &Starting) -> Result<&Node, String> {
     opened(starting).and_then(|node| node.is_serving().then_some(node).ok_or_else(|| node.why_starting()))
 }
 

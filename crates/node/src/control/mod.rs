@@ -21,6 +21,7 @@ use hawser_wan::Goal;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use answer::serving;
 pub use bundle::BundleWork;
 pub use client::Client;
 pub(crate) use socket::Socket;

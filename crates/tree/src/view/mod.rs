@@ -75,9 +75,9 @@ pub struct Page {
     pub next: Option<Cursor>,
 }
 
-/// A position in a listing that stays valid while the directory changes.
+/// A position in a listing that stays valid while the directory changes: after the name with this key.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cursor(Vec<u8>);
+pub struct Cursor(pub Vec<u8>);
 
 impl<'a> View<'a> {
     /// Reads the tree in `rows`.

@@ -1,4 +1,4 @@
-//! `--http`: a health check and Prometheus metrics. Callers are unknown, so no path is ever named.
+//! A health check and Prometheus metrics. Callers are unknown, so no path is ever named.
 
 use std::fmt::Write;
 
@@ -6,17 +6,13 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
-use tokio::net::TcpListener;
 
 use crate::SiteReport;
 use crate::access::Caller;
 use crate::serve::Starting;
 
-pub(crate) async fn serve(listener: TcpListener, node: Starting) {
-    let routes = Router::new().route("/health", get(health)).route("/metrics", get(metrics)).with_state(node);
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "the HTTP port has closed");
-    }
+pub(super) fn routes(node: Starting) -> Router {
+    Router::new().route("/health", get(health)).route("/metrics", get(metrics)).with_state(node)
 }
 
 async fn health(State(node): State<Starting>) -> (StatusCode, &'static str) {

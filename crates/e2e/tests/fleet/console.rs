@@ -1,0 +1,80 @@
+//! The web console, in a real browser. `browser.py` does the clicking.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use hawser_e2e::{Lab, Link, Site, Topology, converge, fleet, listing, noise, privileged, seal, sh};
+
+/// Only loopback has it, so it is used from inside the node's own machine.
+const PORT: &str = "7480";
+const HOSTILE: &str = "<img src=x onerror=document.title='hacked'>\u{202e}?#%2F.dwg";
+
+fn with_console(site: Site) -> Site {
+    Site { serve_args: vec!["--http".into(), PORT.into()], ..site }
+}
+
+#[track_caller]
+fn browse(lab: &Lab, scene: &str) {
+    let address = String::from_utf8(lab.hawser("bergen", &["console"]).unwrap().stdout).unwrap();
+    let mut python = lab.command("bergen", "/usr/bin/python3");
+    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser.py")).args([scene, address.trim()]);
+    let output = python.env("HOME", lab.dir()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn an_administrator_follows_a_catch_up_settles_a_conflict_and_restores_a_version() {
+    if !privileged() {
+        return;
+    }
+    let sites = [
+        with_console(Site::new("bergen").nodes(3)),
+        Site::new("singapore"),
+        Site::new("skarv"),
+        Site::new("terne"),
+    ];
+    let lab = fleet(Topology::new(sites));
+    let (bergen, skarv) = (lab.mount("bergen"), lab.mount("skarv"));
+    sh(
+        &bergen,
+        "mkdir -p hulls/h-204 surveys parts; cd hulls/h-204; echo first > lines.3dm; echo 1 > tanks.xlsx; echo 1 > old.txt",
+    );
+    sh(&bergen, "cd parts; for n in $(seq 100 229); do : > bolt-$n.step; done");
+    for name in [OsStr::new(HOSTILE), OsStr::from_bytes(b"latin-\xe6")] {
+        fs::create_dir(bergen.join("surveys").join(name)).unwrap();
+        fs::write(bergen.join("surveys").join(name).join("inside"), "x").unwrap();
+    }
+    converge(&lab);
+
+    ["skarv", "terne"].iter().for_each(|site| lab.cut(site).unwrap());
+    sh(&bergen, "cd hulls/h-204; echo bergen > lines.3dm; echo 2 > tanks.xlsx; rm old.txt");
+    sh(&skarv, "echo skarv > hulls/h-204/lines.3dm");
+    (0..40).for_each(|line| {
+        fs::write(skarv.join(format!("surveys/line-{line}.xyz")), noise(line, 200_000)).unwrap()
+    });
+    ["bergen", "skarv"].iter().for_each(|site| seal(&lab, site));
+    lab.reshape("skarv", Link::new(2.0, 100, 0.0)).unwrap();
+    lab.heal("skarv").unwrap();
+    browse(&lab, "work");
+
+    lab.heal_all().unwrap();
+    converge(&lab);
+    assert_eq!(sh(skarv.join("hulls/h-204"), "cat lines.3dm tanks.xlsx old.txt"), "skarv\n1\n1\n");
+    assert_eq!(listing(skarv.join("hulls/h-204")).len(), 3);
+}
+
+#[test]
+fn the_console_is_on_loopback_and_tells_a_stranger_nothing() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), "echo 1 > secret");
+    let sockets =
+        String::from_utf8(lab.command("bergen", "ss").arg("-Hltn").output().unwrap().stdout).unwrap();
+    assert!(sockets.contains("127.0.0.1:7480 ") && sockets.matches(PORT).count() == 1, "{sockets}");
+    assert_eq!(sh(lab.data_dir("bergen"), "stat -c %a console"), "600\n");
+    assert!(!lab.hawser("skarv", &["console"]).unwrap().status.success());
+    browse(&lab, "stranger");
+}

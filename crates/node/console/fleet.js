@@ -1,0 +1,69 @@
+// This site, its links, and how its backlog has gone.
+
+import { api, badge, bytes, card, count, el, faint, span, table, when } from "./parts.js";
+
+export async function fleet({ site }) {
+  const samples = await api("samples");
+  const figure = (title, value, note) => el("section", {}, faint(title), el("div", { class: "figure" }, value), faint(note));
+  const isLevel = !site.incoming_bytes && !site.outgoing_bytes && !site.tentative_entries;
+  const eta = isLevel ? "Nothing to do" : site.catch_up_seconds === null ? "Cannot tell" : span(site.catch_up_seconds);
+  const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
+  return [
+    el("div", { class: "row" },
+      figure("Time to catch up", eta, site.bytes_per_second ? `at ${bytes(site.bytes_per_second)}/s` : `commit ${count(site.committed_csn)}`),
+      figure("Incoming", bytes(site.remaining_bytes), `${count(site.incoming_files)} files`),
+      figure("Outgoing", bytes(site.outgoing_bytes), "not yet at the primary"),
+      figure("Tentative", count(site.tentative_entries), "entries"),
+      figure("Conflicts", el("a", { href: "#conflicts" }, count(site.open_conflicts)), "open")),
+    obstacles.length > 0 && el("section", { class: "warning" }, obstacles),
+    el("div", { class: "row plots" },
+      plot("Bytes to go", samples, bytes, [["in", "incoming", "remaining_bytes"], ["out", "outgoing", "outgoing_bytes"]]),
+      plot("Entries to go", samples, count, [["in", "to receive", "entries_to_receive"], ["out", "tentative", "tentative_entries"]])),
+    card("Other sites", site.peers.length ? peers(site) : faint("None yet. Add one with hawser invite.")),
+    card(`Nodes of ${site.site}`, table(["Address", "Role"], site.nodes.map((node) => [
+      [node.address, node.this_node && faint(" (this one)")],
+      badge({ down: "bad", "catching-up": "busy" }[node.role] ?? "good", node.role),
+    ]))),
+  ];
+}
+
+function peers(site) {
+  const link = (peer) =>
+    peer.forked ? badge("bad", "forked")
+    : peer.connected ? badge("good", "connected")
+    : peer.on_demand ? badge("faint", "on demand") : badge("bad", "cut off");
+  const backlog = (entries, size) =>
+    entries === null && size === null ? faint("unknown")
+    : [size && bytes(size), entries && `${count(entries)} entries`].filter(Boolean).join(", ") || faint("nothing");
+  return table(["Site", "Link", "Last contact", ">To receive", ">To send", ">Time left"], site.peers.map((peer) => [
+    [peer.site, peer.site === site.primary && faint(" (primary)")],
+    link(peer),
+    peer.connected ? "now" : peer.last_contact ? when(peer.last_contact) : faint("not known"),
+    backlog(peer.entries_to_receive, peer.bytes_to_receive),
+    backlog(peer.entries_to_send, peer.bytes_to_send),
+    peer.catch_up_seconds ? span(peer.catch_up_seconds) : faint("\u2013"),
+  ]));
+}
+
+function plot(title, samples, spell, lines) {
+  const [width, height, left, top, bottom] = [540, 170, 62, 8, 148];
+  const most = Math.max(2, ...samples.flatMap((sample) => lines.map(([, , field]) => sample[field])));
+  const power = 10 ** Math.floor(Math.log10(most));
+  const ceiling = [2, 4, 6, 8, 10].map((step) => step * power).find((round) => round >= most);
+  const oldest = Math.max(samples[0]?.age_seconds ?? 0, 30);
+  const x = (age) => width - 4 - (age / oldest) * (width - 4 - left);
+  const y = (value) => bottom - (value / ceiling) * (bottom - top);
+  return card(
+    [title, lines.map(([colour, label]) => el("span", { class: `key ${colour}` }, label))],
+    el("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title },
+      [0, ceiling / 2, ceiling].map((value) => [
+        el("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
+        el("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, spell(value)),
+      ]),
+      [[oldest, "start"], [oldest / 2, "middle"], [0, "end"]].map(([age, anchor]) =>
+        el("text", { x: x(age), y: height - 4, "text-anchor": anchor }, age ? `${span(age)} ago` : "now")),
+      lines.map(([colour, , field]) => el("polyline", {
+        class: colour,
+        points: samples.map((sample) => `${x(sample.age_seconds).toFixed(1)},${y(sample[field]).toFixed(1)}`).join(" "),
+      }))));
+}

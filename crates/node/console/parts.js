@@ -1,0 +1,67 @@
+// What every page is made of. Text reaches the document only as text nodes, so no name can become markup.
+
+export function el(tag, attributes, ...children) {
+  const isSvg = ["svg", "line", "text", "polyline"].includes(tag);
+  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else element.setAttribute(name, value);
+  }
+  const shown = children.flat(Infinity).filter((child) => child || child === 0);
+  element.append(...shown.map((child) => (child instanceof Node ? child : visible(child))));
+  return element;
+}
+
+// A name could otherwise hide its end, or reverse the words after it.
+const visible = (text) =>
+  String(text).replace(/[\p{Cc}\p{Bidi_Control}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+
+export const badge = (mood, text) => el("span", { class: `badge ${mood}` }, text);
+export const faint = (...text) => el("span", { class: "faint" }, text);
+export const card = (title, ...body) => el("section", {}, title && el("h2", {}, title), body);
+
+// A heading that begins with ">" is over numbers.
+export function table(headings, rows) {
+  const cell = (tag) => (content, at) => el(tag, { class: headings[at].startsWith(">") ? "number" : "" }, content);
+  const head = el("tr", {}, headings.map((heading) => heading.replace(">", "")).map(cell("th")));
+  return el("table", {}, head, rows.map((row) => el("tr", {}, row.map(cell("td")))));
+}
+
+export function bytes(count) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 4);
+  return `${+(count / 1000 ** power).toPrecision(3)} ${["B", "KB", "MB", "GB", "TB"][power]}`;
+}
+
+export function span(seconds) {
+  const [unit, size] = [["days", 86400], ["h", 3600], ["min", 60]].find(([, size]) => seconds >= 2 * size) ?? ["s", 1];
+  return `${Math.round(seconds / size)} ${unit}`;
+}
+
+export const count = (number) => number.toLocaleString("en");
+export const when = (time) => new Date(time).toLocaleString("sv");
+export const who = ({ user, uid, site }) => `${user ?? `user ${uid}`} at ${site}`;
+
+export function notify(text, isBad) {
+  Object.assign(document.getElementById("notice"), { textContent: text, hidden: !text, className: isBad ? "bad" : "" });
+}
+
+export class SignedOut extends Error {}
+
+// The credential goes in a header and never in a cookie, so no other site can have the browser send it.
+export async function api(path, body) {
+  const headers = { Authorization: `Bearer ${sessionStorage.credential}`, "Content-Type": "application/json" };
+  const response = await fetch(`api/${path}`, body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers });
+  if (!response.ok) throw new (response.status === 401 ? SignedOut : Error)(await response.text());
+  return response.json();
+}
+
+// A button that changes the tree, says what came of it, and has the page drawn again.
+export function action(label, question, change) {
+  async function click({ target }) {
+    if (question && !confirm(visible(question))) return;
+    target.disabled = true;
+    await change().then((done) => notify(visible(done)), (error) => notify(error.message, true));
+    dispatchEvent(new Event("changed"));
+  }
+  return el("button", { click }, label);
+}

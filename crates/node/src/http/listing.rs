@@ -1,0 +1,78 @@
+//! One page of a directory, with each name's state. Its cost does not depend on the size of the directory or the tree.
+
+use std::collections::HashMap;
+
+use hawser_model::{Kind, Name};
+use hawser_tree::{Cursor, Listed};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use serde::Serialize;
+use tokio::task::block_in_place;
+
+use crate::access::{Caller, PathError};
+use crate::history::kind_of;
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::site_name;
+use crate::{State, Unfinished};
+
+const NAMES_PER_PAGE: usize = 100;
+
+#[derive(Serialize)]
+pub(super) struct Listing {
+    items: Vec<Item>,
+    /// The query that asks for the next page.
+    next: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Item {
+    name: String,
+    /// Its very bytes, percent-encoded.
+    key: String,
+    kind: &'static str,
+    size: u64,
+    modified: String,
+    site: String,
+    state: State,
+    incoming: bool,
+    conflict: bool,
+    beneath: Option<Unfinished>,
+}
+
+fn encode(bytes: &[u8]) -> String {
+    percent_encode(bytes, NON_ALPHANUMERIC).to_string()
+}
+
+impl Node {
+    /// The names that sort after `from`.
+    pub(super) async fn listing(&self, path: &[Name], from: &[u8]) -> Result<Listing, String> {
+        let rows = self.fresh().await?;
+        let list = || {
+            let (view, log) = (rows.tree(), rows.log());
+            let dir = Caller::ROOT.resolve(&view, path)?;
+            let after = (!from.is_empty()).then(|| Cursor(view.genesis().names.key(from).into_owned()));
+            let page = view.list(dir, after.as_ref(), NAMES_PER_PAGE)?;
+            let children =
+                self.beneath(&Caller::ROOT, &rows, dir).into_iter().flat_map(|beneath| beneath.children);
+            let unfinished: HashMap<_, _> = children.map(|child| (child.name, child.unfinished)).collect();
+            let describe = |Listed { name, ino, kind }: Listed| {
+                let item = view.stat(ino)?;
+                Ok(Item {
+                    key: encode(name.as_bytes()),
+                    kind: kind_of(&item.body),
+                    size: item.body.bytes_apart().map_or(0, |content| content.size),
+                    modified: item.mtime.to_string(),
+                    site: site_name(&view, item.author),
+                    state: if log.is_committed(ino)? { State::Committed } else { State::Tentative },
+                    incoming: view.is_incoming(ino),
+                    conflict: view.has_conflict(ino),
+                    beneath: unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory),
+                    name: name.to_string(),
+                })
+            };
+            let items = page.names.into_iter().map(describe).collect::<Result<_, PathError>>()?;
+            Ok::<_, PathError>(Listing { items, next: page.next.map(|next| encode(&next.0)) })
+        };
+        block_in_place(list).map_err(|error| format!("{}: {error}", spell(path)))
+    }
+}

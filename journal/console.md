@@ -1,0 +1,24 @@
+# The console
+
+## The problem
+
+It must work on a vessel with no internet, be built by `cargo build` alone, and be safe although any user can put any name in front of an administrator's browser.
+
+## Decisions
+
+- **Plain modules, and no framework.** A framework needs either a second toolchain or a vendored bundle that nobody reads. Three pages took about 400 lines.
+  The plots are two polylines each.
+- **One way to make an element,** which takes text only as text. A policy header forbids inline script and, through Trusted Types, any assignment of markup,
+  so a later slip fails instead of running. Names go to the server percent-encoded, because they need not be UTF-8.
+- **A bearer header, not a cookie.** A cookie needs a defence against cross-site requests and another against DNS rebinding, and on loopback it is shared
+  with every other port. A header needs neither. The cost is that each new tab must sign in.
+- **The node keeps the samples.** A browser that sampled would show an empty plot to whoever comes to ask why a catch-up is slow.
+- **No page counts a directory.** A listing is a hundred rows from a key, so there is no "page 7 of 5,000", and a box that jumps to a name instead.
+
+## What the pictures showed
+
+The first conflict card offered *Keep the copy* without saying whose the copy was.
+
+## Limits
+
+The list of conflicts is read whole before its first hundred are shown. A deleted name that is not UTF-8 can be restored only from the command line.
