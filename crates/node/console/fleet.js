@@ -30,6 +30,7 @@ export async function fleet({ site }) {
 function peers(site) {
   const link = (peer) =>
     peer.forked ? badge("bad", "forked")
+    : peer.diverged ? badge("bad", "trees differ")
     : peer.connected ? badge("good", "connected")
     : peer.on_demand ? badge("faint", "on demand") : badge("bad", "cut off");
   const backlog = (entries, size) =>
