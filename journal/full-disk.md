@@ -9,7 +9,7 @@ and the metadata, and a deleted file's bytes are kept in case a vessel revives i
 ## Decisions
 
 - **Reclaim on demand, not eagerly.** A refused save first waits for a round of reclaiming, and tries again. With room to spare
-  nothing is reclaimed, because a peer that has been away can get a delta only against a version that the sender still has.
+  only [what the tree has forgotten](old-bytes-and-scrub.md) is reclaimed: a peer that has been away gets a delta only against a version that the sender still has.
 - **Hold half of the reserve in the node's own files.** A threshold keeps the reserve from Hawser's own saves, not from a backup
   script. See [below](#another-program-that-fills-the-disk).
 - **Unsaved writes overflow into the content store.** They used to go to a spill file and be copied from there, so a file

@@ -47,7 +47,7 @@ pub use error::{Error, Result};
 pub use hint::{Described, Hint};
 pub use pin::Pin;
 pub use reclaim::{Effort, Waste};
-pub use scrub::Scrub;
+pub use scrub::Scrubbed;
 pub use space::{Purpose, Space};
 pub use store::{Options, Store};
 pub use writer::{Saved, Writer};

@@ -6,6 +6,7 @@ use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_reserve::{Ballast, is_full};
 use parking_lot::{Mutex, RwLock};
@@ -218,6 +219,12 @@ impl Packs {
 
     pub fn list(&self) -> Vec<PackId> {
         self.existing.read().iter().copied().collect()
+    }
+
+    /// The first of the latest packs, all of which were written to in the last `period`.
+    pub fn first_written_within(&self, period: Duration) -> Option<PackId> {
+        let age = |pack| fs::metadata(self.path(pack)).ok()?.modified().ok()?.elapsed().ok();
+        self.list().into_iter().rev().take_while(|&pack| age(pack).unwrap_or_default() < period).last()
     }
 
     pub fn length(&self, pack: PackId) -> io::Result<u64> {

@@ -12,6 +12,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::Content;
 
@@ -27,6 +28,8 @@ const PAGE_ENTRIES: usize = 1024;
 /// How much copying the space is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
+    /// For a disk with plenty of room: as `Routine`, but spares all that was written in this time.
+    Sparing(Duration),
     /// Rewrites a pack when half of it is waste.
     Routine,
     /// For a disk that is nearly full: rewrites a pack when a hundredth of it is.
@@ -64,6 +67,8 @@ struct Sweep<'a> {
     generation: u64,
     /// What was written after this is pinned, or is left to the next sweep.
     end: Position,
+    /// Whatever is in this pack or a later one is kept.
+    spared: Option<PackId>,
     removed: u64,
     live_bytes: HashMap<PackId, u64>,
 }
@@ -95,7 +100,9 @@ impl Sweep<'_> {
         page: Vec<(BlobId, Location)>,
         level: u8,
     ) -> Result<Vec<(BlobId, Location)>> {
-        let is_marked = |&(id, _): &(BlobId, Location)| self.marks.keeps(id, level);
+        let is_marked = |&(id, location): &(BlobId, Location)| {
+            self.marks.keeps(id, level) || self.spared.is_some_and(|first| location.at.pack >= first)
+        };
         let (mut kept, mut dead): (Vec<_>, Vec<_>) = page.into_iter().partition(is_marked);
         if !dead.is_empty() {
             let shared = &self.store.0;
@@ -136,13 +143,17 @@ impl Store {
     ) -> Result<Waste> {
         let _alone = self.0.reclaiming.lock();
         let Shared { index, packs, pins, .. } = &*self.0;
+        let spared = match effort {
+            Effort::Sparing(period) => packs.first_written_within(period),
+            _ => None,
+        };
         let marks = Arc::new(Marks::new(index.read(packs, |index| Ok(index.rough_len()))?));
         pins.lock().start_marking(&marks);
-        let swept = self.mark_and_sweep(&marks, roots);
+        let swept = self.mark_and_sweep(&marks, spared, roots);
         pins.lock().stop_marking();
         let Sweep { removed, live_bytes, end, .. } = swept?;
 
-        let least_waste_percent = if effort == Effort::Routine { 50 } else { 1 };
+        let least_waste_percent = if effort == Effort::Thorough { 1 } else { 50 };
         let mut waste = Waste { blobs: removed, packs: Vec::new() };
         for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack) {
             let length = packs.length(pack)?;
@@ -164,13 +175,15 @@ impl Store {
     fn mark_and_sweep<'a>(
         &'a self,
         marks: &'a Marks,
+        spared: Option<PackId>,
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
     ) -> Result<Sweep<'a>> {
         let end = self.0.packs.end();
         self.sync_index()?;
         let generation = self.0.index.generation();
         roots(&mut |content| marks.mark(content.into()))?;
-        let mut sweep = Sweep { store: self, marks, generation, end, removed: 0, live_bytes: HashMap::new() };
+        let mut sweep =
+            Sweep { store: self, marks, generation, end, spared, removed: 0, live_bytes: HashMap::new() };
         // No list is that high, so the first pass only finds the highest.
         let mut next = Some(u8::MAX);
         while let Some(level) = next {

@@ -1,42 +1,74 @@
 //! Reading everything now and then, so that rot is found while there is still a good copy elsewhere.
 
+use std::ops::ControlFlow;
+
+use hawser_model::Content;
+
+use crate::read::Step;
 use crate::{BlobId, Error, Result, Store};
 
 const PAGE_ENTRIES: usize = 64;
 
-/// A walk over all of a store's blobs. What it finds appears in [`Store::damaged`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Scrub {
-    after: Option<BlobId>,
+/// What a seek is worth, so that many small blobs do not take all of the disk's time.
+const LEAST_BYTES: u64 = 16 << 10;
+
+/// What one call of [`Store::scrub`] has read.
+#[derive(Clone, Debug, Default)]
+pub struct Scrubbed {
+    /// Where to go on, unless it has reached the end.
+    pub last: Option<BlobId>,
+    /// How many blobs.
+    pub blobs: u64,
+    /// Their size in the packs.
+    pub bytes: u64,
+    /// Those that are damaged. They are among [`Store::damaged`] too.
+    pub damaged: Vec<BlobId>,
 }
 
-impl Scrub {
-    /// A walk that skips the names up to `id`. A node that starts each at random covers everything
-    /// in the end, however often it is restarted.
-    pub fn after(id: BlobId) -> Self {
-        Self { after: Some(id) }
-    }
-
-    /// Checks about `bytes` more. Returns false, and begins again, once it has reached the end.
-    pub fn step(&mut self, store: &Store, bytes: u64) -> Result<bool> {
-        /// What a seek is worth, so that many small blobs do not take all of the disk's time.
-        const LEAST_BYTES: u64 = 16 << 10;
-        // On a full disk the newest blobs stay out of the index, and are left for another time.
-        drop(store.sync_index());
-        let mut checked = 0;
-        while checked < bytes {
-            let page = store.0.index.read(&store.0.packs, |index| index.page(self.after, PAGE_ENTRIES))?;
-            self.after = page.last().map(|&(id, _)| id);
+impl Store {
+    /// Checks about `bytes` of blobs against their hashes, in the order of their names.
+    pub fn scrub(&self, after: Option<BlobId>, bytes: u64) -> Result<Scrubbed> {
+        if after.is_none() {
+            // On a full disk the newest blobs stay out of the index, and are left for another time.
+            drop(self.sync_index());
+        }
+        let (mut done, mut cost) = (Scrubbed { last: after, ..Scrubbed::default() }, 0);
+        while cost < bytes {
+            let page = self.0.index.read(&self.0.packs, |index| index.page(done.last, PAGE_ENTRIES))?;
+            done.last = page.last().map(|&(id, _)| id);
             if page.is_empty() {
-                return Ok(false);
+                break;
             }
             for (id, location) in page {
-                checked += LEAST_BYTES.max(location.bytes.into());
-                if let Err(error @ Error::Io(_)) = store.get(id) {
-                    return Err(error);
+                cost += LEAST_BYTES.max(location.bytes.into());
+                done.blobs += 1;
+                done.bytes += u64::from(location.bytes);
+                match self.load(id) {
+                    Ok(_) | Err(Error::Missing(_)) => {}
+                    Err(Error::Damaged(_)) => done.damaged.push(id),
+                    Err(error) => return Err(error),
                 }
             }
         }
-        Ok(true)
+        Ok(done)
+    }
+
+    /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.
+    pub fn has_damage_in(&self, content: Content) -> Result<bool> {
+        let is_damaged = |id| self.0.damaged.lock().contains(&id);
+        if is_damaged(content.into()) {
+            return Ok(true);
+        }
+        let found = self.walk(content, &mut |at| match at {
+            _ if is_damaged(at.child.id) => ControlFlow::Break(()),
+            _ if at.is_hole() => ControlFlow::Continue(Step::Over),
+            _ => ControlFlow::Continue(Step::Into),
+        });
+        match found {
+            Ok(found) => Ok(found.is_some()),
+            Err(Error::Damaged(_)) => Ok(true),
+            Err(Error::Missing(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 }

@@ -68,6 +68,10 @@ pub(crate) enum Command {
     Site(crate::fleet::Site),
     /// Give a stopped node its site's new keys, after `hawser site revoke`
     Rekey(crate::fleet::Rekey),
+    /// Read all that this site's nodes store, and repair what is damaged
+    ///
+    /// It exits with 0 if every node was checked, and every file and all metadata are now sound.
+    Verify(crate::verify::Verify),
     /// List a site's nodes, or remove one
     #[command(subcommand)]
     Node(Node),

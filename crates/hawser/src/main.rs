@@ -14,6 +14,7 @@ mod retention;
 mod run;
 mod samba;
 mod status;
+mod verify;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -45,6 +46,7 @@ fn main() -> ExitCode {
         Command::Bundle(command) => bundle::run(command),
         Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),
+        Command::Verify(args) => verify::verify(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
         Command::Primary(command) => fleet::primary(command),

@@ -42,6 +42,8 @@ pub enum Service {
     Lease,
     /// Pieces of large files that are still being written.
     Pieces,
+    /// Steps of `hawser verify`.
+    Scrub,
 }
 
 /// A node, and where it listens.

@@ -31,6 +31,7 @@ pub use error::Error;
 pub use fleet::FleetOrder;
 pub use hawser_bundle::{Export as BundleExport, Progress as BundleProgress, verify as verify_bundle};
 pub use hawser_import::Progress as ImportProgress;
+pub use hawser_site::Scrub;
 pub use hawser_tree::Resolution;
 pub use hawser_wan::Goal;
 pub use home::read_credentials;

@@ -36,7 +36,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, RoomSearch, blocking};
+pub use bytes::{BytesError, Cargo, RoomSearch, Scrub, blocking};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Lock, LockLost, Mode};

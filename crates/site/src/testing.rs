@@ -145,7 +145,7 @@ impl Group {
 
     /// Has a node reclaim all that it can, as on a full disk.
     pub async fn reclaim(&self, node: usize) {
-        self.site(node).reclaim(hawser_content::Effort::Thorough).await;
+        self.site(node).reclaim_everything().await;
     }
 
     /// Starts a node again, without waiting for it to catch up. Drop its old [`Site`]s first.

@@ -201,6 +201,12 @@ impl SiteLog {
         Ok(Self(Arc::new(Handle { node, submissions: [ordinary, background], readers, closed })))
     }
 
+    /// Reads the log's files as the next start would, and says what is wrong with them.
+    pub async fn find_damage(&self) -> std::io::Result<Option<String>> {
+        let dir = self.node().config.dir.clone();
+        tokio::task::spawn_blocking(move || wal::find_damage(&dir)).await?
+    }
+
     pub(crate) fn node(&self) -> &Arc<Node> {
         &self.0.node
     }

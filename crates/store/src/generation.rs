@@ -137,14 +137,24 @@ impl Generation {
         self.home.retired.store(true, Ordering::Relaxed);
     }
 
+    /// The store's directory.
+    pub fn dir(&self) -> &Path {
+        &self.home.dir
+    }
+
+    /// Makes the next open fail, unless another generation has taken over.
+    pub fn condemn(&self, reason: &str) {
+        if !self.home.retired.load(Ordering::Relaxed) {
+            marker::write_damaged(&self.home.dir, reason);
+        }
+    }
+
     /// Ends the process: a node that cannot read its rows must not answer.
     pub fn stop(&self, error: fjall::Error) -> ! {
         let error = explain(&self.home.dir, error);
         let next = match &error {
             OpenError::Damaged { reason, .. } => {
-                if !self.home.retired.load(Ordering::Relaxed) {
-                    marker::write_damaged(&self.home.dir, reason);
-                }
+                self.condemn(reason);
                 "Start the node again, and it will fetch a good copy from the other nodes of its site"
             }
             _ => "Check the disk and its free space, then start the node again",

@@ -7,6 +7,7 @@
 //! Reads have no errors. A node that meets damage marks the directory and stops, and the next
 //! [`Store::open`] reports it, so that the rows are fetched again from a neighbour.
 
+mod check;
 mod generation;
 mod hot;
 mod marker;

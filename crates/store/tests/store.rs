@@ -321,3 +321,21 @@ fn a_read_that_meets_damage_stops_the_process_and_the_next_start_knows() {
         all_rows(store.snapshot());
     }
 }
+
+#[test]
+fn checking_finds_one_changed_bit_in_a_table_and_the_next_start_can_be_told() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::open(dir.path()).unwrap();
+    store.commit(random_changes(&mut ChaCha8Rng::seed_from_u64(7), 900, 150_000), &note(1)).unwrap();
+    let flushed = (0..12_000).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        store.snapshot().check_table(None).unwrap()
+    });
+    let table = dir.path().join(format!("1/keyspaces/1/tables/{}", flushed.expect("a table")));
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(table, bytes).unwrap();
+    assert!(matches!(store.snapshot().check_table(None), Err(OpenError::Damaged { .. })));
+    store.snapshot().condemn("a test");
+    assert!(matches!(Store::open(dir.path()), Err(OpenError::Damaged { .. })));
+}

@@ -46,4 +46,4 @@ pub use part::Part;
 pub use resolution::{Resolution, Unfit};
 pub use sketch::DraftId;
 pub use tree::Tree;
-pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, View, Want};
+pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, Past, View, Want};

@@ -35,6 +35,22 @@ fn a_sweep_says_how_much_compacting_will_free() {
 }
 
 #[test]
+fn a_disk_with_room_spares_what_was_written_lately() {
+    const DAY: std::time::Duration = std::time::Duration::from_secs(86_400);
+    let (dir, store) = new_store();
+    let [old, shared] = [1, 2].map(|seed| store.save(&noise(seed, 3 * MIB)).unwrap().content);
+    drop(store);
+    for pack in packs(dir.path()) {
+        fs::File::open(pack).unwrap().set_modified(std::time::SystemTime::now() - 2 * DAY).unwrap();
+    }
+    let (store, bytes) = (open(dir.path()), [noise(2, 3 * MIB), noise(3, MIB)].concat());
+    let new = store.save(&bytes).unwrap().content;
+    compact(&store, &mut store.sweep(Effort::Sparing(DAY), |_| Ok(())).unwrap());
+    assert!(!store.holds(old).unwrap() && !store.holds(shared).unwrap());
+    assert_reads(&store, new, &bytes);
+}
+
+#[test]
 fn only_what_is_named_or_pinned_stays() {
     let (dir, store) = new_store();
     let files = [noise(1, 3 * MIB), noise(2, 3 * MIB), [noise(1, 2 * MIB), noise(3, 5 * MIB)].concat()];

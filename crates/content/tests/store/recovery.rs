@@ -1,6 +1,6 @@
 //! Crashes and damage.
 
-use hawser_content::{Error, Scrub};
+use hawser_content::Error;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -80,8 +80,10 @@ fn scrubbing_finds_damage_that_nobody_has_read() {
     let content = store.save(&noise(7, 5 * MIB)).unwrap().content;
     store.sync().unwrap();
     flip(&packs(dir.path())[1], MIB);
-    let mut scrub = Scrub::default();
-    while scrub.step(&store, 1 << 20).unwrap() {}
+    let mut after = None;
+    while let Some(last) = store.scrub(after, 1 << 20).unwrap().last {
+        after = Some(last);
+    }
     let found = store.damaged();
     assert_eq!((found.len(), found), (1, store.verify(content).unwrap()));
 }

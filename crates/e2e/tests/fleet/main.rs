@@ -33,3 +33,4 @@ mod signals;
 mod succession;
 mod suites;
 mod trust;
+mod upkeep;

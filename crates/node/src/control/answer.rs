@@ -63,7 +63,9 @@ pub(super) async fn answer(
             serving()?.restore(caller, &path, &what, progress).await.map(Response::Restored)
         }
         _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
-        Request::Import { .. } | Request::Bundle(_) => unreachable!("these have conversations of their own"),
+        Request::Import { .. } | Request::Bundle(_) | Request::Verify { .. } => {
+            unreachable!("these have conversations of their own")
+        }
         Request::Invite { site, lifetime } => {
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }

@@ -8,6 +8,7 @@ mod bundle;
 mod client;
 mod import;
 mod socket;
+mod verify;
 
 use std::fs::File;
 use std::io;
@@ -76,6 +77,11 @@ pub enum Request {
         /// How long the token is good for.
         lifetime: Duration,
     },
+    /// For administrators. Answered with any number of [`Response::Verifying`], then [`Response::Done`].
+    Verify {
+        /// How long to wait for another site to send a good copy.
+        patience: Duration,
+    },
     /// For administrators: takes the node with this address or id out of the site.
     RemoveNode(String),
     /// For administrators. Answered with [`Response::Consequences`].
@@ -113,6 +119,8 @@ pub enum Response {
     Importing(hawser_import::Progress),
     /// How far work on a bundle has come. More follows.
     Bundling(hawser_bundle::Progress),
+    /// How far the scrub of the node at each address has come. More follows.
+    Verifying(Vec<(String, hawser_site::Scrub)>),
     /// The site's status.
     Site(Box<SiteReport>),
     /// The site's nodes.

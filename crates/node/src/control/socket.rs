@@ -83,6 +83,9 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
             let (work, news) = (bundle::work(&node, &caller, work, &progress), || progress.borrow().clone());
             return report_on(work, || Response::Bundling(news()), &mut stream).await;
         }
+        Ok(Request::Verify { patience }) => {
+            return super::verify::converse(stream, &caller, &node, patience).await;
+        }
         other => other,
     };
     let (mut reader, mut writer) = stream.split();

@@ -54,7 +54,7 @@ impl Site {
             self.sweep_when_needed(&sweep_needed),
             self.age_pins(),
             self.keep_room(),
-            self.scrub(),
+            self.scrub_now_and_then(),
             self.watch_for_cargo(),
             self.forward_shares()
         );

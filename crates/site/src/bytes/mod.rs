@@ -8,9 +8,11 @@ mod ahead;
 mod awaiting;
 mod cargo;
 mod fill;
+mod history;
 mod pull;
 mod reach;
 mod room;
+mod scrub;
 mod search;
 mod secure;
 mod serve;
@@ -29,6 +31,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::Site;
 pub use cargo::Cargo;
 use pull::{Goal, Trouble};
+pub use scrub::Scrub;
 pub use search::RoomSearch;
 
 /// How soon a neighbour that could not be reached is tried again.

@@ -1,16 +1,16 @@
 //! Keeping room on the disk: reclaiming, and what else a node does as its disk fills.
 //!
-//! While there is plenty, nothing is reclaimed, since an old version is what a peer that has been
-//! away gets a delta against. Once the disk is *pressed*, everything goes that the tree does not
-//! need, and then the deleted files that were being kept in case another site revives them.
+//! While there is room, only what the tree has forgotten goes. A *tight* disk gives up the oldest
+//! [history](super::history) too. Once it is *pressed*, everything goes that the tree does not need.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{BlobId, Effort, Scrub, Space, Store, Waste};
+use hawser_content::{Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_replica::Command;
@@ -18,6 +18,7 @@ use hawser_tree::Need;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::blocking;
+use super::history::{Horizon, shortfall};
 use super::search::Rounds;
 use super::serve::Give;
 use crate::{Role, Site, address_of};
@@ -40,9 +41,14 @@ const MAX_PINS_ASKED_ABOUT: usize = 1 << 18;
 /// About how many bytes of disk a byte of log entries becomes, in the site log and the rows.
 const ENTRY_GROWTH: u64 = 16;
 
-const SCRUB_BYTES_PER_SECOND: u64 = 16 << 20;
-const SCRUB_FIRST_AFTER: Duration = Duration::from_secs(3600);
-const SCRUB_REST: Duration = Duration::from_secs(7 * 86_400);
+/// A disk with plenty of room is swept after an eighth of the retention, within these bounds.
+const LEISURE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(86_400);
+/// So that a node which is restarted every day is swept too.
+const FIRST_LEISURE: Duration = Duration::from_secs(3600);
+
+/// No list names the parts of a file that is half here. If there may be many, they are spared this long.
+const LARGE_FILE_BYTES: u64 = 16 << 20;
+const LONGEST_TRANSFER: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(Default)]
 pub(super) struct Room {
@@ -89,31 +95,42 @@ impl Site {
         let rounds = &self.0.keeper.room.rounds;
         let activity = || (self.view().position(), self.content().written_bytes());
         let (mut last_activity, mut ended_at, mut took) = (activity(), Instant::now(), Duration::ZERO);
-        let mut pressed_at = None;
+        let (mut pressed_at, mut horizon, mut longest_leisure) = (None, Horizon::KEEP_ALL, FIRST_LEISURE);
+        let mut has_history = true;
         loop {
             let is_wanted = timeout(LOOK_EVERY, rounds.until_wanted()).await.is_ok();
             let space = self.content().space().ok();
             if is_wanted || space.as_ref().is_some_and(is_pressed) {
                 pressed_at = Some(Instant::now());
             }
-            let pressed = pressed_at.is_some_and(|at| at.elapsed() < PRESSED_FOR);
-            let is_due = if pressed {
-                // Unless a save is waiting, it takes no more than a fifth of the time.
-                let rest =
-                    if activity() == last_activity { IDLE_ROUND_EVERY.max(took * 50) } else { took * 4 };
-                is_wanted || ended_at.elapsed() >= rest
+            // Unless a save is waiting, it takes no more than a fifth of the time.
+            let rest = if activity() == last_activity { IDLE_ROUND_EVERY.max(took * 50) } else { took * 4 };
+            let leisure = (self.view().tree().retention() / 8).clamp(LEISURE.start, longest_leisure);
+            let has_leisure = ended_at.elapsed() >= leisure.max(took * 50);
+            let written_bytes = activity().1 - last_activity.1;
+            let is_filling = space.is_some_and(|space| space.free_bytes < space.total_bytes / 4);
+            let has_grown = space.is_some_and(|space| written_bytes > space.total_bytes / 50);
+            let is_tight = space.as_ref().and_then(shortfall).is_some();
+            if !is_filling {
+                (horizon, has_history) = (Horizon::KEEP_ALL, true);
+            }
+
+            let (started, before) = (Instant::now(), activity());
+            if pressed_at.is_some_and(|at| at.elapsed() < PRESSED_FOR) {
+                if !is_wanted && ended_at.elapsed() < rest {
+                    continue;
+                }
+                self.reclaim_everything().await;
+            } else if is_tight && (has_history || has_grown) && ended_at.elapsed() >= took * 4 {
+                has_history = self.thin_history(&mut horizon).await;
+            } else if is_filling && (has_grown || has_leisure) {
+                self.reclaim(Effort::Routine, horizon, None).await;
+            } else if has_leisure {
+                self.reclaim(Effort::Sparing(self.time_to_spare().await), horizon, None).await;
             } else {
-                space.is_some_and(|space| {
-                    space.free_bytes < space.total_bytes / 4
-                        && activity().1 - last_activity.1 > space.total_bytes / 50
-                })
-            };
-            if !is_due {
                 continue;
             }
-            let started = Instant::now();
-            last_activity = activity();
-            self.reclaim(if pressed { Effort::Thorough } else { Effort::Routine }).await;
+            (last_activity, longest_leisure) = (before, LEISURE.end);
             (ended_at, took) = (Instant::now(), started.elapsed());
             if !rounds.is_wanted() {
                 self.hand_over_if_pressed().await;
@@ -121,20 +138,47 @@ impl Site {
         }
     }
 
+    async fn time_to_spare(&self) -> Duration {
+        let view = self.view();
+        blocking(move || {
+            let tree = view.tree();
+            let awaits_much = tree.wants(None).any(|want| want.content.size > LARGE_FILE_BYTES);
+            tree.retention().max(if awaits_much { LONGEST_TRANSFER } else { Duration::ZERO })
+        })
+        .await
+    }
+
+    /// Moves `horizon` on, unless what nothing names is enough. False if there is no history left.
+    async fn thin_history(&self, horizon: &mut Horizon) -> bool {
+        self.reclaim(Effort::Thorough, *horizon, None).await;
+        let bytes = self.content().space().ok().as_ref().and_then(shortfall);
+        let Some(bytes) = bytes.filter(|_| !self.0.keeper.room.rounds.is_wanted()) else { return true };
+        let (view, from) = (self.view(), *horizon);
+        let Some(later) = self.with_store(move |store| from.advance(&view, store, bytes)).await else {
+            return false;
+        };
+        tracing::warn!("the disk is getting full; giving up the oldest versions and deleted files");
+        *horizon = later;
+        self.reclaim(Effort::Thorough, later, None).await;
+        true
+    }
+
+    /// Only such a round tells the calls that wait for room what is to be had.
+    pub(crate) async fn reclaim_everything(&self) {
+        self.reclaim(Effort::Thorough, Horizon::KEEP_NONE, Some(self.0.keeper.room.rounds.begin())).await;
+    }
+
     /// One round. It ends early for a call that needs a newer sweep, since the next finds the same waste.
-    pub(crate) async fn reclaim(&self, effort: Effort) {
-        let room = &self.0.keeper.room;
-        let (round, started) = (room.rounds.begin(), Instant::now());
-        if effort == Effort::Thorough {
-            self.release_named_pins().await;
-            self.discard_deleted_files().await;
-        } else {
-            self.confirmed().await;
+    async fn reclaim(&self, effort: Effort, horizon: Horizon, round: Option<u64>) {
+        let (room, started) = (&self.0.keeper.room, Instant::now());
+        self.release_named_pins().await;
+        if horizon != Horizon::KEEP_ALL {
+            self.discard_deleted_files(horizon).await;
         }
         let site = self.clone();
         let sweep = move |store: &Store| {
             store.sweep(effort, |keep| {
-                site.name_roots(keep);
+                site.name_roots(horizon, keep);
                 Ok(())
             })
         };
@@ -142,18 +186,22 @@ impl Site {
         let sweeping_since = Instant::now();
         let mut waste = self.with_store(sweep).await.inspect_err(cannot).unwrap_or_default();
         let took = sweeping_since.elapsed();
-        room.rounds.report(round, took, waste.bytes());
+        let report = |waste: &Waste| round.map(|round| room.rounds.report(round, took, waste.bytes()));
+        report(&waste);
 
         // Calls that keep asking for sweeps must leave some time for compacting.
         let (at_least_until, mut freed_bytes) = (Instant::now() + started.elapsed() / 4, 0);
         while waste.bytes() > 0 && (Instant::now() < at_least_until || !room.rounds.is_wanted()) {
-            let freed;
-            (freed, waste) = self.with_store(move |store| (store.compact(&mut waste), waste)).await;
-            match freed.inspect_err(cannot) {
-                Ok(freed) => freed_bytes += freed.unwrap_or(0),
-                Err(_) => waste = Waste::default(),
+            let (freed, began) =
+                (self.with_store(move |store| (store.compact(&mut waste), waste)), Instant::now());
+            let (freed, rest) = freed.await;
+            waste = if freed.is_ok() { rest } else { Waste::default() };
+            freed_bytes += freed.inspect_err(cannot).ok().flatten().unwrap_or(0);
+            report(&waste);
+            if let Effort::Sparing(_) = effort {
+                // Nothing is waiting for the space, so the disk is left to saves most of the time.
+                let _ = timeout(began.elapsed() * 3, room.rounds.until_wanted()).await;
             }
-            room.rounds.report(round, took, waste.bytes());
         }
         if freed_bytes > 0 {
             tracing::info!(bytes = freed_bytes, "reclaimed disk space");
@@ -163,14 +211,15 @@ impl Site {
     }
 
     /// Gives up the deleted files that were being kept in case another site revives them.
-    async fn discard_deleted_files(&self) {
+    async fn discard_deleted_files(&self, horizon: Horizon) {
         let view = self.view();
         let revivable: Vec<ObjectId> = blocking(move || {
             let tree = view.tree();
-            let objects = tree.retained(None);
-            let revivable =
-                objects.filter(|(_, needs)| needs.iter().any(|&(_, need)| need == Need::Revivable));
-            revivable.map(|(object, _)| object).take(DISCARDS_PER_ROUND).collect()
+            let revivable = tree.retained_and_past().filter(|(_, needs, past)| {
+                needs.iter().any(|&(_, need)| need == Need::Revivable)
+                    && !past.iter().any(|past| horizon.keeps(past))
+            });
+            revivable.map(|(object, ..)| object).take(DISCARDS_PER_ROUND).collect()
         })
         .await;
         if !revivable.is_empty() {
@@ -189,9 +238,11 @@ impl Site {
     /// From one view, since a rename can hand a content from one object to another at any time.
     ///
     /// Whoever found a content in an older view may pin it too late, and must check that it is still held.
-    fn name_roots(&self, keep: &mut dyn FnMut(Content)) {
-        let view = self.view();
-        view.tree().retained(None).flat_map(|(_, needs)| needs).for_each(|(content, _)| keep(content));
+    fn name_roots(&self, horizon: Horizon, keep: &mut dyn FnMut(Content)) {
+        for (_, needs, past) in self.view().tree().retained_and_past() {
+            needs.into_iter().for_each(|(content, _)| keep(content));
+            past.into_iter().filter(|past| horizon.keeps(past)).for_each(|past| keep(past.content));
+        }
     }
 
     /// Lets go early of what neighbours sent. A sender keeps its own pin until its call has been
@@ -230,18 +281,6 @@ impl Site {
                     "this disk is nearly full; handing the lead over"
                 );
             }
-        }
-    }
-
-    /// Looks for rot. What it finds is mended like any other damage.
-    pub(super) async fn scrub(&self) {
-        sleep(SCRUB_FIRST_AFTER).await;
-        let mut scrub = Scrub::after(BlobId(rand::random()));
-        loop {
-            let step = move |store: &Store| (scrub.step(store, SCRUB_BYTES_PER_SECOND), scrub);
-            let more;
-            (more, scrub) = self.with_store(step).await;
-            sleep(if more.unwrap_or(false) { Duration::from_secs(1) } else { SCRUB_REST }).await;
         }
     }
 }

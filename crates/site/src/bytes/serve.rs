@@ -41,6 +41,7 @@ pub(super) enum Give {
 
 impl Site {
     pub(crate) fn serve_bytes(&self) {
+        self.serve_scrubs();
         for service in [Service::Site, Service::Pieces] {
             let site = self.clone();
             self.0.net.serve(service, move |from, request| site.clone().keep(from, request));

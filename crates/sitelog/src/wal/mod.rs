@@ -90,6 +90,27 @@ pub(crate) fn read(dir: &Path) -> io::Result<Found> {
     })
 }
 
+/// For files that are in use. A frame or a file that is caught as it changes does not look the same twice.
+pub(crate) fn find_damage(dir: &Path) -> io::Result<Option<String>> {
+    const LOOKS: usize = 10;
+    const PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
+    let mut earlier = None;
+    for _ in 0..LOOKS {
+        let fault = match read(dir) {
+            Ok(Found::Sound(..)) => break,
+            Ok(Found::Unusable(what)) => Some(what),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(error),
+        };
+        if fault.is_some() && fault == earlier {
+            return Ok(fault);
+        }
+        earlier = fault;
+        std::thread::sleep(PAUSE);
+    }
+    Ok(None)
+}
+
 enum Fault {
     Damage(String),
     /// The checksum holds, so another version wrote this. It must not be set aside as damaged.

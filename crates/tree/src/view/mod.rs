@@ -4,6 +4,7 @@ mod conflicts;
 mod copies;
 mod findings;
 mod names;
+mod past;
 mod progress;
 
 use std::cell::OnceCell;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use conflicts::{Conflict, ConflictKind};
 pub(crate) use names::{Directory, Thing};
+pub use past::Past;
 pub use progress::{DraftInfo, Need, Want};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};

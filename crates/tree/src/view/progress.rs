@@ -1,6 +1,6 @@
 //! What is still on its way: bytes to this site, bytes to the primary, and drafts to the log.
 
-use hawser_model::{Content, NodeId, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Content, Name, NodeId, ObjectId, Place, Seen, SiteId};
 
 use super::View;
 use crate::face::Face;
@@ -147,8 +147,17 @@ impl View<'_> {
         &self,
         after: Option<ObjectId>,
     ) -> impl Iterator<Item = (ObjectId, Vec<(Content, Need)>)> {
-        let records = self.scan_after(Table::Objects, after);
-        records.map(|(id, value)| (id, self.needs(id, &decode_row(Table::Objects, &value))))
+        self.records(after).map(|(id, record)| (id, self.needs(id, &record)))
+    }
+
+    pub(super) fn records(&self, after: Option<ObjectId>) -> impl Iterator<Item = (ObjectId, Record)> {
+        self.scan_after(Table::Objects, after).map(|(id, value)| (id, decode_row(Table::Objects, &value)))
+    }
+
+    /// Where an object is shown with this content, if it is.
+    pub fn path_of(&self, id: ObjectId, content: Content) -> Option<Vec<Name>> {
+        let mut faces = self.record(id).faces(id).into_iter();
+        self.path(faces.find(|face| face.body.bytes_apart() == Some(content))?.ino)
     }
 
     /// Every object after `after`, with what [`Self::readable_of`] says of it.
@@ -175,7 +184,7 @@ impl View<'_> {
         self.needs(id, &self.record(id))
     }
 
-    fn needs(&self, id: ObjectId, record: &Record) -> Vec<(Content, Need)> {
+    pub(super) fn needs(&self, id: ObjectId, record: &Record) -> Vec<(Content, Need)> {
         let mut needs = Vec::new();
         for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
             let vacated = slot.vacancies.iter().map(|vacancy| vacancy.face.clone());
