@@ -78,7 +78,7 @@ impl Log<'_> {
     }
 
     /// The last commit that has left this log or is about to, and so cannot be taken back.
-    pub(crate) fn point_of_no_return(&self) -> Csn {
+    pub fn point_of_no_return(&self) -> Csn {
         Agreed::load(self.rows).truncated.min(self.csn()).max(self.floor())
     }
 

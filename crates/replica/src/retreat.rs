@@ -17,6 +17,13 @@ use crate::replay::Images;
 use crate::writer::Writer;
 use crate::{Chain, Log, Term};
 
+impl Log<'_> {
+    /// Whether this site has commits that it could take back.
+    pub(crate) fn can_retreat(&self) -> bool {
+        !self.is_committing() && self.csn() > self.point_of_no_return()
+    }
+}
+
 impl Writer {
     /// Stops committing, and begins to return to `keep`, because the log of `term` differs after it.
     pub fn give_way(&mut self, tree: &mut Tree, term: Term, keep: Csn) {

@@ -12,6 +12,9 @@ use crate::chain::Statement;
 use crate::log::segment::Commits;
 use crate::{Chain, Command, Log, Term};
 
+/// One for each power of two, and the floor.
+const MAX_LANDMARKS: usize = u64::BITS as usize + 1;
+
 /// How far that has come with one peer.
 #[derive(Default)]
 pub(super) struct Fork {
@@ -39,14 +42,14 @@ impl Fork {
     }
 
     /// If none is shared, the logs part before what one of the sites has kept. If that is the peer, this site
-    /// goes back all the way, and then adopts a state. Otherwise the alarm stays.
+    /// goes back to before the peer's log, and so will adopt a state. Otherwise the alarm stays.
     pub fn handle_landmarks(&mut self, log: &Log, landmarks: &[(Csn, Chain)]) {
-        let mut landmarks = landmarks.iter().take(u64::BITS as usize + 2);
-        let shared = landmarks
-            .find(|(csn, chain)| *csn >= log.point_of_no_return() && log.chain_at(*csn) == Some(*chain));
-        let Some((theirs, Some(term))) = &self.theirs else { return };
-        let all_the_way = Some(log.point_of_no_return()).filter(|floor| *floor < theirs.floor);
-        self.verdict = shared.map(|(csn, _)| *csn).or(all_the_way).map(|keep| (*term, keep));
+        let Some((_, Some(term))) = self.theirs else { return };
+        let (least, landmarks) = (log.point_of_no_return(), &landmarks[..landmarks.len().min(MAX_LANDMARKS)]);
+        let shared =
+            landmarks.iter().find(|(csn, chain)| *csn >= least && log.chain_at(*csn) == Some(*chain));
+        let beneath = landmarks.last().filter(|(csn, _)| *csn > least).map(|(csn, _)| Csn(csn.0 - 1));
+        self.verdict = shared.map(|(csn, _)| *csn).or(beneath).map(|keep| (term, keep));
     }
 
     pub fn poll_message(&mut self, log: &Log, keys: Keys) -> Option<Message> {
@@ -60,7 +63,7 @@ impl Fork {
         let (theirs, _) =
             self.theirs.as_ref().filter(|(_, term)| !self.guided && *term < Some(log.head.term))?;
         self.guided = true;
-        let (top, floor) = (log.csn().min(theirs.csn).0, log.point_of_no_return().max(theirs.floor).0);
+        let (top, floor) = (log.csn().min(theirs.csn).0, log.floor().max(theirs.floor).0);
         let below =
             (0..u64::BITS).map_while(|power| top.checked_sub((1 << power) - 1).filter(|csn| *csn > floor));
         let landmark = |csn| Some((Csn(csn), log.chain_at(Csn(csn))?));

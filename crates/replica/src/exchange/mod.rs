@@ -211,7 +211,11 @@ impl Exchange {
                 let is_ahead = log.is_committing() && status.csn > log.csn();
                 let forked = log.chain_at(status.csn).map_or(is_ahead, |chain| chain != status.chain);
                 // Only a claim can prove a new primary to a site that will never get the entry.
-                let is_stranded = status.floor > log.csn() && status.term.tenure > log.view.regime().tenure;
+                let tenure = status.term.tenure;
+                let is_stranded = status.floor > log.csn()
+                    && tenure > log.view.regime().tenure
+                    && tenure.site != log.view.site()
+                    && !log.view.has_authority(site);
                 if forked || is_stranded {
                     peer.fork = Some(Fork::default());
                 } else if status.csn <= log.csn() {
@@ -324,6 +328,7 @@ impl Exchange {
             self.peers.get(&site).filter(|peer| peer.fork.is_none()).and_then(|peer| peer.heard.as_ref());
         heard.is_some_and(|heard| heard.floor > log.csn())
             && !log.is_committing()
+            && !self.is_silent(log)
             && (log.is_primary() || log.view.has_authority(site) || site == log.view.primary())
     }
 

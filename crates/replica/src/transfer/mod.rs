@@ -162,6 +162,12 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, id: u64, step: &Step) -
         Step::Stage(differences) => {
             differences.iter().for_each(|staged| tree.txn().put(Table::Staged, staged.0.key(), staged));
         }
+        // This site has commits of entries that the other has never heard of. It must get them back as tentative.
+        Step::Adopt(summit)
+            if summit.leaves_out(&Log::new(tree.rows())) && Log::new(tree.rows()).can_retreat() =>
+        {
+            writer.head.retreat = Some(Csn(0));
+        }
         Step::Adopt(summit) => {
             adopt::begin(tree, writer, summit)?;
             tree.txn().delete(Table::Meta, STAGING_KEY);

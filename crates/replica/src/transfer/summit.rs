@@ -49,6 +49,15 @@ impl Summit {
         self.head.csn
     }
 
+    /// Whether `log` has committed entries that are not among these commits.
+    pub(super) fn leaves_out(&self, log: &Log) -> bool {
+        !self.committed().covers(&log.committed())
+    }
+
+    fn committed(&self) -> crate::Vector {
+        self.origins.iter().map(|&(origin, row)| EntryId { origin, seq: row.committed }).collect()
+    }
+
     /// Makes the logs end here, followed by those of this site's tentative entries that are not among
     /// the commits. For each origin that has some which are, it returns the timestamp of the last.
     pub(super) fn take_over(
@@ -56,9 +65,8 @@ impl Summit {
         tree: &mut Tree,
         writer: &mut Writer,
     ) -> Result<Vec<(Origin, Lamport)>, TransferError> {
-        let committed = self.origins.iter().map(|&(origin, row)| EntryId { origin, seq: row.committed });
-        let committed: crate::Vector = committed.collect();
-        if !committed.covers(&Log::new(tree.rows()).committed()) || writer.head.committing {
+        let committed = self.committed();
+        if self.leaves_out(&Log::new(tree.rows())) || writer.head.committing {
             return Err(TransferError::Forked);
         } else if self.head.csn <= writer.head.csn {
             return Err(TransferError::Overtaken);

@@ -186,8 +186,9 @@ impl World {
         for bytes in messages {
             let message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
             let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
-            let sound =
-                site.exchange.forks().next().is_none() || self.archive.may_fork || self.archive.has_forked;
+            let sound = site.exchange.forks().next().is_none() || self.archive.may_fork || self.archive.has_forked
+// That is also how a site which is older than the log learns of a new primary.
+|| self.forgetful && self.has_succession;
             ensure!(sound, Protocol, "site {to} sees a fork where there is none");
             let sound = site.exchange.diverged().next().is_none();
             ensure!(sound, Digest, "site {to} raises a false alarm");

@@ -56,6 +56,8 @@ pub struct World {
     concurrent: bool,
     /// There has been a [`Step::KeepNothing`].
     forgetful: bool,
+    /// The office of primary has been offered or taken.
+    has_succession: bool,
     tally: Tally,
 }
 
@@ -76,6 +78,7 @@ impl World {
             writer: None,
             concurrent: false,
             forgetful: false,
+            has_succession: false,
             tally: Tally::of_one_seed(),
         };
         let primary = world.sites[PRIMARY].member(PRIMARY);

@@ -27,7 +27,7 @@ impl World {
         else {
             return Ok(());
         };
-        self.sites[heir].entrusted = true;
+        (self.sites[heir].entrusted, self.has_succession) = (true, true);
         let (during, heir) =
             (self.view(primary).regime().tenure, (heir != primary).then_some((self.sites[heir].id, SEALED)));
         self.order(primary, Command::Fleet(FleetChange::Succession(Succession::Nominate { during, heir })))
@@ -37,6 +37,7 @@ impl World {
         self.tally.count("office: taken over");
         (self.sites[site].entrusted, self.archive.may_fork) = (true, true);
         self.bequests.clear();
+        self.has_succession = true;
         self.order(site, Command::Fleet(take_over(&self.view(site), &signing_key(PRIMARY), SEALED)))
     }
 
@@ -66,10 +67,23 @@ impl World {
 
     /// What an administrator does for a fleet that has fallen quiet.
     pub(super) fn administer(&mut self) -> Checked {
+        let fullest = self
+            .living()
+            .into_iter()
+            .rev()
+            .max_by_key(|site| Log::new(self.rows(*site)).point_of_no_return());
+        let fullest = fullest.expect("two sites are left");
         match self.primary() {
-            None => self.take_over(self.living()[0]),
+            None => self.take_over(fullest),
+            // A fork that outlasts all talk lies before what the loser has kept.
+            Some(_) if self.living().iter().any(|site| self.is_forked(*site)) => self.take_over(fullest),
             Some(_) => self.retire_destroyed(),
         }
+    }
+
+    fn is_forked(&self, site: SiteIndex) -> bool {
+        let forks: Vec<_> = self.sites[site].exchange.forks().collect();
+        self.peers(site).any(|peer| forks.contains(&self.sites[peer].id))
     }
 
     /// Begins a site's links afresh, as its gateway does.

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::World;
+use super::links::Lane;
 use crate::check::{Checked, Promise::*, ensure};
 use crate::history::{PRIMARY, SiteIndex};
 
@@ -56,7 +57,12 @@ impl World {
         if log.is_adopting() {
             return self.tidy(to, 1).map(|()| true);
         }
-        let is_needed = site.exchange.needs_transfer(&log, self.sites[from].id);
+        // A gateway runs one at a time.
+        let is_rival = |(ends, lane): (&(_, _), &Lane)| {
+            ends.1 == to && ends.0 != from && lane.transfer.is_some() && !lane.muted
+        };
+        let is_needed =
+            site.exchange.needs_transfer(&log, self.sites[from].id) && !self.lanes.iter().any(is_rival);
         let under_way = self.lanes.get_mut(&(from, to)).and_then(|lane| lane.transfer.take());
         let transfer = match under_way {
             _ if !is_needed => return Ok(false),

@@ -42,9 +42,14 @@ impl World {
         }
         // Only the primary hands its state over.
         let floor = sites.clone().map(|site| Log::new(self.rows(site)).floor()).max();
-        if sites.clone().any(|site| Some(Log::new(self.rows(site)).csn()) < floor) {
-            let primary = self.primary().unwrap_or(living[0]);
-            sites.clone().for_each(|site| self.connect(site, primary));
+        if sites.clone().any(|site| Some(Log::new(self.rows(site)).csn()) < floor)
+            || self.forgetful && (self.has_succession || self.archive.may_fork)
+        {
+            let hubs =
+                sites.clone().filter(|site| self.sites[*site].entrusted || living.len() < self.sites.len());
+            for hub in hubs.collect::<Vec<_>>() {
+                sites.clone().for_each(|site| self.connect(site, hub));
+            }
         }
         self.lanes.values_mut().for_each(|lane| lane.muted = false);
         let lanes: Vec<_> = self.lanes.keys().copied().collect();
