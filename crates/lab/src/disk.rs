@@ -10,6 +10,9 @@ use crate::error::{Doing, Error, Result};
 use crate::launcher::{Launcher, command};
 use crate::sys;
 
+/// A halted file system refuses to make this file.
+const PROBE: &str = "probe";
+
 pub struct Disk {
     home: PathBuf,
     image: Option<PathBuf>,
@@ -77,7 +80,18 @@ impl Disk {
         sys::halt_file_system(&self.root()).doing("halt a file system")?;
         // A command that is asking the dead node something has its data directory open for a moment.
         let unmount = || launcher.run(command("umount", [self.root()]));
-        retry("a halted disk to be free", Duration::from_secs(20), unmount)?;
+        let unmount = || retry("a halted disk to be free", Duration::from_secs(20), unmount);
+        unmount()?;
+        self.mount(image, launcher)?;
+        if fs::write(self.root().join(PROBE), "").is_ok() {
+            return fs::remove_file(self.root().join(PROBE)).doing("remove a probe");
+        }
+        // Any mount namespace that was made meanwhile has a copy of the mount, which keeps the halted
+        // file system alive, and mounting its image gives that back. A copy of the image starts afresh.
+        unmount()?;
+        let copy = image.with_extension("new");
+        launcher.run(command("cp", [Path::new("--sparse=always"), image, &copy]))?;
+        fs::rename(copy, image).doing("replace a disk image")?;
         self.mount(image, launcher)
     }
 

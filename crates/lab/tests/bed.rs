@@ -156,6 +156,17 @@ fn a_small_disk_fills_rolls_back_and_loses_unsynced_writes() {
     lab.power_loss("a").unwrap();
     assert_eq!(fs::read_to_string(&file).unwrap(), "old synced");
 
+    // A second mount stands for the copy that every new mount namespace on this machine takes.
+    let elsewhere = lab.disk_dir("a").with_file_name("elsewhere");
+    fs::create_dir(&elsewhere).unwrap();
+    let bound =
+        std::process::Command::new("mount").arg("--bind").arg(lab.disk_dir("a")).arg(elsewhere).status();
+    assert!(bound.unwrap().success());
+    fs::File::options().append(true).open(&file).unwrap().write_all(b" unsynced").unwrap();
+    lab.power_loss("a").unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), "old synced");
+    fs::write(&file, "new").unwrap();
+
     lab.wipe("a").unwrap();
     assert!(!data.exists());
 }
