@@ -65,3 +65,6 @@ withdrew that. It now remembers what each draft would have sealed, and keeps bot
 
 Two more came from the same seeds. The first fix for a rename sealed twice looked only at the first move to come back, and the record appears when a *later* one does
 (seed 9206). And a site restored twice over could show neither a save nor its twin until it had fetched bytes that it already had (19187).
+
+And a third lost save: a site that had been restored, and then restarted with a draft, took a save from its *first* forgotten life for the successor of that draft.
+Only a save of the same origin now counts as one. Withdrawing a twin whose bytes differ has thus lost a save twice, for the sake of one needless copy. If it does so again it should go.

@@ -195,10 +195,11 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 *origin != tree.view().origin() && OriginRow::load(tree.rows(), *origin).held == 0
             };
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
+            let interrupted = tree.view().origin();
             tree.change_origin(origin);
             writer.head.committing &= !cold;
             if *cold {
-                tree.start_cold();
+                tree.start_cold(interrupted);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());

@@ -25,6 +25,8 @@ struct Interrupted {
     body: Option<Body>,
     /// The body that sealing would have given it. If the file was open, that is an older one.
     public: Option<Body>,
+    /// The origin that it was drafted under.
+    life: Option<Origin>,
 }
 
 impl View<'_> {
@@ -90,7 +92,7 @@ impl Tree<'_> {
 
     /// Remembers what the drafts have done to logged versions. They keep their time: a program on a node that
     /// outlived the others may yet finish its save.
-    pub fn start_cold(&mut self) {
+    pub fn start_cold(&mut self, life: Origin) {
         let earlier: Vec<_> = self.rows().scan(Table::Interrupted, &[], &[]).map(|(key, _)| key).collect();
         earlier.into_iter().for_each(|key| self.txn.delete(Table::Interrupted, key));
         for object in self.view().all_drafts().into_iter().flat_map(|(_, draft)| draft.objects) {
@@ -98,7 +100,7 @@ impl Tree<'_> {
             for slot in slots {
                 let Some(now) = &slot.now else { continue };
                 let (body, public) = (Some(now.body.clone()), slot.public().map(|face| face.body));
-                let drafted = Interrupted { body, public, ..Interrupted::default() };
+                let drafted = Interrupted { body, public, life: Some(life), ..Interrupted::default() };
                 self.txn.put(Table::Interrupted, key_of(now.seen), &drafted);
                 let Some(before) = slot.shown_before() else { continue };
                 let interrupted = Interrupted {
@@ -212,7 +214,9 @@ impl Tree<'_> {
         }
         let branch = self.view().untouched(twin)?;
         if branch.head.body != body {
-            if drafted.body == Some(branch.head.body) && drafted.public != Some(body) {
+            // A life that was forgotten earlier still knew nothing of this draft, so cannot have outdone it.
+            let is_later = drafted.life == Some(returned.version.origin) && drafted.public != Some(body);
+            if is_later && drafted.body == Some(branch.head.body) {
                 self.txn.put(Table::Outdone, key_of(twin), &(twin, returned));
             }
             return None;
