@@ -9,6 +9,7 @@ const SEARCH: u16 = 0o1;
 const STICKY: u16 = 0o1000;
 const SET_GROUP: u16 = 0o2000;
 const SET_USER: u16 = 0o4000;
+const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
 
 /// A process, as the kernel vouches for it.
 #[derive(Clone, Debug)]
@@ -132,13 +133,15 @@ impl Caller {
         if !self.groups.contains(&old.gid) && inherited != Some(old.gid) {
             new.gid = inherited.or(self.groups.last().copied()).unwrap_or(self.uid);
             // Each user is now in the group or among the others, and may have been in either before.
-            let shared = old.mode & (old.mode >> 3) & 0o7;
+            let has_list = new.xattrs.remove(ACCESS_LIST).is_some();
+            let shared = if has_list { 0 } else { old.mode & (old.mode >> 3) & 0o7 };
             new.mode = old.mode & !(SET_GROUP | 0o77) | shared << 3 | shared;
         }
         if !is_directory {
             new.mode &= !(SET_USER | SET_GROUP);
         }
-        new.xattrs.retain(|name, _| name.starts_with(b"user.") || name == b"security.NTACL");
+        let is_settable = |name: &[u8]| name.starts_with(b"user.") || name.starts_with(b"system.posix_acl_");
+        new.xattrs.retain(|name, _| is_settable(name) || name == b"security.NTACL");
         new
     }
 
@@ -176,5 +179,13 @@ mod tests {
         assert_eq!(nearest(&[20, 5], 0o6775), Attrs::new(0o775, 70_001, 20));
         assert_eq!(nearest(&[5], 0o664), Attrs::new(0o644, 70_001, 5));
         assert_eq!(nearest(&[5], 0o606), Attrs::new(0o600, 70_001, 5));
+    }
+
+    #[test]
+    fn an_access_list_is_restored_or_else_nobody_gets_what_it_may_have_denied() {
+        let mut old = Attrs::new(0o664, 70_001, 20);
+        old.xattrs.insert(ACCESS_LIST.into(), vec![1]);
+        let nearest = |group| Caller { uid: 70_001, groups: vec![group] }.nearest_attrs(&old, false, &old);
+        assert_eq!((nearest(20), nearest(5)), (old.clone(), Attrs::new(0o600, 70_001, 5)));
     }
 }

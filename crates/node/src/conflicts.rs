@@ -153,7 +153,8 @@ fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> C
 
 fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
-    let author = holder.map_or("another site".to_owned(), |holder| site_name(view, holder.author));
+    let other = holder.map(|holder| holder.author).filter(|author| *author != conflict.site);
+    let author = other.map_or("another site".to_owned(), |author| site_name(view, author));
     let to = conflict.wanted.as_deref().map_or(String::new(), |wanted| format!(" to {}", spell(wanted)));
     match conflict.kind {
         ConflictKind::EditEdit => {

@@ -272,7 +272,7 @@ struct Contents {
     files: Vec<Imported>,
     /// Shown or deleted.
     dirs: Vec<(Name, Spot)>,
-    /// What the caller could have listed, and may not have back.
+    /// What the caller may not have back. A mere reader of the directory is not told.
     withheld: Vec<Name>,
 }
 
@@ -299,7 +299,7 @@ fn contents(caller: &Caller, view: &View, dir: &Item, spot: &Spot, from: i64) ->
         let spot = Spot::new(caller, view, view.lookup(dir.ino, &name).ok(), deleted);
         match (&spot.shown, spot.deleted.first()) {
             (Some(shown), _) if !shown.body.is_directory() => {}
-            (None, None) => contents.withheld.push(name),
+            (None, None) => contents.withheld.extend(caller.may_add_to(&dir.attrs).then_some(name)),
             (None, Some(last)) if !last.branch.head.body.is_directory() => {
                 for (rank, remains) in holders(&spot.deleted).into_iter().enumerate() {
                     let by = remains.branch.head.by;

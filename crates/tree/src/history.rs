@@ -99,7 +99,9 @@ impl View<'_> {
             let name_and_object = Key::split_object(&key).1;
             let end = name_and_object.iter().position(|byte| *byte == 0).expect("a name is terminated");
             let object = Key::split_object(&name_and_object[end + 1..]).0;
-            let branches = self.object(object).into_iter().flat_map(|object| object.branches);
+            // That directory only begins as a deleted one.
+            let real = self.object(object).filter(|_| object != ObjectId::RECOVERED);
+            let branches = real.into_iter().flat_map(|object| object.branches);
             branches.filter_map(move |branch| {
                 let by = branch.removal()?.by;
                 let seen = Seen { object, version: branch.head.id };

@@ -72,7 +72,7 @@ pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
             "{site} owes {wanted} bytes in {tree}"
         );
     }
-    for (id, _) in view.retained(None) {
+    for (id, _) in view.retained(None).filter(|(id, _)| *id != hawser_model::ObjectId::RECOVERED) {
         let branches = view.object(id).into_iter().flat_map(|object| object.branches);
         for branch in branches.filter(|branch| branch.removal().is_some()) {
             let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
