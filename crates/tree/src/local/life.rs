@@ -177,21 +177,32 @@ impl Tree<'_> {
     /// of the two moves was skipped, the later name holds, and nobody needs to hear of it.
     fn withdraw_rename(&mut self, seen: Seen, interim: &mut Place, journal: &mut dyn Journal) -> Vec<Op> {
         self.seal_object(seen.object, journal);
-        let (view, mut actions) = (self.view(), Vec::new());
+        let (view, mut ops) = (self.view(), Vec::new());
         let Some(object) = view.object(seen.object) else { return Vec::new() };
         let Some(found) = view.find(&object, seen) else { return Vec::new() };
-        let Branch { place, notes, .. } = &object.branches[found.branch];
+        let Branch { place, notes, arrival, .. } = &object.branches[found.branch];
+        // A save that went with the first rename may have forked, and is then the file that was renamed again.
+        let went_along = |fork: &&Branch| {
+            let is_that_save = fork
+                .fork
+                .is_some_and(|(first, from)| first.origin == arrival.origin && from == found.position());
+            is_that_save && fork.place == *interim && fork.removal().is_none()
+        };
+        let forks =
+            object.branches.iter().filter(went_along).map(|fork| Seen { version: fork.head.id, ..seen });
+        let renamed: Vec<Seen> = std::iter::once(seen).chain(forks).collect();
         for Note { kind, by } in notes.iter().filter(|note| note.by.site == view.site()) {
             let NoteKind::MoveMetMove(wanted) = kind else { continue };
             if place == interim {
-                actions.push(Action::Move { from: place.clone(), to: wanted.clone(), pin: false });
+                let action = Action::Move { from: place.clone(), to: wanted.clone(), pin: false };
+                ops.extend(renamed.iter().map(|&seen| Op { seen, action: action.clone() }));
                 *interim = wanted.clone();
             }
             if wanted == interim {
-                actions.push(Action::Close { site: by.site, seconds: by.seconds });
+                ops.push(Op { seen, action: Action::Close { site: by.site, seconds: by.seconds } });
             }
         }
-        actions.into_iter().map(|action| Op { seen, action }).collect()
+        ops
     }
 
     fn seal_object(&mut self, id: ObjectId, journal: &mut dyn Journal) {
