@@ -63,9 +63,14 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
 
 /// What status and history look up agrees with the objects that it is derived from.
 pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
+    // The heir to the primary's office also fetches older versions, which nobody is waiting to see.
+    let is_newest = |seen: Seen| {
+        view.object(seen.object)
+            .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
+    };
     for site in view.members().into_iter().map(|member| member.id) {
-        let wanted: u64 =
-            view.wants(None).filter(|want| want.author == site).map(|want| want.content.size).sum();
+        let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));
+        let wanted: u64 = wants.map(|want| want.content.size).sum();
         ensure!(
             view.awaited_from(site) == wanted,
             Promise::Reference,
