@@ -165,7 +165,7 @@ impl Agenda {
         let (rows, view) = (tree.rows(), tree.view());
         rows.expect(self.0.iter().map(|item| (Table::Objects, Key::of(item.object))).collect());
         let checked = self.0.iter().filter_map(|item| match item.task {
-            Task::Check(seen, Expect::Before(_, None | Some(false))) => Some(seen),
+            Task::Check(seen, Expect::Before(_, None | Some(false)), _) => Some(seen),
             _ => None,
         });
         // Only what is tentative here can have been overtaken by an entry that is new here.
