@@ -44,7 +44,8 @@ none. It also stamps each list with the time, so no two sites' directories would
 
 My first configuration had `map archive = no`, to keep files from being executable. smbtorture agreed with ext4 almost everywhere, because
 dozens of cases failed on both: without the execute bit the owner lacks "full control", and a second open that asks for it is refused. A comparison
-must count what fails on both sides too. `inherit acls` went the same way: it cut a list's mask down to `create mask`.
+must count what fails on both sides too: a later run "agreed" because Samba had missed the edit that allows SMB 1.
+`inherit acls` was another mistake: it cut a list's mask down to `create mask`.
 
 `hide unreadable` made a listing of 2,000 files take 400 ms instead of 274. We kept it.
 
