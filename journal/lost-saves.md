@@ -25,7 +25,7 @@ The first idea was to let the primary put the last stored version back. That wou
 
 ## Costs
 
-- The file stays incoming for as long as any member is away, and for good if its author never returns.
+- The file stays incoming for as long as any member is away, and until its author returns or is retired.
 - A new file of which no site has any version is deleted. No other site ever showed it, and it has no record but a line in the nodes' logs.
 - Each site logs one small operation for each such version, also when some other site turns out to have it.
 

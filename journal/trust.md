@@ -29,7 +29,8 @@ have it fetch the key.
 that it lacked, and removes the second step. A wiped vessel comes back as itself. The primary keeps no record of keys, so
 a primary restored from a backup has none to forget.
 
-The cost: a name has one key for ever. Revoking a stolen site will mean retiring its name.
+The cost, as we first saw it: a name has one key for ever, so revoking a stolen node would mean retiring its site. A generation number in the
+derivation removed that ([succession.md](succession.md)).
 
 ## Tokens
 
