@@ -177,7 +177,9 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
     converge(&lab);
     let unsent = noise(1, 30 << 20);
     fs::write(lab.mount("skarv").join("survey"), &unsent).unwrap();
-    eventually("word of the save", || lab.status("oslo").unwrap().incoming_bytes > 0);
+    eventually("word of the save", || {
+        ["oslo", "bergen"].iter().all(|site| lab.status(site).unwrap().incoming_bytes > 0)
+    });
     lab.cut("skarv").unwrap();
 
     assert_refused(run(&lab, "bergen", "site retire bergen --yes"), "is this site");

@@ -12,3 +12,4 @@ mod scale;
 mod seeding;
 mod seeds;
 mod story;
+mod succession;
