@@ -63,6 +63,10 @@ times a second.
 A restart is still a race, since fjall cuts its journal to length as it opens, and that frees the runway. One of those tests lost it three times running, with the last
 three pieces. A piece is now released in sixteen parts, and the journal takes what it can of each.
 
+A node that was restarted beside such a filler was once stuck for good. A new journal is a long hole, which fjall cuts off when it opens
+the database again. That freed the blocks ahead of it, and the node then lost three races for ballast. On a small disk we now cut the hole
+off at once, so that the first restart has nothing to cut. A later journal, begun after each 64 MB, still loses its runway at its first restart.
+
 It is a reserve, so it ends. Two tests need a node that is stuck, and used to get one by taking the ballast. They now also write
 metadata until the node has used its reserve up.
 

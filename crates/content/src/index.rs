@@ -31,6 +31,7 @@ impl Index {
     pub fn open(dir: &Path) -> fjall::Result<Self> {
         let builder = Database::builder(dir).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
         let database = builder.worker_threads(2).open()?;
+        hawser_reserve::Runway::prepare(dir)?;
         // Names are random, so every lookup is in another part of the index. A table's whole filter is too
         // large for the cache, and would be read again each time.
         let in_parts = || PartitioningPolicy::new([false, true]);

@@ -9,16 +9,13 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use hawser_reserve::{Ballast, PIECE_BYTES, Runway};
+use hawser_reserve::{Ballast, FAR_FROM_FULL_BYTES, PIECE_BYTES, Runway};
 
 use crate::Space;
 
 /// With less than this available, a database could not write a table.
 const LOW_BYTES: u64 = 5 << 20;
 const MAX_BYTES: u64 = 256 << 20;
-
-/// With more than this free, there will be time to take hold of the reserve when the disk begins to fill.
-const FAR_FROM_FULL_BYTES: u64 = 4 << 30;
 
 pub struct Reserve {
     pub ballast: Ballast,

@@ -19,6 +19,9 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 
+/// With more than this free, there will be time to take hold of the reserve when the disk begins to fill.
+pub const FAR_FROM_FULL_BYTES: u64 = 4 << 30;
+
 /// Leaves the file's length and bytes as they are.
 fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
     let ahead = rustix::fs::FallocateFlags::KEEP_SIZE;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rustix::fs::{Advice, SeekFrom};
 
-use crate::{Ballast, PIECE_BYTES, allocate, allocated_bytes, is_full};
+use crate::{Ballast, FAR_FROM_FULL_BYTES, PIECE_BYTES, allocate, allocated_bytes, is_full};
 
 /// The blocks of a file include a few that say where the others are.
 const SLACK_BYTES: u64 = 64 << 10;
@@ -23,6 +23,21 @@ impl Runway {
         let numbers = names.filter_map(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok());
         let number = numbers.max().ok_or(io::ErrorKind::NotFound)?;
         Ok(Self(File::options().write(true).open(database.join(format!("{number}.jnl")))?))
+    }
+
+    /// For a database that has just been opened, before anything writes to it.
+    ///
+    /// The next opening would cut off the hole that a new journal is, and the runway with it. So on a
+    /// disk that may soon be full, this cuts it now.
+    pub fn prepare(database: &Path) -> io::Result<()> {
+        let journal = Self::of(database)?;
+        let disk = rustix::fs::fstatvfs(&journal.0)?;
+        let is_small = disk.f_bavail.saturating_mul(disk.f_frsize) < FAR_FROM_FULL_BYTES;
+        let file = journal.0.metadata()?;
+        if is_small && file.len() > 0 && allocated_bytes(&file) == 0 && journal.end()? == 0 {
+            journal.0.set_len(0)?;
+        }
+        Ok(())
     }
 
     /// Where the next write goes. A new journal is a long hole, and a reopened one is cut to its length.

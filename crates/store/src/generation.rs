@@ -92,6 +92,7 @@ impl Generation {
         let path = dir.join(number.to_string());
         let database =
             Database::builder(&path).cache_size(CACHE_BYTES).worker_threads(WORKER_THREADS).open()?;
+        Runway::prepare(&path)?;
         if must_exist && !database.keyspace_exists(KEYSPACE) {
             return Err(fjall::Error::Unrecoverable);
         }

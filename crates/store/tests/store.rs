@@ -241,6 +241,19 @@ impl Drop for SmallDisk {
 }
 
 #[test]
+fn the_room_ahead_of_the_journal_outlasts_the_first_restart() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let dir = disk.0.path().join("rows");
+    let runway = || hawser_reserve::Runway::of(&dir.join("1")).unwrap();
+    let mut store = Store::open(&dir).unwrap();
+    store.commit(Changes::default(), &note(1)).unwrap();
+    runway().extend(2 << 20).unwrap();
+    drop(store);
+    let store = Store::open(&dir).unwrap();
+    assert!(runway().bytes().unwrap() > 1 << 20 && store.notes().len() == 1);
+}
+
+#[test]
 fn a_flush_that_meets_a_full_disk_costs_neither_reads_nor_rows_nor_a_restart() {
     let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(5)) else { return };
     let (dir, mut model) = (disk.0.path().join("rows"), MemoryRows::default());
