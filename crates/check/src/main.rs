@@ -77,6 +77,9 @@ struct Campaign {
     /// How many nodes at each
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
     nodes: u8,
+    /// Have every site keep its content in a bucket of an S3 server, which the lab starts
+    #[arg(long)]
+    buckets: bool,
     /// Only these kinds of fault; with no value, none [default: all]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     faults: Option<Vec<FaultKind>>,
@@ -158,6 +161,7 @@ impl Campaign {
             length: Duration::from_secs(self.seconds),
             sites: self.sites.into(),
             nodes: self.nodes.into(),
+            buckets: self.buckets,
             faults,
         };
         let trouble = run.record().err().map(|error| format!("{error:#}"));

@@ -27,6 +27,9 @@ pub enum Error {
         /// What is wrong with it.
         reason: &'static str,
     },
+    /// The store was opened without its bucket.
+    #[error("this node's content is in a bucket")]
+    NeedsBucket,
     /// The operating system refused.
     #[error("the content store failed: {0}")]
     Io(io::Error),

@@ -1,19 +1,21 @@
 //! The pack files: appended to one at a time, then only read, then deleted whole.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_reserve::{Ballast, is_full};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 use crate::record::{self, Location, PackId, Position};
-use crate::{Blob, BlobId};
+use crate::remote::{self, Remote};
+use crate::{Blob, BlobId, BucketState, Error, RemoteOptions};
 
 const MAX_OPEN_FILES: usize = 128;
 
@@ -21,6 +23,10 @@ pub struct Packs {
     dir: PathBuf,
     pack_bytes: u32,
     existing: RwLock<BTreeSet<PackId>>,
+    /// Has some of those that exist.
+    pub remote: Option<Remote>,
+    /// Held while a pack is moved to the bucket, or deleted.
+    moving: Mutex<()>,
     open: Cache<PackId, Arc<File>>,
     tail: Mutex<Tail>,
     /// What has been appended and is not yet in the index. The store flushes to keep it small.
@@ -31,6 +37,7 @@ pub struct Packs {
 struct Tail {
     /// Made at the first append. A restart begins a new pack, so nothing follows a torn record.
     file: Option<Arc<File>>,
+    begun: Instant,
     end: Position,
     /// Packs that have been closed since the last flush.
     unflushed: Vec<Arc<File>>,
@@ -63,22 +70,36 @@ pub struct Unindexed {
 
 impl Packs {
     /// Opens the packs in `dir`. New ones are numbered above `used`, and above all that exist.
-    pub fn open(dir: PathBuf, pack_bytes: u32, used: PackId) -> io::Result<Self> {
-        let mut existing = BTreeSet::new();
+    pub fn open(
+        dir: PathBuf,
+        pack_bytes: u32,
+        used: PackId,
+        remote: Option<RemoteOptions>,
+    ) -> crate::Result<Self> {
+        let (mut existing, mut stubs) = (BTreeSet::new(), BTreeMap::new());
         for entry in fs::read_dir(&dir)? {
-            let name = entry?.file_name();
-            let number = name.to_str().and_then(|name| name.strip_suffix(".pack")?.parse().ok());
-            existing.extend(number.map(PackId));
+            let name = entry?.file_name().into_string().unwrap_or_default();
+            existing.extend(name.strip_suffix(".pack").and_then(|number| number.parse().ok()).map(PackId));
+            stubs.extend(remote::parse_stub(&name));
         }
+        // After a crash a pack may have its stub already. It is moved once more.
+        stubs.retain(|pack, _| !existing.contains(pack));
+        if remote.is_none() && !stubs.is_empty() {
+            return Err(Error::NeedsBucket);
+        }
+        existing.extend(stubs.keys());
         let last = existing.last().map_or(used, |&last| last.max(used));
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
         Ok(Self {
+            remote: remote.map(|options| Remote::new(options, &dir, stubs)),
+            moving: Mutex::default(),
             dir,
             pack_bytes,
             existing: RwLock::new(existing),
             open: Cache::new(MAX_OPEN_FILES),
             tail: Mutex::new(Tail {
                 file: None,
+                begun: Instant::now(),
                 end,
                 unflushed: Vec::new(),
                 has_new_pack: false,
@@ -114,7 +135,7 @@ impl Packs {
 
     fn begin(&self, tail: &mut Tail, make: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<Arc<File>> {
         let file = make(&self.path(tail.end.pack))?;
-        tail.has_new_pack = true;
+        (tail.has_new_pack, tail.begun) = (true, Instant::now());
         self.existing.write().insert(tail.end.pack);
         Ok(Arc::clone(tail.file.insert(Arc::new(file))))
     }
@@ -191,17 +212,45 @@ impl Packs {
         }
     }
 
-    /// The blob at `location`, or `None` if no sound record is there.
+    /// The bucket, if `pack` is there.
+    fn remote_of(&self, pack: PackId) -> Option<&Remote> {
+        self.remote.as_ref().filter(|remote| remote.length(pack).is_some())
+    }
+
+    /// The blob at `location`, or `None` if no sound record is there. It may wait for the bucket.
     pub fn read(&self, location: Location) -> io::Result<Option<Blob>> {
-        let Location { at, bytes, .. } = location;
+        self.read_with(location, |remote, range| remote.get(location.at.pack, Some(range)))
+    }
+
+    /// Like [`Self::read`], but `None` too if the bucket does not answer.
+    pub fn read_without_waiting(&self, location: Location) -> io::Result<Option<Blob>> {
+        self.read_with(location, |remote, range| {
+            let is_up = remote.state() != BucketState::Down;
+            is_up.then(|| remote.try_get(location.at.pack, Some(range)).ok()?)?
+        })
+    }
+
+    fn read_with(
+        &self,
+        Location { at, bytes, .. }: Location,
+        fetch: impl FnOnce(&Remote, Range<u64>) -> Option<Vec<u8>>,
+    ) -> io::Result<Option<Blob>> {
+        let local = if self.is_remote(at.pack) { None } else { self.read_file(at, bytes)? };
+        // Asked again, since the pack may have moved just then.
+        let range = u64::from(at.offset)..u64::from(at.offset) + u64::from(bytes);
+        let record = local.or_else(|| fetch(self.remote_of(at.pack)?, range));
+        Ok(record.and_then(|record| record::decode(&record.into(), at)))
+    }
+
+    fn read_file(&self, at: Position, bytes: u32) -> io::Result<Option<Vec<u8>>> {
         let mut record = vec![0; bytes as usize];
         let file = self.open.get_or_insert_with(&at.pack, || File::open(self.path(at.pack)).map(Arc::new));
-        if !self.existing.read().contains(&at.pack) {
+        if !self.existing.read().contains(&at.pack) || self.is_remote(at.pack) {
             // It was deleted while being opened, and a cached descriptor would keep its space.
             self.open.remove(&at.pack);
         }
         match file.and_then(|file| file.read_exact_at(&mut record, at.offset.into())) {
-            Ok(()) => Ok(record::decode(&record.into(), at)),
+            Ok(()) => Ok(Some(record)),
             Err(error) if is_lost_data(&error) => Ok(None),
             Err(error) => Err(error),
         }
@@ -209,12 +258,44 @@ impl Packs {
 
     /// The sound records from `from` to the end of its pack, which is durable on return.
     pub fn scan(&self, from: Position) -> io::Result<impl Iterator<Item = (Location, Blob)> + use<>> {
-        let mut file = File::open(self.path(from.pack))?;
-        file.seek(SeekFrom::Start(from.offset.into()))?;
         let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        file.sync_data()?;
+        match File::open(self.path(from.pack)) {
+            Ok(mut file) => {
+                file.seek(SeekFrom::Start(from.offset.into()))?;
+                file.read_to_end(&mut bytes)?;
+                file.sync_data()?;
+            }
+            Err(error) => {
+                bytes = self.remote_of(from.pack).ok_or(error)?.get(from.pack, None).unwrap_or_default();
+                bytes.drain(..bytes.len().min(from.offset as usize));
+            }
+        }
         Ok(record::scan(bytes.into(), from))
+    }
+
+    pub fn is_remote(&self, pack: PackId) -> bool {
+        self.remote_of(pack).is_some()
+    }
+
+    /// The packs that are on this disk.
+    pub fn local(&self) -> Vec<PackId> {
+        let existing = self.existing.read();
+        // As a rule they are the last few of very many.
+        let count = existing.len().saturating_sub(self.remote.as_ref().map_or(0, Remote::count));
+        let mut local =
+            Vec::from_iter(existing.iter().rev().copied().filter(|&pack| !self.is_remote(pack)).take(count));
+        local.reverse();
+        local
+    }
+
+    /// Moves a closed pack to the bucket.
+    pub fn offload(&self, pack: PackId) -> io::Result<()> {
+        let _moving = self.moving.lock();
+        let Some(remote) = self.remote.as_ref().filter(|_| self.existing.read().contains(&pack)) else {
+            return Ok(());
+        };
+        remote.put(pack, &fs::read(self.path(pack))?)?;
+        self.remove_file(pack)
     }
 
     pub fn list(&self) -> Vec<PackId> {
@@ -223,13 +304,17 @@ impl Packs {
 
     /// The first of the latest packs, all of which were written to in the last `period`.
     pub fn first_written_within(&self, period: Duration) -> Option<PackId> {
-        let age = |pack| fs::metadata(self.path(pack)).ok()?.modified().ok()?.elapsed().ok();
+        let file =
+            |pack| self.remote_of(pack).and_then(|remote| remote.stub(pack)).unwrap_or(self.path(pack));
+        let age = |pack| fs::metadata(file(pack)).ok()?.modified().ok()?.elapsed().ok();
         self.list().into_iter().rev().take_while(|&pack| age(pack).unwrap_or_default() < period).last()
     }
 
     pub fn length(&self, pack: PackId) -> io::Result<u64> {
         match fs::metadata(self.path(pack)) {
-            Err(error) if is_lost_data(&error) => Ok(0),
+            Err(error) if is_lost_data(&error) => {
+                Ok(self.remote.as_ref().and_then(|it| it.length(pack)).unwrap_or(0))
+            }
             other => other.map(|metadata| metadata.len()),
         }
     }
@@ -242,9 +327,24 @@ impl Packs {
         }
     }
 
+    /// Closes the pack that is being written, if it was begun that long ago.
+    pub fn close_after(&self, age: Duration) {
+        let mut tail = self.tail.lock();
+        if tail.begun.elapsed() >= age {
+            tail.close();
+        }
+    }
+
     /// Deletes a closed pack.
     pub fn delete(&self, pack: PackId) -> io::Result<()> {
+        let _moving = self.moving.lock();
+        let remote = self.remote_of(pack);
+        remote.map_or(Ok(()), |remote| remote.delete(pack))?;
         self.existing.write().remove(&pack);
+        if remote.is_some() { Ok(()) } else { self.remove_file(pack) }
+    }
+
+    fn remove_file(&self, pack: PackId) -> io::Result<()> {
         let result = fs::remove_file(self.path(pack));
         // The space comes back only when the last descriptor is closed.
         self.open.remove(&pack);

@@ -11,7 +11,7 @@ use crate::blob::Node;
 use crate::index::Index;
 use crate::packs::Packs;
 use crate::record::{Location, PackId, Position};
-use crate::{BlobId, Error, Result, list};
+use crate::{BlobId, Error, RemoteOptions, Result, list};
 
 /// More than the index's journal takes for one entry, or for the frame around a batch.
 const JOURNAL_BYTES_PER_ENTRY: u64 = 128;
@@ -32,11 +32,16 @@ struct Current {
 
 impl Mended {
     /// Opens the index and the packs in `dir`, and indexes what the last run left unindexed.
-    pub fn open(dir: &Path, pack_bytes: u32, ballast: Ballast) -> Result<(Self, Packs)> {
+    pub fn open(
+        dir: &Path,
+        pack_bytes: u32,
+        ballast: Ballast,
+        remote: Option<RemoteOptions>,
+    ) -> Result<(Self, Packs)> {
         let index_dir = dir.join("index");
         let opened = Index::open(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
-        let packs = Packs::open(dir.join("packs"), pack_bytes, used)?;
+        let packs = Packs::open(dir.join("packs"), pack_bytes, used, remote)?;
         let caught_up = opened
             .map_err(Error::from)
             .and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint).map(|()| index));

@@ -21,7 +21,7 @@ use crate::pin::Pins;
 use crate::record::{self, Location, Position};
 use crate::recover::Mended;
 use crate::reserve::Reserve;
-use crate::{Blob, BlobId, Error, Pin, Purpose, Result, Space};
+use crate::{Blob, BlobId, Error, Pin, Purpose, RemoteOptions, Result, Space};
 
 /// The most damaged blobs that are remembered for repair. The rest are found again when read.
 const MAX_KNOWN_DAMAGED: usize = 1 << 16;
@@ -81,6 +81,11 @@ impl Weighter<BlobId, Node> for ByBytes {
 impl Store {
     /// Opens the store in `dir`, making it if need be, and recovers from any crash.
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
+        Self::open_with(dir, options, None)
+    }
+
+    /// Like [`Self::open`], for a store that may [move](Self::offload) its packs to a bucket.
+    pub fn open_with(dir: &Path, options: Options, remote: Option<RemoteOptions>) -> Result<Self> {
         fs::create_dir_all(dir.join("packs"))?;
         let handle = File::open(dir)?;
         let busy = |_| io::Error::other(format!("{} is in use by another process", dir.display()));
@@ -91,7 +96,7 @@ impl Store {
         let space = Space::measure(&handle, reserve.held_bytes(), options.reserve_bytes)?;
         // Starting writes a little in several places, and has to work on a disk that is full.
         reserve.give_way(&space)?;
-        let (index, packs) = Mended::open(dir, space.pack_bytes(), reserve.ballast.clone())?;
+        let (index, packs) = Mended::open(dir, space.pack_bytes(), reserve.ballast.clone(), remote)?;
         let expected_items = (options.cache_bytes >> 15) as usize;
         let shared = Arc::new(Shared {
             durable: packs.end().into(),
@@ -241,6 +246,12 @@ impl Store {
     pub(crate) fn has_sound_copy(&self, id: BlobId) -> Result<bool> {
         if self.0.damaged.lock().contains(&id) {
             return Ok(false);
+        }
+        // Storing it again is better than waiting for a bucket.
+        if self.0.packs.remote.is_some()
+            && let Some(location) = self.locate(id)?
+        {
+            return Ok(self.0.packs.read_without_waiting(location)?.is_some_and(|blob| blob.id == id));
         }
         match self.get(id) {
             Ok(_) => Ok(true),

@@ -412,11 +412,12 @@ impl FileSystem {
         if offset >= size {
             return Err(Errno::NXIO);
         }
+        let store = site.content().clone();
         let found = match seek {
             _ if state.unsaved.is_some() => None,
             // If the bytes are not on this node, a read will fetch them.
-            Seek::Data => site.content().next_data(base, offset).ok(),
-            Seek::Hole => site.content().next_hole(base, offset).ok(),
+            Seek::Data => hawser_site::blocking(move || store.next_data(base, offset)).await.ok(),
+            Seek::Hole => hawser_site::blocking(move || store.next_hole(base, offset)).await.ok(),
         };
         match seek {
             Seek::Data => Some(found.unwrap_or(offset)).filter(|found| *found < size).ok_or(Errno::NXIO),

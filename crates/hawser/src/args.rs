@@ -212,6 +212,13 @@ pub(crate) struct Serve {
     /// Cap the traffic with other sites, each way, such as 500kbit or 2mbit. Give all of a site's nodes the same
     #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = bytes_a_second)]
     pub(crate) max_rate: Option<NonZeroU64>,
+    /// Move file content to an S3 bucket, as https://HOST:PORT/BUCKET, with the keys in AWS_ACCESS_KEY_ID and
+    /// AWS_SECRET_ACCESS_KEY
+    #[arg(long, value_name = "URL", env = "HAWSER_BUCKET")]
+    pub(crate) bucket: Option<String>,
+    /// Move new content there after this long, even if there is little of it
+    #[arg(long, value_name = "DURATION", env = "HAWSER_BUCKET_AFTER", default_value = "10m", value_parser = duration)]
+    pub(crate) bucket_after: Duration,
     /// What to log on stderr: a level, or a filter such as `info,hawser_net=debug`
     #[arg(long, value_name = "FILTER", env = "HAWSER_LOG", default_value = "info")]
     pub(crate) log: String,

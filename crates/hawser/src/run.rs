@@ -68,6 +68,8 @@ pub(crate) fn reset(args: args::Reset) -> Result<()> {
 
 pub(crate) fn serve(args: args::Serve) -> Result<()> {
     start_logging(&args.log, args.log_format)?;
+    let bucket = args.bucket.as_deref().map(hawser_bucket::S3::from_env).transpose();
+    let bucket = bucket.map_err(|error| args::BadUsage(error.to_string()))?;
     umask(0o077.into());
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
@@ -91,6 +93,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
             early_mount,
             http: args.http,
             max_rate: args.max_rate,
+            bucket: bucket.map(|bucket| (std::sync::Arc::new(bucket) as _, args.bucket_after)),
         };
         Ok(hawser_node::serve(options, stop).await?)
     });

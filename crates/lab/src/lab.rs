@@ -59,6 +59,7 @@ pub struct Lab {
     /// `None` on loopback.
     pub(crate) network: Option<Network>,
     pub(crate) launcher: Launcher,
+    pub(crate) s3_gateway: parking_lot::Mutex<Option<Child>>,
     workspace: Workspace,
     janitor: Child,
     keep_logs: AtomicBool,
@@ -75,17 +76,28 @@ impl Lab {
         let workspace = Workspace::claim(options.dir.as_deref(), &launcher)?;
         let network = network_if_permitted(topology, &options);
         let machines = network.iter().flat_map(|network| &network.machines);
-        let namespaces: Vec<_> = machines.map(|machine| machine.namespace.path()).collect();
+        let mut namespaces: Vec<_> = machines.map(|machine| machine.namespace.path()).collect();
+        namespaces.extend(network.iter().map(|network| network.switches.path()));
         let janitor = workspace.start_janitor(&namespaces, &launcher)?;
 
         // From here on, a failure drops the lab, which cleans up and keeps the logs.
         let (topology, keep_logs) = (topology.clone(), AtomicBool::new(true));
-        let mut lab =
-            Self { topology, options, nodes: vec![], network, launcher, workspace, janitor, keep_logs };
+        let mut lab = Self {
+            topology,
+            options,
+            nodes: vec![],
+            network,
+            launcher,
+            s3_gateway: None.into(),
+            workspace,
+            janitor,
+            keep_logs,
+        };
         if let Some(network) = &lab.network {
             network.connect(&lab.launcher)?;
         }
         lab.nodes = lab.build_machines()?;
+        lab.make_buckets()?;
         if lab.options.hawser.is_some() {
             lab.found_fleet()?;
         }
@@ -252,6 +264,7 @@ impl Drop for Lab {
     fn drop(&mut self) {
         // First, so that the logs record any node that had ended by itself.
         self.nodes.iter().for_each(|node| drop(node.signal(libc::SIGKILL)));
+        let _ = self.kill_s3();
         self.launcher.stop();
         let _ = self.janitor.wait();
         self.nodes.iter().for_each(|node| drop(node.await_death()));

@@ -20,6 +20,7 @@
 //! The nodes of site `bergen` are `bergen-1`, `bergen-2` and so on. An argument called `who` names
 //! one node or all the nodes of a site. One called `at` names one node, or any one node of a site.
 
+mod bucket;
 mod cli;
 mod client;
 mod clock;

@@ -45,6 +45,7 @@ impl Lab {
             let mut serve = self.hawser_command(node, None)?;
             serve.args(["serve", "--data"]).arg(node.disk.data()).arg("--mount").arg(&node.mount);
             serve.args(&self.options.serve_args).args(&self.topology.sites[node.site].serve_args);
+            self.give_bucket(node.site, &mut serve);
             node.spawn(serve, &self.launcher)?;
         }
         Ok(())

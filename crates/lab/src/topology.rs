@@ -43,6 +43,9 @@ pub struct Site {
     pub link: Link,
     /// Give each node its own ext4 file system of this size.
     pub disk_mib: Option<u64>,
+    /// Keep content in a bucket of an S3 server that the lab starts. Needs Ceph.
+    #[serde(default)]
+    pub bucket: bool,
     /// Further arguments for `hawser serve` at this site alone.
     #[serde(default)]
     pub serve_args: Vec<String>,
@@ -120,6 +123,7 @@ impl Site {
             spares: 0,
             link: Link::UNSHAPED,
             disk_mib: None,
+            bucket: false,
             serve_args: vec![],
         }
     }
@@ -142,6 +146,11 @@ impl Site {
     /// Gives each node a small file system of its own.
     pub fn disk_mib(self, mib: u64) -> Self {
         Self { disk_mib: Some(mib), ..self }
+    }
+
+    /// Has its nodes keep their content in a bucket.
+    pub fn bucket(self) -> Self {
+        Self { bucket: true, ..self }
     }
 
     pub(crate) fn machines(&self) -> usize {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use hawser_content::{Bucket, RemoteOptions};
 use hawser_fs::{EarlyMount, Mount, MountOptions};
 use hawser_net::Net;
 use hawser_site::Site;
@@ -36,6 +37,8 @@ pub struct ServeOptions {
     pub http: Option<String>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
     pub max_rate: Option<NonZeroU64>,
+    /// The bucket that file bytes move on to, and how long a pack that is not full waits for that.
+    pub bucket: Option<(Arc<dyn Bucket>, Duration)>,
 }
 
 /// A node whose stores are open. It may still be catching up.
@@ -78,7 +81,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     };
     let mut has_complained = false;
     let node = loop {
-        match Node::open(&home, identity.clone(), &net, seeds.clone(), options.max_rate).await {
+        match Node::open(&home, identity.clone(), &net, seeds.clone(), &options).await {
             Ok(node) => break Arc::new(node),
             Err(error) if error.is_for_lack_of_room() => {
                 if !std::mem::replace(&mut has_complained, true) {
@@ -89,6 +92,9 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
                 if timeout(LOOK_FOR_ROOM_EVERY, &mut stop).await.is_ok() {
                     return Ok(());
                 }
+            }
+            Err(hawser_site::StartError::Content(error @ hawser_content::Error::NeedsBucket)) => {
+                return Err(Error::Refused(format!("{error}\nhint: give --bucket, as before")));
             }
             Err(error) => return Err(Error::Unusable { dir: home.dir().into(), reason: error.to_string() }),
         }
@@ -119,10 +125,12 @@ impl Node {
         identity: Identity,
         net: &Net,
         seeds: Vec<hawser_net::NodeAddr>,
-        max_rate: Option<NonZeroU64>,
+        options: &ServeOptions,
     ) -> Result<Self, hawser_site::StartError> {
         let Identity { credentials, addresses, genesis, tenure, primary_addresses, .. } = identity.clone();
+        let (max_rate, prefix) = (options.max_rate, format!("{}/{}", credentials.site_name(), identity.node));
         let config = hawser_site::Config {
+            remote: options.bucket.clone().map(|(bucket, linger)| RemoteOptions { bucket, prefix, linger }),
             dir: home.dir().to_owned(),
             address: addresses.advertise.clone(),
             genesis,

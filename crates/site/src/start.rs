@@ -44,6 +44,8 @@ pub struct Config {
     pub site: Member,
     /// The primary's, when this node was invited.
     pub tenure: Option<Tenure>,
+    /// The bucket that file bytes move on to, if they do not stay in `dir`.
+    pub remote: Option<hawser_content::RemoteOptions>,
 }
 
 /// Why a node cannot start.
@@ -84,8 +86,8 @@ pub fn found(dir: &Path, node: &NodeAddr) -> Result<(), StartError> {
 impl Site {
     /// Opens the node's files and starts to take part. It does not wait for a majority.
     pub async fn start(config: Config, net: Net) -> Result<Self, StartError> {
-        let dir = config.dir.clone();
-        let (store, damage, content) = crate::bytes::blocking(move || open_stores(&dir)).await?;
+        let (dir, remote) = (config.dir.clone(), config.remote);
+        let (store, damage, content) = crate::bytes::blocking(move || open_stores(&dir, remote)).await?;
 
         let published = Arc::new(Published::new());
         let me = member(NodeAddr { id: net.node(), address: config.address });
@@ -124,6 +126,7 @@ impl Site {
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
+        site.spawn(site.clone().offload());
         Ok(site)
     }
 
@@ -182,6 +185,7 @@ impl Site {
 /// Damaged rows are left as they are until the site log has found something to replace them with.
 fn open_stores(
     dir: &Path,
+    remote: Option<hawser_content::RemoteOptions>,
 ) -> Result<(Store, Option<hawser_store::OpenError>, hawser_content::Store), StartError> {
     let (store, damage) = match Store::open(&dir.join(ROWS_DIR)) {
         Ok(store) => (store, None),
@@ -191,7 +195,7 @@ fn open_stores(
         }
         Err(error) => return Err(error.into()),
     };
-    Ok((store, damage, hawser_content::Store::open(&dir.join(CONTENT_DIR), Default::default())?))
+    Ok((store, damage, hawser_content::Store::open_with(&dir.join(CONTENT_DIR), Default::default(), remote)?))
 }
 
 pub(crate) fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {

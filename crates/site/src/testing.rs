@@ -180,6 +180,7 @@ impl Group {
             genesis: self.genesis.clone(),
             site: self.credentials.member(Vec::new()),
             tenure: None,
+            remote: None,
         }
     }
 }

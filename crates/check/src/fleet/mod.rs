@@ -43,6 +43,8 @@ pub struct Run {
     pub sites: usize,
     /// Nodes at each site.
     pub nodes: usize,
+    /// The sites keep their content in S3 buckets.
+    pub buckets: bool,
     /// The kinds of fault that the seed may choose from.
     pub faults: Vec<FaultKind>,
 }
@@ -115,7 +117,8 @@ impl Run {
 
     fn start_lab(&self, fleet: &Fleet) -> Result<Lab> {
         let site = |(index, plan): (usize, &SitePlan)| {
-            Site::new(&plan.name).nodes(plan.nodes).link(link(index, self.sites)).disk_mib(DISK_MIB)
+            let site = Site::new(&plan.name).nodes(plan.nodes).link(link(index, self.sites));
+            Site { bucket: self.buckets, ..site.disk_mib(DISK_MIB) }
         };
         let mut topology = Topology::new(fleet.0.iter().enumerate().map(site));
         topology.adjustable_clocks = true;

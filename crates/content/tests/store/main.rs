@@ -1,5 +1,6 @@
 //! The content store, through its public interface and on a real disk.
 
+mod bucket;
 mod deltas;
 mod files;
 mod reclaiming;

@@ -64,6 +64,10 @@ pub enum Request {
         #[arg(last = true)]
         args: Vec<String>,
     },
+    /// Kills the S3 gateway of the sites that have a bucket
+    KillS3,
+    /// Starts it again
+    StartS3,
     /// Sets the wall clock so many seconds ahead of the true time (needs adjustable_clocks)
     Clock {
         who: String,
@@ -98,6 +102,8 @@ impl Request {
             Self::RollBack { who, label } => lab.roll_back(&who, &label),
             Self::PowerLoss { who } => lab.power_loss(&who),
             Self::Share { who, args } => lab.share(&who, &Vec::from_iter(args.iter().map(String::as_str))),
+            Self::KillS3 => lab.kill_s3(),
+            Self::StartS3 => lab.start_s3(),
             Self::Clock { who, seconds } => lab.set_clock(&who, seconds),
         };
         done.map(|()| String::new())

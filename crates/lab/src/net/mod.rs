@@ -35,7 +35,7 @@ pub struct Network {
     pub shaper: Shaper,
     pub machines: Vec<Machine>,
     /// Holds each site's bridge.
-    switches: Namespace,
+    pub switches: Namespace,
     /// The (sender, receiver) pairs inside sites whose route now leads to the shaper, which drops them.
     diverted: Mutex<BTreeSet<(usize, usize)>>,
 }

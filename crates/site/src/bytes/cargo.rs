@@ -53,6 +53,7 @@ impl Site {
     /// It reads them from this node's store, so ask just after writing them there.
     pub fn cargo(&self, content: Content) -> Option<Cargo> {
         if content.size > MAX_FILE_BYTES
+            || self.content().bucket_state().is_some()
             || self.calls_waiting() >= CROWD
             || !self.0.keeper.takes_cargo.load(Relaxed)
         {

@@ -89,12 +89,14 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     pub fn new(store: Store) -> Self {
+        // A bucket may keep a thread waiting for as long as it is down.
+        let direct_reads = if store.bucket_state().is_some() { 0 } else { MAX_DIRECT_READS };
         Self {
             store,
             awaiting_names: Mutex::default(),
             room: Default::default(),
             windows: Default::default(),
-            direct_reads: Semaphore::new(MAX_DIRECT_READS),
+            direct_reads: Semaphore::new(direct_reads),
             convoy: Default::default(),
             takes_cargo: false.into(),
             pulling: Mutex::default(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{Effort, Space, Store, Waste};
+use hawser_content::{BucketState, Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_replica::Command;
@@ -91,6 +91,22 @@ impl Site {
         }
     }
 
+    pub(crate) async fn offload(self) {
+        while self.content().bucket_state().is_some() {
+            let pause = match self.with_store(Store::offload).await {
+                Ok(0) => TEND_EVERY,
+                Ok(_) => continue,
+                // The store has said what is wrong with the bucket.
+                Err(_) if self.content().bucket_state() != Some(BucketState::Up) => LOOK_EVERY,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot move content to the bucket");
+                    LOOK_EVERY
+                }
+            };
+            sleep(pause).await;
+        }
+    }
+
     pub(super) async fn keep_room(&self) {
         let rounds = &self.0.keeper.room.rounds;
         let activity = || (self.view().position(), self.content().written_bytes());
@@ -99,7 +115,15 @@ impl Site {
         let mut has_history = true;
         loop {
             let is_wanted = timeout(LOOK_EVERY, rounds.until_wanted()).await.is_ok();
-            let space = self.content().space().ok();
+            // History that is in a bucket takes no room here, so it gives way only when that is full too.
+            let bucket = self.content().bucket_state();
+            let can_make_room = bucket.is_none_or(|state| state == BucketState::Full);
+            if (is_wanted && !can_make_room) || bucket == Some(BucketState::Down) {
+                rounds.report(rounds.begin(), Duration::ZERO, 0);
+                self.hand_over_if_pressed().await;
+                continue;
+            }
+            let space = self.content().space().ok().filter(|_| can_make_room);
             if is_wanted || space.as_ref().is_some_and(is_pressed) {
                 pressed_at = Some(Instant::now());
             }

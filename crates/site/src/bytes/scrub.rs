@@ -4,11 +4,12 @@
 //! same steps serve the pass in the background and `hawser verify`, which drives every node of the site
 //! and leaves nothing running if it is interrupted.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{self as content, BlobId, Purpose, Store};
+use hawser_content::{self as content, BlobId, BucketState, Purpose, Store};
 use hawser_model::{Content, Name, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_tree::Need;
@@ -117,7 +118,9 @@ impl Site {
                 if scrub.stage == Stage::Blobs(None) {
                     scrub.stage = Stage::Blobs(first.take());
                 }
-                scrub = self.scrub_step(scrub).await;
+                if !self.is_cut_off_from_bucket() {
+                    scrub = self.scrub_step(scrub).await;
+                }
                 sleep(STEP_EVERY).await;
             }
             let Scrub { bytes, damaged, unmended, failure, .. } = scrub;
@@ -185,6 +188,8 @@ impl Site {
     async fn scrub_step(&self, mut scrub: Scrub) -> Scrub {
         self.ready().await;
         let next = match scrub.stage {
+            Stage::Done => return scrub,
+            _ if self.is_cut_off_from_bucket() => Err(io::Error::other("its bucket does not answer").into()),
             Stage::Log => self.check_log(&mut scrub).await,
             Stage::Tables(after) => self.check_table(&mut scrub, after).await,
             Stage::Blobs(after) => self.check_blobs(&mut scrub, after).await,
@@ -194,7 +199,6 @@ impl Site {
                 Ok(if self.content().damaged().is_empty() { Stage::Done } else { Stage::Mending })
             }
             Stage::Blaming(after) => self.blame(&mut scrub, after).await,
-            Stage::Done => return scrub,
         };
         match next {
             Ok(next) => scrub.stage = next,
@@ -202,6 +206,10 @@ impl Site {
         }
         scrub.unmended = self.content().damaged().len() as u64;
         scrub
+    }
+
+    fn is_cut_off_from_bucket(&self) -> bool {
+        self.content().bucket_state() == Some(BucketState::Down)
     }
 
     async fn check_log(&self, scrub: &mut Scrub) -> content::Result<Stage> {

@@ -181,7 +181,8 @@ impl RoomSearch<'_> {
         site.ready().await;
         let waiting = self.waiting.get_or_insert_with(|| site.begin_waiting());
         let mut outlooks = rounds.outlook.subscribe();
-        while let Ok(space) = site.content().space()
+        // In this order, so that the space includes what the last pack has freed.
+        while let (is_offloading, Ok(space)) = (site.content().is_offloading(), site.content().space())
             && Instant::now() < waiting.until
         {
             let outlook = *outlooks.borrow_and_update();
@@ -192,6 +193,7 @@ impl RoomSearch<'_> {
                     return true;
                 }
                 Advice::Wait => {}
+                _ if is_offloading => {}
                 Advice::Sweep => {
                     rounds.want(waiting.round);
                     if outlook.is_too_slow() {

@@ -1,0 +1,186 @@
+//! A bucket of an S3-compatible cluster, as a place for a node's packs.
+//!
+//! `rusty-s3` signs the requests and `ureq` sends them. Both suit a store whose calls all block.
+//! Nothing is tried twice here: the store knows which callers can wait.
+
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use jiff::{SignedDuration, Timestamp};
+use rusty_s3::{Credentials, S3Action, UrlStyle};
+use ureq::http::{Method, Request, StatusCode, header};
+use ureq::tls::{RootCerts, TlsConfig};
+
+const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
+
+/// A save may be waiting for a blob, and can do without it.
+const BLOB_DEADLINE: Duration = Duration::from_secs(5);
+const PACK_DEADLINE: Duration = Duration::from_secs(120);
+
+/// Twice the largest pack.
+const MAX_OBJECT_BYTES: u64 = 128 << 20;
+const IDLE_CONNECTIONS: usize = 32;
+
+/// Why a bucket cannot be used as it was given.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It does not name a server and a bucket.
+    #[error("`{0}` is not the address of a bucket\nhint: give one like https://s3.example.com:7480/hawser")]
+    Address(String),
+    /// The environment lacks them.
+    #[error("there are no keys for the bucket\nhint: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")]
+    NoKeys,
+}
+
+/// One bucket, and the connections to its server.
+pub struct S3 {
+    bucket: rusty_s3::Bucket,
+    credentials: Credentials,
+    agent: ureq::Agent,
+    /// How far the server's clock is ahead. A signature must go by that, and a node's may be days out.
+    skew_seconds: AtomicI64,
+}
+
+impl S3 {
+    /// The bucket at `http[s]://HOST[:PORT]/BUCKET`, with the keys and region that the environment gives.
+    pub fn from_env(address: &str) -> Result<Self, Error> {
+        let region = std::env::var("AWS_REGION").unwrap_or_else(|_| "us-east-1".to_owned());
+        let bucket = parse(address, region).ok_or_else(|| Error::Address(address.to_owned()))?;
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but builds with a C compiler alone"
+        )]
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::PlatformVerifier)
+            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()));
+        let config = ureq::Agent::config_builder()
+            .tls_config(tls.build())
+            .http_status_as_error(false)
+            .max_redirects(0)
+            // The cluster is on the site's own network.
+            .proxy(None)
+            .timeout_connect(Some(BLOB_DEADLINE))
+            .max_idle_connections(IDLE_CONNECTIONS)
+            .max_idle_connections_per_host(IDLE_CONNECTIONS);
+        let credentials = Credentials::from_env().ok_or(Error::NoKeys)?;
+        Ok(Self { bucket, credentials, agent: config.build().into(), skew_seconds: 0.into() })
+    }
+
+    fn sign<'a>(&self, action: impl S3Action<'a>) -> String {
+        // From a little earlier, since a server refuses a signature that is not yet valid.
+        let ahead = SignedDuration::from_secs(self.skew_seconds.load(Relaxed) - 60);
+        let now = Timestamp::now().checked_add(ahead).unwrap_or_default();
+        action.sign_with_time(SIGNATURE_LIFE, &now).into()
+    }
+
+    /// `None` if the bucket is there and the object is not.
+    fn send(
+        &self,
+        method: Method,
+        url: String,
+        range: Option<Range<u64>>,
+        body: Option<&[u8]>,
+    ) -> Result<Option<Vec<u8>>, ureq::Error> {
+        let deadline = if range.is_some() { BLOB_DEADLINE } else { PACK_DEADLINE };
+        let mut request = Request::builder().method(method).uri(url);
+        if let Some(range) = &range {
+            request = request.header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+        }
+        let mut response = match body {
+            Some(body) => self.run(request.body(body)?, deadline),
+            None => self.run(request.body(())?, deadline),
+        }?;
+        let date = response.headers().get(header::DATE).and_then(|date| date.to_str().ok());
+        if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
+            self.skew_seconds.store(seconds(date) - seconds(SystemTime::now()), Relaxed);
+        }
+        let body = response.body_mut().with_config().limit(MAX_OBJECT_BYTES).read_to_vec()?;
+        Ok(interpret(response.status(), range.is_some(), body)?)
+    }
+
+    fn run(
+        &self,
+        request: Request<impl ureq::AsSendBody>,
+        deadline: Duration,
+    ) -> Result<ureq::http::Response<ureq::Body>, ureq::Error> {
+        self.agent.run(self.agent.configure_request(request).timeout_global(Some(deadline)).build())
+    }
+}
+
+impl hawser_content::Bucket for S3 {
+    fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let url = self.sign(self.bucket.put_object(Some(&self.credentials), key));
+        let stored = self.send(Method::PUT, url, None, Some(bytes)).map_err(ureq::Error::into_io)?;
+        stored.map(drop).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        let url = self.sign(self.bucket.get_object(Some(&self.credentials), key));
+        self.send(Method::GET, url, range, None).map_err(ureq::Error::into_io)
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        let url = self.sign(self.bucket.delete_object(Some(&self.credentials), key));
+        self.send(Method::DELETE, url, None, None).map(drop).map_err(ureq::Error::into_io)
+    }
+}
+
+impl fmt::Debug for S3 {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.bucket.base_url())
+    }
+}
+
+fn parse(address: &str, region: String) -> Option<rusty_s3::Bucket> {
+    let (server, name) = address.trim_end_matches('/').rsplit_once('/')?;
+    rusty_s3::Bucket::new(server.parse().ok()?, UrlStyle::Path, name.to_owned(), region).ok()
+}
+
+fn seconds(time: SystemTime) -> i64 {
+    Timestamp::try_from(time).unwrap_or_default().as_second()
+}
+
+/// Only the server's own word counts as a loss. A 404 from a proxy in front of it does not.
+fn interpret(status: StatusCode, is_ranged: bool, body: Vec<u8>) -> io::Result<Option<Vec<u8>>> {
+    if status.is_success() && is_ranged == (status == StatusCode::PARTIAL_CONTENT) {
+        return Ok(Some(body));
+    }
+    let text = String::from_utf8_lossy(&body[..body.len().min(4096)]);
+    let code =
+        text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
+    if matches!(code, "NoSuchKey" | "InvalidRange") {
+        return Ok(None);
+    }
+    let is_full = status == StatusCode::INSUFFICIENT_STORAGE || text.to_lowercase().contains("quota");
+    let kind = if is_full { ErrorKind::StorageFull } else { ErrorKind::Other };
+    Err(io::Error::new(kind, format!("the server answered {status} {code}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_names_a_server_and_a_bucket() {
+        let base = |address| parse(address, String::new()).map(|bucket| bucket.base_url().to_string());
+        assert_eq!(base("https://s3.lan:7480/hawser/").as_deref(), Some("https://s3.lan:7480/hawser/"));
+        assert_eq!([base("https://s3.lan"), base("s3://hawser/x"), base("hawser")], [None, None, None]);
+    }
+
+    #[test]
+    fn only_a_missing_object_is_a_loss() {
+        let answer = |status: u16, is_ranged, body: &str| {
+            interpret(status.try_into().unwrap(), is_ranged, body.into()).map_err(|error| error.kind())
+        };
+        assert_eq!(answer(206, true, "hull"), Ok(Some(b"hull".into())));
+        assert_eq!(answer(404, true, "<Error><Code>NoSuchKey</Code></Error>"), Ok(None));
+        assert_eq!(answer(404, true, "<Error><Code>NoSuchBucket</Code></Error>"), Err(ErrorKind::Other));
+        assert_eq!(answer(404, false, "<html>Not found</html>"), Err(ErrorKind::Other));
+        assert_eq!(answer(200, true, "the whole object, or a page"), Err(ErrorKind::Other));
+        assert_eq!(answer(403, false, "<Code>QuotaExceeded</Code>"), Err(ErrorKind::StorageFull));
+    }
+}

@@ -1,0 +1,113 @@
+//! Packs in a bucket, which here is a map that can be told to misbehave.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_content::{Bucket, BucketState, Effort, RemoteOptions};
+use parking_lot::Mutex;
+
+use super::*;
+
+#[derive(Debug, Default)]
+struct Map {
+    objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    fault: Mutex<Option<Fault>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Garbles,
+    Full,
+}
+
+impl Bucket for Map {
+    fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let bytes = match *self.fault.lock() {
+            Some(Fault::Full) => return Err(io::ErrorKind::StorageFull.into()),
+            Some(Fault::Garbles) => bytes.iter().map(|byte| !byte).collect(),
+            None => bytes.to_vec(),
+        };
+        self.objects.lock().insert(key.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let part = |bytes: &Vec<u8>| bytes[start as usize..bytes.len().min(end as usize)].to_vec();
+        Ok(self.objects.lock().get(key).map(part))
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        self.objects.lock().remove(key);
+        Ok(())
+    }
+}
+
+fn open_on(dir: &Path, bucket: &Arc<Map>) -> Store {
+    let remote = RemoteOptions { bucket: bucket.clone(), prefix: "node".into(), linger: Duration::ZERO };
+    Store::open_with(dir, Options { cache_bytes: 0, reserve_bytes: Some(32 << 20) }, Some(remote)).unwrap()
+}
+
+#[test]
+fn packs_in_a_bucket_are_read_indexed_again_and_compacted() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::default());
+    let store = open_on(dir.path(), &bucket);
+    let [kept, _] = [1, 2].map(|seed| store.save(&noise(seed, 3 * MIB)).unwrap().content);
+    assert!(store.is_offloading() && store.offload().unwrap() > 1 && !store.is_offloading());
+    assert_eq!(pack_bytes(dir.path()), 0);
+    drop(store);
+
+    assert!(
+        Store::open(dir.path(), Options::default()).is_err_and(|error| error.to_string().contains("bucket"))
+    );
+    fs::remove_dir_all(dir.path().join("index")).unwrap();
+    let store = open_on(dir.path(), &bucket);
+    let mut waste = store
+        .sweep(Effort::Thorough, |keep| {
+            keep(kept);
+            Ok(())
+        })
+        .unwrap();
+    while store.compact(&mut waste).unwrap().is_some() {}
+    store.offload().unwrap();
+    assert!(bucket.objects.lock().values().map(Vec::len).sum::<usize>() < 3 * MIB + 100 * KIB);
+    assert_reads(&store, kept, &noise(1, 3 * MIB));
+}
+
+#[test]
+fn a_pack_stays_on_the_disk_until_the_bucket_has_it_intact() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    let content = store.save(&noise(1, MIB)).unwrap().content;
+    for (fault, state) in [(Fault::Garbles, BucketState::Down), (Fault::Full, BucketState::Full)] {
+        *bucket.fault.lock() = Some(fault);
+        assert!(store.offload().is_err() && pack_bytes(dir.path()) > MIB);
+        assert_eq!(store.bucket_state(), Some(state));
+    }
+    *bucket.fault.lock() = None;
+    assert_eq!((store.offload().unwrap(), store.bucket_state()), (1, Some(BucketState::Up)));
+    assert_reads(&store, content, &noise(1, MIB));
+}
+
+#[test]
+fn the_wrong_bucket_is_waited_out_and_not_taken_for_a_loss() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    let content = store.save(&noise(1, MIB)).unwrap().content;
+    store.offload().unwrap();
+    let objects = std::mem::take(&mut *bucket.objects.lock());
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| assert_reads(&store, content, &noise(1, MIB)));
+        while store.bucket_state() != Some(BucketState::Down) && !reader.is_finished() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        *bucket.objects.lock() = objects;
+    });
+    assert_eq!(store.damaged(), []);
+
+    bucket.objects.lock().retain(|key, _| !key.ends_with(".pack"));
+    assert!(matches!(store.read(content, 0, 1), Err(hawser_content::Error::Damaged(_))));
+}
