@@ -17,6 +17,7 @@ mod sequential;
 mod size;
 mod soak;
 mod testbed;
+mod transfer;
 mod workload;
 
 use std::path::PathBuf;
@@ -67,6 +68,8 @@ enum Benchmark {
     Intake(intake::Arguments),
     /// Overwrites, makes and deletes the same files many times over, and watches disk and memory.
     Soak(soak::Arguments),
+    /// A site that is older than the kept log catches up from the primary's state.
+    Transfer(transfer::Arguments),
     /// Imports a large tree, and measures a node's disk, memory and restart with it.
     Size(size::Arguments),
     /// Opens and saves all over trees of several sizes, side by side.
@@ -103,6 +106,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Blobs(arguments) => blobs::run(&arguments),
         Benchmark::Intake(arguments) => intake::run(&run, &arguments),
         Benchmark::Soak(arguments) => soak::run(&run, &arguments),
+        Benchmark::Transfer(arguments) => transfer::run(&run, &arguments),
         Benchmark::Sizes(stocks) => size::compare(&run, &stocks),
         Benchmark::Size(arguments) => size::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),

@@ -58,6 +58,8 @@ pub struct World {
     forgetful: bool,
     /// The office of primary has been offered or taken.
     has_succession: bool,
+    /// Some site has been restored.
+    has_gone_back: bool,
     tally: Tally,
 }
 
@@ -79,6 +81,7 @@ impl World {
             concurrent: false,
             forgetful: false,
             has_succession: false,
+            has_gone_back: false,
             tally: Tally::of_one_seed(),
         };
         let primary = world.sites[PRIMARY].member(PRIMARY);
@@ -251,6 +254,7 @@ impl World {
         let sites: Vec<_> = self.sites.iter().filter(|site| !site.destroyed).collect();
         self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
         self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
+        self.has_gone_back = true;
         if self.forgetful {
             self.ledger.outdate(index);
         }

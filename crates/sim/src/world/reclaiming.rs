@@ -1,6 +1,6 @@
 //! Reclaiming the logs, and the transfer that a site then needs if it is restored.
 
-use hawser_model::{FleetChange, Seen, codec};
+use hawser_model::{Action, Entry, FleetChange, Seen, codec};
 use hawser_replica::transfer::{self, Inquiry, Question, Step};
 use hawser_replica::{Command, Log, Refusal, Reply};
 use hawser_tree::Save;
@@ -35,6 +35,17 @@ impl World {
             let floor = log.floor();
             self.order(site, chore)?;
             self.tally.count_if(Log::new(self.rows(site)).floor() > floor, "log: swept");
+        }
+        Ok(())
+    }
+
+    /// Only a restore can leave a site showing what is forgotten.
+    pub(super) fn check_forgetting(&self, entry: &Entry) -> Checked {
+        for op in entry.ops.iter().filter(|op| op.action == Action::Forget && !self.has_gone_back) {
+            let shows =
+                |site: &SiteIndex| self.shown(*site).nodes().any(|node| node.members.contains(&op.seen));
+            let site = (0..self.sites.len()).find(shows);
+            ensure!(site.is_none(), NeverEarly, "{:?} is forgotten while site {site:?} shows it", op.seen);
         }
         Ok(())
     }

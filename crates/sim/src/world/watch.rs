@@ -195,6 +195,7 @@ impl World {
             };
             disk.here.extend(entry.ops.iter().filter_map(version_made).filter(is_here).map(|(seen, _)| seen));
         }
+        gained.iter().try_for_each(|entry| self.check_forgetting(entry))?;
         gained.iter().try_for_each(|entry| self.watch_succession(index, entry))
     }
 }

@@ -5,6 +5,7 @@ mod conflicts;
 mod editors;
 mod fuzz;
 mod logs;
+mod reclaiming;
 mod refusals;
 mod resolving;
 mod saves;

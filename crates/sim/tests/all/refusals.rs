@@ -179,6 +179,9 @@ fn only_the_primary_may_say_that_bytes_are_ashore_admit_a_site_or_open_an_epoch(
         entry(2, Op { seen: version(1), action: Action::Stored }),
         Entry { fleet: Some(FleetChange::Admit(member)), ..second() },
         Entry { fleet: Some(FleetChange::OpenEpoch(9)), ..second() },
+        entry(2, Op { seen: version(1), action: Action::Forget }),
+        Entry { fleet: Some(FleetChange::Retain { seconds: 0 }), ..second() },
+        Entry { fleet: Some(FleetChange::Truncate(hawser_model::Csn(1))), ..second() },
     ] {
         refuses(claim, BatchError::NotPrimary(lie_id(2)));
     }
