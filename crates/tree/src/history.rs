@@ -126,6 +126,10 @@ impl View<'_> {
 
 impl Tree<'_> {
     pub(crate) fn index_remains(&mut self, id: ObjectId, old: &Record, new: &Record) {
+        // It only counts as deleted, and there is nothing to restore.
+        if id == ObjectId::RECOVERED {
+            return;
+        }
         let rules = self.header.names;
         let keys = |record: &Record| -> Vec<Key> {
             let branches = record.object.iter().flat_map(|object| &object.branches);

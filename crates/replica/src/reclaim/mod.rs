@@ -1,6 +1,6 @@
 //! Keeping the logs, the old versions and the deleted files within bounds.
 //!
-//! 1. Each site *acknowledges* the commits that it is done with. That is an entry in its own log, so it
+//! 1. Each site [acknowledges](pledge) the commits that it is done with. That is an entry in its own log, so it
 //!    follows all else that the site had done by then, and is signed and relayed like any other.
 //! 2. The primary *truncates* what all members have acknowledged, once that is as old as the fleet's
 //!    retention. The entries that go say which versions they superseded and which files they deleted, so
@@ -8,6 +8,8 @@
 //! 3. Each site *sweeps* its log up to where the primary has truncated.
 //!
 //! A clock can only delay this. A site that turns out to be older than the log needs a [`crate::transfer`].
+
+mod pledge;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,14 +27,11 @@ use crate::{Chain, Command, Log, transfer};
 const AGREED_KEY: &[u8] = b"reclaim";
 const FLOOR_KEY: &[u8] = b"floor";
 
-/// A site acknowledges at most this often in one retention period: about daily, by default.
-const ACKNOWLEDGEMENTS: u64 = 32;
-
-/// The primary truncates at most this often in one: hourly.
+/// The primary truncates at most this often in one retention period: hourly, by default.
 const ROUNDS: u64 = 720;
 
 /// Reclaiming an entry takes about as long as redoing this many operations.
-const EFFORT_PER_ENTRY: u64 = 8;
+const EFFORT_PER_ENTRY: u64 = 2;
 
 /// What the commits say about reclaiming.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +86,7 @@ impl Log<'_> {
         if self.is_adopting() {
             return Some(Command::Ingest { batches: Vec::new(), effort });
         }
-        let is_due = self.may_acknowledge(now)
+        let is_due = self.next_pledge(now).is_some()
             || self.truncatable(now).next().is_some()
             || self.sweepable().next().is_some()
             || transfer::is_abandoned(self.rows);
@@ -96,39 +95,30 @@ impl Log<'_> {
 
     /// The members that have yet to acknowledge commits which are old enough to go.
     pub fn holding_back(&self, now: Time) -> Vec<SiteId> {
-        let agreed = Agreed::load(self.rows);
+        let (agreed, retention) = (Agreed::load(self.rows), self.view.retention());
         let members = self.view.members().into_iter().map(|member| member.id);
-        members.filter(|site| self.has_owed(&agreed, *site, self.view.retention(), now)).collect()
+        members.filter(|site| self.has_owed(self.acknowledged(&agreed, *site), retention, now)).collect()
     }
 
-    /// A commit can be taken back, and then what was said of it counts for nothing.
     /// The last commit that `site` is known to have had. It says so about daily.
     pub fn acknowledged_by(&self, site: SiteId) -> Csn {
         self.acknowledged(&Agreed::load(self.rows), site)
     }
 
     fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {
-        let counts =
-            |(csn, chain): &&(Csn, Chain)| *csn < self.floor() || self.chain_at(*csn) == Some(*chain);
-        agreed.acknowledged.get(&site).filter(counts).map_or(Csn(0), |(csn, _)| *csn)
+        agreed.acknowledged.get(&site).filter(|at| self.counts(**at)).map_or(Csn(0), |(csn, _)| *csn)
     }
 
-    /// Whether `site` has owed an acknowledgement for `span`. None is owed for acknowledgements themselves.
-    fn has_owed(&self, agreed: &Agreed, site: SiteId, span: Duration, now: Time) -> bool {
-        let done = self.acknowledged(agreed, site);
+    /// A commit can be taken back, and then what was said of it counts for nothing.
+    fn counts(&self, (csn, chain): (Csn, Chain)) -> bool {
+        csn < self.floor() || self.chain_at(csn) == Some(chain)
+    }
+
+    /// Whether a site that is `done` so far has owed an acknowledgement for `span`. None is owed for others.
+    fn has_owed(&self, done: Csn, span: Duration, now: Time) -> bool {
         let next = || Commits::scan(self.rows, done.next()).next();
         done < self.head.last_change
             && (done < self.floor() || next().is_some_and(|(_, next)| is_older(&next, span, now.parts().0)))
-    }
-
-    /// A site is done with the commits once it shows exactly what they give. Until then a call may name
-    /// a version that they supersede, since its successor's bytes are late or a draft is in the way.
-    fn may_acknowledge(&self, now: Time) -> bool {
-        let patience = self.view.retention() / ACKNOWLEDGEMENTS as u32;
-        self.head.tentative_entries == 0
-            && self.view.totals().incoming_files == 0
-            && self.has_owed(&Agreed::load(self.rows), self.view.site(), patience, now)
-            && self.view.drafts().iter().all(|draft| !draft.masking)
     }
 
     /// The commits that the primary may truncate, a segment at a time.
@@ -184,25 +174,26 @@ fn is_older(segment: &Commits, span: Duration, now: i64) -> bool {
 
 /// Executes [`Command::Reclaim`].
 pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
-    let (log, now, limit) = (Log::new(tree.rows()), tree.now(), effort.div_ceil(EFFORT_PER_ENTRY));
-    if log.is_adopting() {
+    let (now, limit) = (tree.now(), effort.div_ceil(EFFORT_PER_ENTRY));
+    if transfer::is_adopting(tree.rows()) {
         return;
     }
     if transfer::is_abandoned(tree.rows()) {
         transfer::clear(tree.txn(), effort);
-    } else if log.sweepable().next().is_some() {
-        sweep(tree, limit);
-    } else if log.truncatable(now).next().is_some() {
-        truncate(tree, writer, limit);
-    } else if log.may_acknowledge(now) {
-        let change = FleetChange::Acknowledge { csn: writer.head.csn, chain: writer.head.chain.0 };
-        writer.write(tree, 0, Vec::new(), Some(change));
     }
+    // A slice of each, so that none can starve the others. The log is read before anything is added to it.
+    sweep(tree, limit);
+    let pledge = Log::new(tree.rows()).next_pledge(now);
+    truncate(tree, writer, limit);
+    pledge.into_iter().for_each(|pledge| pledge.store(tree, writer));
 }
 
 fn truncate(tree: &mut Tree, writer: &mut Writer, limit: u64) {
     let log = Log::new(tree.rows());
     let commits: Vec<_> = log.truncatable(tree.now()).flatten().take(limit as usize).collect();
+    if commits.is_empty() {
+        return;
+    }
     let (mut reader, mut known) = (Reader::up_to(commits.iter().map(|(_, id)| *id)), BTreeSet::new());
     let (mut ops, mut work, mut last) = (Vec::new(), 0, Csn(0));
     for (csn, id) in commits {
