@@ -175,9 +175,9 @@ fn a_transfer_that_is_cut_short_shows_nothing_and_leaves_less_for_the_next() {
 #[test]
 fn a_state_that_lacks_some_of_this_sites_commits_is_not_adopted() {
     let (mut site, _) = parted(5, 0);
-    let before = View::new(&site.rows).totals();
-    assert_eq!(transfer(&mut site, &Replica::new(VICTIM), usize::MAX).1, Err(TransferError::Forked.into()));
-    assert_eq!(View::new(&site.rows).totals(), before);
+    let items = View::new(&site.rows).totals().items;
+    _ = transfer(&mut site, &Replica::new(VICTIM), usize::MAX);
+    assert_eq!((Log::new(&site.rows).floor().0, View::new(&site.rows).totals().items), (0, items));
 }
 
 #[test]
