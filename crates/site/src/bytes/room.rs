@@ -43,6 +43,8 @@ const ENTRY_GROWTH: u64 = 16;
 
 /// A disk with plenty of room is swept after an eighth of the retention, within these bounds.
 const LEISURE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(86_400);
+/// And however short the retention, a large tree is not walked all the time.
+const LEISURE_PER_ITEM: Duration = Duration::from_micros(100);
 /// So that a node which is restarted every day is swept too.
 const FIRST_LEISURE: Duration = Duration::from_secs(3600);
 
@@ -130,7 +132,9 @@ impl Site {
             // Unless a save is waiting, it takes no more than a fifth of the time.
             let rest = if activity() == last_activity { IDLE_ROUND_EVERY.max(took * 50) } else { took * 4 };
             let leisure = (self.view().tree().retention() / 8).clamp(LEISURE.start, longest_leisure);
-            let has_leisure = ended_at.elapsed() >= leisure.max(took * 50);
+            let items = u32::try_from(self.view().tree().totals().items).unwrap_or(u32::MAX);
+            let has_leisure =
+                ended_at.elapsed() >= leisure.max(took * 4).max(LEISURE_PER_ITEM.saturating_mul(items));
             let written_bytes = activity().1 - last_activity.1;
             let is_filling = space.is_some_and(|space| space.free_bytes < space.total_bytes / 4);
             let has_grown = space.is_some_and(|space| written_bytes > space.total_bytes / 50);
