@@ -17,3 +17,6 @@ A site with 40 TB may not have it on one machine, but may well have a Ceph or Ga
 - **Signatures go by the server's clock**, from its `Date` header. Hawser promises to work with clocks that are days out, and S3 allows minutes.
 - **`rusty-s3` and `ureq`.** The store's calls block, so a blocking client fits. With `ring`, they need no cmake.
 - **Tested against Debian's Ceph**, with one monitor and a store in memory. It was ready in 5 s on a very busy machine. Garage was not tried.
+
+The promise checker found a node that never caught up. It asked its neighbour for a thousand small blobs, each of which was now a request to the bucket, gave up after
+five seconds, and asked again. A neighbour now sends what it has loaded after one second.

@@ -3,6 +3,8 @@
 //! Serving a [`Keep`] may need a [`Give`] in the other direction. The two have separate connections,
 //! or nodes with full queues of the first would wait on each other for ever.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use hawser_content::{Blob, BlobId, Purpose, Store};
 use hawser_model::{Content, NodeId, codec};
@@ -12,6 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::pull::{Goal, Trouble};
 use super::{BytesError, MESSAGE_BYTES, room};
 use crate::Site;
+
+/// A thousand blobs from a bucket or a spinning disk can take longer than the asker waits. It would then
+/// ask for the same again, for ever.
+const LOAD_FOR: Duration = Duration::from_secs(1);
 
 /// Asks a node to store something. The reply is `Result<(), Trouble>`.
 #[derive(Serialize, Deserialize)]
@@ -109,15 +115,34 @@ impl Site {
     }
 }
 
-/// Those of `ids` that the store has, in order, until they come to `max_bytes`.
+/// Those of `ids` that the store has, in order, until they come to `max_bytes` or time is up.
 pub(super) fn load(store: &Store, ids: &[BlobId], max_bytes: usize) -> Vec<Blob> {
-    let mut bytes = 0;
-    let blobs = ids.iter().filter_map(|&id| store.get(id).ok());
+    some_of(ids.iter().filter_map(|&id| store.get(id).ok()), max_bytes, LOAD_FOR)
+}
+
+fn some_of(all: impl Iterator<Item = Blob>, max_bytes: usize, limit: Duration) -> Vec<Blob> {
+    let (started, mut blobs, mut bytes) = (Instant::now(), Vec::new(), 0);
+    for blob in all {
+        bytes += blob.len();
+        blobs.push(blob);
+        if bytes >= max_bytes || started.elapsed() >= limit {
+            break;
+        }
+    }
     blobs
-        .take_while(|blob| {
-            let fits = bytes < max_bytes;
-            bytes += blob.len();
-            fits
-        })
-        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_store_sends_what_it_has_when_time_is_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        let blob = store.get(store.save(b"hull").unwrap().content.into()).unwrap();
+        let slowly =
+            std::iter::repeat_n(blob, 1000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
+        assert!((1..=5).contains(&some_of(slowly, usize::MAX, Duration::from_millis(50)).len()));
+    }
 }
