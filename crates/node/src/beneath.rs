@@ -70,12 +70,13 @@ impl Node {
             let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
             count(child, &|it| it.tentative += 1);
         });
-        let all_incoming = within_limit(view.wants(None), |want| {
-            count(climber.child_above(want.place), &|it| {
-                it.incoming_files += 1;
-                it.incoming_bytes = it.incoming_bytes.saturating_add(want.content.size);
+        let all_incoming = view.totals().incoming_files == 0
+            || within_limit(view.wants(None), |want| {
+                count(climber.child_above(want.place), &|it| {
+                    it.incoming_files += 1;
+                    it.incoming_bytes = it.incoming_bytes.saturating_add(want.content.size);
+                });
             });
-        });
         let mut conflicts = self.conflicts.by_directory(caller, &view);
         let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
         for (inner, conflicts) in conflicts {

@@ -20,8 +20,13 @@ impl Log<'_> {
     /// The objects with a change that is not safe at the primary yet. Some come more than once.
     pub fn tentative_objects(&self) -> impl Iterator<Item = ObjectId> {
         let drafted = self.view.drafts().into_iter().flat_map(|draft| draft.objects);
-        let rows =
-            [Table::Bases, Table::Unstored].into_iter().flat_map(|table| self.rows.scan(table, &[], &[]));
+        // A table that has just been emptied is slow to scan, until the store has compacted it.
+        let tables =
+            [(Table::Bases, self.tentative_entries()), (Table::Unstored, self.view.totals().unstored_files)];
+        let rows = tables
+            .into_iter()
+            .filter(|(_, count)| *count > 0)
+            .flat_map(|(table, _)| self.rows.scan(table, &[], &[]));
         drafted.chain(rows.map(|(key, _)| Key::split_object(&key).0))
     }
 
