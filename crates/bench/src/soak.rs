@@ -2,8 +2,8 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
-use std::{fs, io};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
@@ -31,6 +31,9 @@ pub struct Arguments {
     /// How often each is saved.
     #[arg(long, default_value_t = 300)]
     rounds: u64,
+    /// The most saves a second, over both sites. If replication cannot keep up, reclaiming rightly waits for it.
+    #[arg(long, default_value_t = 250)]
+    rate: u32,
     /// The fleet's retention, which stands for its 30 days. Give `30d` to see growth without reclaiming.
     #[arg(long, default_value = "10s")]
     retention: String,
@@ -47,14 +50,16 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         0 => PathBuf::from(format!("scratch-{file}-{round}")),
         _ => PathBuf::from(format!("file-{file}")),
     };
+    let pause = Duration::from_secs(CLIENTS) / arguments.rate.max(1);
     let work = |client: u64, round: u64| {
         let (root, mut saves) = (bed.root(SITES[client as usize % SITES.len()]), Latencies::default());
         for file in (client..arguments.files).step_by(CLIENTS as usize) {
-            let bytes = bytes(file, round);
+            let (bytes, due) = (bytes(file, round), Instant::now() + pause);
             saves.time(|| fs::write(root.join(path(file, round)), bytes))?;
             if round > 0 && file % SCRATCH_EVERY == 0 {
                 fs::remove_file(root.join(path(file, round - 1)))?;
             }
+            thread::sleep(due.saturating_duration_since(Instant::now()));
         }
         Ok(saves)
     };
