@@ -142,7 +142,7 @@ impl Tree<'_> {
                 if let Some(mut interim) =
                     renamed.clone().map(|(_, to)| to).or(interrupted.moved_to.take()) =>
             {
-                ops.extend(self.withdraw_rename(returned.seen, &mut interim, journal));
+                ops.extend(self.withdraw_rename(returned.seen, interrupted.saved, &mut interim, journal));
                 self.txn.put(
                     Table::Interrupted,
                     key,
@@ -175,17 +175,25 @@ impl Tree<'_> {
 
     /// The draft had taken the file to `interim`, and went on renaming it before it was sealed. Whichever
     /// of the two moves was skipped, the later name holds, and nobody needs to hear of it.
-    fn withdraw_rename(&mut self, seen: Seen, interim: &mut Place, journal: &mut dyn Journal) -> Vec<Op> {
+    fn withdraw_rename(
+        &mut self,
+        seen: Seen,
+        twin: Option<Seen>,
+        interim: &mut Place,
+        journal: &mut dyn Journal,
+    ) -> Vec<Op> {
         self.seal_object(seen.object, journal);
         let (view, mut ops) = (self.view(), Vec::new());
         let Some(object) = view.object(seen.object) else { return Vec::new() };
         let Some(found) = view.find(&object, seen) else { return Vec::new() };
-        let Branch { place, notes, arrival, .. } = &object.branches[found.branch];
-        // A save that went with the first rename may have forked, and is then the file that was renamed again.
+        let Branch { place, notes, .. } = &object.branches[found.branch];
+        // A save of this site's may have forked, and is then the file that was renamed again. A twin is
+        // left where it is, or it could not be withdrawn.
+        let twin = twin.map(|twin| view.reissued(twin).version);
         let went_along = |fork: &&Branch| {
-            let is_that_save = fork
-                .fork
-                .is_some_and(|(first, from)| first.origin == arrival.origin && from == found.position());
+            let is_that_save = fork.fork.is_some_and(|(first, from)| {
+                first.origin.site == view.site() && Some(first) != twin && from == found.position()
+            });
             is_that_save && fork.place == *interim && fork.removal().is_none()
         };
         let forks =
