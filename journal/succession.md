@@ -36,6 +36,11 @@ most twice too much.
 A batch at a time becomes tentative again, through the ordinary queues and rehearsals. So every step is a state that the reference can
 check, and nobody waits.
 
+The images are not free. `hawser-bench --seed 1 replay --files 30000 --shore 100000 --vessel 20000` used 25.8, 26.3 and 26.9 s of processor
+time with them, and 22.6, 22.2 and 25.9 s without. That is the whole run, including making the work, in a build with debug assertions and on a
+machine with a load of 300. So they cost up to a sixth there; wall times were too noisy to tell apart. One image for each object and command would be cheaper
+for a busy file, and is untried.
+
 We had overlooked that a committed entry has lost its author's signature, and that author may be the dead primary. Letting the holder vouch
 would let any relay forge. So such a run carries the path from its last entry to the old primary's signature on the commits.
 

@@ -168,7 +168,7 @@ impl Planner<'_> {
         let away: Vec<_> = view.members().into_iter().filter(is_away).map(|it| it.name.to_string()).collect();
         let mut plan = format!(
             "{site} will become the primary by force, in place of {primary}.\n\
-             Commits that no site within reach has will be taken back wherever they turn up, and made again later.\n\
+             Commits that no site within reach has will be taken back where they turn up, and made again later; docs/fleet.md has the one exception.\n\
              {} committed file(s) have not arrived here, and will be tentative until some site supplies them.\n\
              Saves that only {primary} holds are lost unless it returns.",
             view.totals().owed_files

@@ -326,10 +326,12 @@ impl Exchange {
     pub fn needs_transfer(&self, log: &Log, site: SiteId) -> bool {
         let heard =
             self.peers.get(&site).filter(|peer| peer.fork.is_none()).and_then(|peer| peer.heard.as_ref());
+        // A former primary will do, unless this site knows of a later term. An adopted state cannot be taken back.
+        let is_current = heard.is_some_and(|heard| heard.term >= log.head.term.max(log.head.fence));
         heard.is_some_and(|heard| heard.floor > log.csn())
             && !log.is_committing()
             && !self.is_silent(log)
-            && (log.is_primary() || log.view.has_authority(site) || site == log.view.primary())
+            && (log.is_primary() || site == log.view.primary() || log.view.has_authority(site) && is_current)
     }
 
     /// What the link to `site` has still to carry, once the peer has said what it holds.
