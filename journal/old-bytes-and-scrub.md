@@ -29,3 +29,6 @@ The first scrub read blobs and nothing else. It could not see a file that was mi
   will notice if that changes.
 - **Damaged metadata waits for a restart.** Refilling at a start exists and is well tested. Stopping by itself could take a site's majority away.
 - **Damaged bytes that nobody can mend are traced to files afterwards**, by a second walk that reads only lists. Usually there are none, and it is skipped.
+
+A test that lost a whole bucket found that some blobs were never asked for. The gateway looked for new damage only when the number of damaged blobs had
+grown, and a scrub can find them while repairs take others away. It now watches a count that only rises.

@@ -60,6 +60,7 @@ pub(crate) struct Shared {
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
     written_bytes: AtomicU64,
+    damage_found: AtomicU64,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
 }
@@ -110,6 +111,7 @@ impl Store {
             reserve_bytes: options.reserve_bytes,
             reserve,
             written_bytes: AtomicU64::new(0),
+            damage_found: AtomicU64::new(0),
             dir: handle,
         });
         Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into())))
@@ -196,6 +198,7 @@ impl Store {
     pub(crate) fn note_damage(&self, id: BlobId) -> Error {
         let mut damaged = self.0.damaged.lock();
         if damaged.len() < MAX_KNOWN_DAMAGED && damaged.insert(id) {
+            self.0.damage_found.fetch_add(1, Ordering::Relaxed);
             tracing::warn!(blob = %id, "stored content is damaged; looking for another copy");
         }
         Error::Damaged(id)
@@ -212,6 +215,12 @@ impl Store {
     /// The blobs that have been found damaged and not yet replaced.
     pub fn damaged(&self) -> Vec<BlobId> {
         self.0.damaged.lock().iter().copied().collect()
+    }
+
+    /// How many blobs have joined [`Self::damaged`] since the store was opened. Repairs do not lower it, so
+    /// they cannot hide new damage from whoever watches it.
+    pub fn damage_found(&self) -> u64 {
+        self.0.damage_found.load(Ordering::Relaxed)
     }
 
     /// Checks and stores a blob from elsewhere, in place of any damaged copy.

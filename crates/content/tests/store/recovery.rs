@@ -69,6 +69,7 @@ fn a_flipped_byte_is_an_error_until_a_good_copy_is_put() {
         feed(&mut Assembly::repair(&store, id).unwrap(), &good, usize::MAX);
         assert_reads(&store, content, &bytes);
         assert_eq!(store.damaged(), []);
+        assert!(store.damage_found() > 0, "a repair does not take it back");
     }
     drop(store);
     assert_reads(&open(dir.path()), content, &bytes);

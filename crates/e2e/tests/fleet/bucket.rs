@@ -78,7 +78,8 @@ fn content_outgrows_the_disk_and_survives_outages_and_losses_of_the_bucket() {
     packs_in_bucket(&lab, "bergen").iter().for_each(|key| drop(lab.s3("bergen", "DELETE", key).unwrap()));
     lab.start("bergen").unwrap();
     let verified = lab.hawser("bergen", &["verify", "--patience", "2min"]).unwrap();
-    assert!(verified.status.success() && String::from_utf8_lossy(&verified.stdout).contains("damaged"));
+    let said = String::from_utf8_lossy(&verified.stdout);
+    assert!(verified.status.success() && said.contains("damaged"), "{verified:?}");
     lab.cut("skarv").unwrap();
     assert!(fs::read(path("model")).unwrap() == model);
     assert_eq!(lab.crashed(), Vec::<String>::new());

@@ -53,7 +53,7 @@ pub struct Driver {
     puller: Puller,
     links: HashMap<SiteId, (LinkId, mpsc::UnboundedSender<Output>)>,
     arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
-    damaged: usize,
+    damaged: u64,
 }
 
 impl Driver {
@@ -70,7 +70,7 @@ impl Driver {
     /// Blocks on the disk. Returns how long the next step may wait for input.
     pub fn step(&mut self, now: Duration, inputs: Vec<Input>) -> Duration {
         inputs.into_iter().for_each(|input| self.handle(now, input));
-        let damaged = self.site.content().damaged().len();
+        let damaged = self.site.content().damage_found();
         if std::mem::replace(&mut self.damaged, damaged) < damaged {
             self.puller.handle_damage();
         }
