@@ -34,19 +34,22 @@ pub(crate) struct Trader {
     stirred: watch::Sender<()>,
     /// Held during a transfer.
     pub(crate) transferring: tokio::sync::Mutex<()>,
+    /// Held while a state is read, for a transfer or an audit.
+    pub(crate) reading: std::sync::Arc<tokio::sync::Mutex<()>>,
     /// What the last audit of each site found to differ.
     pub(crate) differing: Mutex<BTreeMap<SiteId, Vec<String>>>,
 }
 
 impl Trader {
     pub(crate) fn new(site: Site, exchange: Exchange) -> Self {
-        let (transferring, differing) = Default::default();
+        let (transferring, reading, differing) = Default::default();
         Self {
             site,
             exchange: exchange.into(),
             started: Instant::now(),
             stirred: watch::Sender::new(()),
             transferring,
+            reading,
             differing,
         }
     }

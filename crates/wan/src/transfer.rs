@@ -23,7 +23,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// An audit stops at this many differing files and directories.
 const MAX_REPORTED: usize = 100;
 
-/// Where the link puts what the peer says. An honest one has at most a `Close` and an `Open` under way.
+/// Where the link puts what the peer says. An honest one has at most two `Close`s and an `Open` under way.
 pub(crate) struct Inbox {
     questions: mpsc::Sender<Question>,
     answers: mpsc::Sender<Answer>,
@@ -42,7 +42,7 @@ pub(crate) fn converse(
     trader: &Trader,
     peer: SiteId,
 ) -> (Inbox, mpsc::Receiver<Message>, impl Future<Output = Result<(), LinkError>>) {
-    let ((questions, asked), (answers, answered)) = (mpsc::channel(2), mpsc::channel(1));
+    let ((questions, asked), (answers, answered)) = (mpsc::channel(3), mpsc::channel(1));
     let (outbox, outgoing) = mpsc::channel(1);
     let asker = Asker { trader, peer, outbox: outbox.clone(), answers: answered };
     let work = async move { tokio::try_join!(asker.run(), answer(trader, asked, outbox)).map(drop) };
@@ -69,10 +69,14 @@ async fn answer(
     let mut kept = None;
     while let Some(question) = asked.recv().await {
         let rows = match question {
+            Question::Close => {
+                kept = None;
+                continue;
+            }
             Question::Open => trader.site.view(),
             _ => kept.take().ok_or(ExchangeError::Protocol)?,
         };
-        let (answer, rows) = blocking(move || (transfer::answer(&rows, &question), rows)).await;
+        let (answer, rows) = read(trader, move || (transfer::answer(&rows, &question), rows)).await;
         if let Some(answer) = answer {
             kept = Some(rows);
             let _ = outbox.send(Message::Answer(answer)).await;
@@ -95,7 +99,9 @@ impl Asker<'_> {
                 let outcome = self.catch_up().await;
                 match outcome {
                     Ok(true) => continue,
-                    Ok(false) | Err(LinkError::Refused(Refusal::Transfer(TransferError::Overtaken))) => {}
+                    Ok(false) | Err(LinkError::Refused(Refusal::Transfer(TransferError::Overtaken))) => {
+                        self.say(Question::Close).await
+                    }
                     Err(error) => return Err(error),
                 }
             } else if has_diverged && !is_audited {
@@ -114,7 +120,7 @@ impl Asker<'_> {
         tracing::warn!("this site is older than the log that the fleet keeps, so it compares states instead");
         take(Step::Begin).await?;
         let rows = site.view();
-        let (mut inquiry, mut staged) = (begin(&rows, Inquiry::for_transfer).await, 0);
+        let (mut inquiry, mut staged) = (begin(self.trader, &rows, Inquiry::for_transfer).await, 0);
         while let Some(differences) = self.ask(&mut inquiry, &rows).await? {
             staged += differences.len();
             for step in Step::staging(&differences) {
@@ -130,7 +136,7 @@ impl Asker<'_> {
     /// Returns whether both ends were still at the same commit, so that it could be done.
     async fn audit(&mut self) -> Result<bool, LinkError> {
         let rows = self.trader.site.view();
-        let (mut inquiry, mut paths) = (begin(&rows, Inquiry::for_audit).await, BTreeSet::new());
+        let (mut inquiry, mut paths) = (begin(self.trader, &rows, Inquiry::for_audit).await, BTreeSet::new());
         let is_comparable =
             |inquiry: &Inquiry| inquiry.summit().is_some_and(|it| it.csn() == rows.log().csn());
         while let Some(differences) = self.ask(&mut inquiry, &rows).await? {
@@ -162,7 +168,7 @@ impl Asker<'_> {
         let answer = self.answers.recv().await.ok_or(ExchangeError::Protocol)?;
         let (mut ours, rows) = (inquiry.clone(), rows.clone());
         let differences;
-        (differences, *inquiry) = blocking(move || (ours.hear(&rows, answer), ours)).await;
+        (differences, *inquiry) = read(self.trader, move || (ours.hear(&rows, answer), ours)).await;
         Ok(Some(differences?).filter(|_| inquiry.summit().is_some()))
     }
 
@@ -172,9 +178,19 @@ impl Asker<'_> {
     }
 }
 
-async fn begin(rows: &View, new: fn(&dyn hawser_tree::storage::Rows) -> Inquiry) -> Inquiry {
+/// Reading cannot be called off, so a link that flaps could otherwise pile up scans of the whole tree.
+async fn read<T: Send + 'static>(trader: &Trader, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let turn = trader.reading.clone().lock_owned().await;
+    blocking(move || {
+        let _turn = turn;
+        work()
+    })
+    .await
+}
+
+async fn begin(trader: &Trader, rows: &View, new: fn(&dyn hawser_tree::storage::Rows) -> Inquiry) -> Inquiry {
     let rows = rows.clone();
-    blocking(move || new(&rows)).await
+    read(trader, move || new(&rows)).await
 }
 
 /// Where an object wants to be, here or else at the peer. It need not be shown.

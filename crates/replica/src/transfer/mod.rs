@@ -69,6 +69,9 @@ pub enum TransferError {
     /// See the message.
     #[error("this site has commits that the other lacks: the commit log has forked")]
     Forked,
+    /// See the message.
+    #[error("the other site cannot prove that it has commits which this one lacks")]
+    Unproven,
 }
 
 /// Which transfer is under way.
@@ -161,6 +164,9 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, id: u64, step: &Step) -
         }
         Step::Stage(differences) => {
             differences.iter().for_each(|staged| tree.txn().put(Table::Staged, staged.0.key(), staged));
+        }
+        Step::Adopt(summit) if !summit.is_credible(&Log::new(tree.rows())) => {
+            return Err(TransferError::Unproven);
         }
         // This site has commits of entries that the other has never heard of. It must get them back as tentative.
         Step::Adopt(summit)

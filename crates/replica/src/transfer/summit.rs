@@ -6,16 +6,22 @@ use hawser_tree::{Office, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::TransferError;
-use crate::Log;
-use crate::log::segment::Entries;
+use crate::chain::Statement;
+use crate::log::segment::{Commits, Entries};
 use crate::log::{Head, OriginRow, RunRow};
 use crate::reclaim::{Agreed, Floor};
 use crate::writer::Writer;
+use crate::{Log, Signature, Term};
+
+/// As for an entry, so that adding to one needs no check.
+const MAX_COUNTER: u64 = 1 << 61;
 
 /// Where a site's commits end, and what they say of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summit {
     head: Head,
+    /// The primary's on the last commit, unless this is the primary's own.
+    signature: Option<(Signature, Term)>,
     /// As they would be without the tentative entries.
     origins: Vec<(Origin, OriginRow)>,
     members: Vec<Member>,
@@ -36,6 +42,7 @@ impl Summit {
         };
         Self {
             head: log.head,
+            signature: Commits::ending_at(log.rows, log.csn()).and_then(|segment| segment.signature),
             origins: log.origins().map(committed).filter(|(_, row)| row.committed > 0).collect(),
             members: log.view.members_ever(),
             office: (log.view.regime().tenure, log.view.office()),
@@ -47,6 +54,18 @@ impl Summit {
     /// The last commit.
     pub fn csn(&self) -> Csn {
         self.head.csn
+    }
+
+    /// Any member can say that it is ahead of a primary that has just started. So a primary believes that only
+    /// of commits which bear its own signature, and which it can lack only by having been restored.
+    pub(super) fn is_credible(&self, log: &Log) -> bool {
+        let (genesis, Head { csn, chain, committed_lamport, .. }) = (log.view.genesis(), self.head);
+        let is_signed = |(signature, term)| {
+            Statement::Commits(csn, chain, term).is_signed(genesis.fleet, &genesis.primary.key, signature)
+        };
+        let counters = self.origins.iter().flat_map(|(_, row)| [row.held, row.committed]);
+        counters.chain([csn.0, committed_lamport.0]).all(|counter| counter < MAX_COUNTER)
+            && (!log.is_primary() || csn > log.csn() && self.signature.is_some_and(is_signed))
     }
 
     /// Whether `log` has committed entries that are not among these commits.

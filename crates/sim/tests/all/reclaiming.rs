@@ -181,6 +181,29 @@ fn a_state_that_lacks_some_of_this_sites_commits_is_not_adopted() {
 }
 
 #[test]
+fn a_primary_adopts_a_state_only_if_it_has_signed_commits_that_it_lacks() {
+    let cold = Command::Restart { nonce: 7, cold: true };
+    let (site, mut primary) = parted(5, 0);
+    let mut restored = Replica::new(PRIMARY);
+    primary.execute(&cold).unwrap();
+    restored.execute(&cold).unwrap();
+
+    // The site claims one more commit than it has.
+    let Some(Answer::Summit(Some(summit))) = transfer::answer(&site.rows, &transfer::Question::Open) else {
+        panic!()
+    };
+    let mut forged = codec::encode(&summit);
+    forged[1] += 1;
+    let summit: Box<transfer::Summit> = codec::decode(&forged).unwrap();
+    assert_eq!(summit.csn(), Log::new(&primary.rows).csn().next());
+    primary.execute(&Command::Transfer { id: 0, step: TransferStep::Begin }).unwrap();
+    let adopt = Command::Transfer { id: 0, step: TransferStep::Adopt(summit) };
+    assert_eq!(primary.execute(&adopt), Err(TransferError::Unproven.into()));
+
+    assert_eq!(transfer(&mut restored, &site, usize::MAX).1, Ok(Reply::Done));
+}
+
+#[test]
 fn an_answer_out_of_turn_is_refused() {
     let site = Replica::new(VICTIM);
     let mut inquiry = Inquiry::for_audit(&site.rows);
