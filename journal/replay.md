@@ -83,7 +83,7 @@ the store's 5 s of writing off the applying thread, and gained only half of that
 
 The profile is flat: no function has over 7%. The four readers take 37 s more between them, mostly in cache misses, and compaction 13 s.
 So tuning will not halve it. What would is to apply a command's objects on several threads, which the rules allow for all but moves
-of directories. Link-time optimisation is untried. A 20 Mbit/s link carries about 3,000 operations a second with their content, so
+of directories. [That came next](parallel-replay.md). A 20 Mbit/s link carries about 3,000 operations a second with their content, so
 replay is not what limits a real catch-up.
 
 Batches went from 256 entries to 64, so that one is a short wait for a local call. That costs 3 bytes an entry: 14.6 against 11.6.
