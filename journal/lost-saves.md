@@ -68,3 +68,8 @@ Two more came from the same seeds. The first fix for a rename sealed twice looke
 
 And a third lost save: a site that had been restored, and then restarted with a draft, took a save from its *first* forgotten life for the successor of that draft.
 Only a save of the same origin now counts as one. Withdrawing a twin whose bytes differ has thus lost a save twice, for the sake of one needless copy. If it does so again it should go.
+
+## A save that came back was not a stranger
+
+An editor at a restored site read the old version, the site's own later save came back from the fleet, and the editor overwrote it (seed 9534). Only other sites' versions
+counted as unseen. One that has come back now does too.

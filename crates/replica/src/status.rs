@@ -19,7 +19,9 @@ impl Log<'_> {
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
         let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
         let Some(found) = self.view.find(&object, seen) else { return false };
-        found.version.stored && object.branches[found.branch].place == *shown
+        // A committed move may have taken it from where it is still shown, until a fork lands there.
+        found.version.stored
+            && (object.branches[found.branch].place == *shown || self.view.is_kept_at(seen, shown))
     }
 
     fn ancestors_are_ashore(&self, mut directory: ObjectId) -> bool {

@@ -129,7 +129,7 @@ impl Adapter {
         let cache = self.cache.clone();
         let drop_cache_and_answer = move |reply: ReplyEmpty| {
             // It waits for reads and write-backs in progress, so not on a thread that serves those.
-            drop(tokio::task::spawn_blocking(move || match cache.notifier.wait().inval_inode(id, 0, 0) {
+            drop(tokio::task::spawn_blocking(move || match cache.take_back_all(id) {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(error.into()),
             }))

@@ -5,6 +5,7 @@
 //! could then wait for each other, and a node killed just then could never finish dying.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -31,9 +32,17 @@ pub(super) struct KernelCache {
 }
 
 struct Loans {
-    /// When each inode's attributes were last lent.
-    lent: HashMap<Ino, (Instant, Borrower)>,
+    lent: HashMap<Ino, Loan>,
     pruned: Instant,
+}
+
+/// The last time that an inode's attributes were lent.
+struct Loan {
+    at: Instant,
+    borrower: Borrower,
+    /// Taking a loan back also makes the kernel discard any answer that is on its way, and go on with
+    /// the size that it had. So that is done only while it may have something to give back.
+    is_out: bool,
 }
 
 /// The kernel ignores news of an inode that it does not have yet.
@@ -73,11 +82,12 @@ impl KernelCache {
         }
         let (now, mut loans) = (Instant::now(), self.loans.lock());
         if now - loans.pruned > REMEMBERED {
-            loans.lent.retain(|_, (lent, _)| now - *lent < REMEMBERED);
+            loans.lent.retain(|_, loan| now - loan.at < REMEMBERED);
             loans.pruned = now;
         }
-        let loan = loans.lent.entry(ino).or_insert((now, borrower));
-        *loan = (now, if loan.1 == Borrower::MayHaveMissedNews { loan.1 } else { borrower });
+        let missed_news =
+            loans.lent.get(&ino).map(|loan| loan.borrower).filter(|it| *it == Borrower::MayHaveMissedNews);
+        loans.lent.insert(ino, Loan { at: now, borrower: missed_news.unwrap_or(borrower), is_out: true });
         drop(loans);
         // In this order, a change either shows here or finds the loan.
         if self.site.view().position() == reading.0 { lease } else { Duration::ZERO }
@@ -85,7 +95,7 @@ impl KernelCache {
 
     /// The same for the answer to a lookup, which may be the first that the kernel hears of the inode.
     pub fn lend_with_name(&self, found: &Metadata, reading: Reading) -> Duration {
-        let borrower = self.loans.lock().lent.get(&found.ino).map(|(_, borrower)| *borrower);
+        let borrower = self.loans.lock().lent.get(&found.ino).map(|loan| loan.borrower);
         match (borrower, found.kind) {
             (Some(Borrower::HasInode), _) => self.lend(found.ino, reading),
             // Every later use of a file begins with another lookup, or with an open.
@@ -97,7 +107,7 @@ impl KernelCache {
     /// The kernel is opening the inode, so it has it.
     pub fn opened(&self, ino: Ino) {
         // Under the lock, so that a second open cannot return first.
-        if let Some((_, borrower)) = self.loans.lock().lent.get_mut(&ino)
+        if let Some(Loan { borrower, .. }) = self.loans.lock().lent.get_mut(&ino)
             && std::mem::replace(borrower, Borrower::HasInode) == Borrower::MayHaveMissedNews
         {
             self.take_back(ino);
@@ -110,9 +120,21 @@ impl KernelCache {
         let _ = self.notifier.wait().inval_inode(INodeNo(ino.0), -1, 0);
     }
 
+    /// Takes back the pages too. It waits for reads and write-backs in progress.
+    pub fn take_back_all(&self, id: INodeNo) -> io::Result<()> {
+        self.loans
+            .lock()
+            .lent
+            .entry(Ino(id.0))
+            .and_modify(|loan| loan.is_out &= loan.borrower != Borrower::HasInode);
+        self.notifier.wait().inval_inode(id, 0, 0)
+    }
+
     /// The kernel has dropped the inode, though a later lookup may have been answered already.
     pub fn forget(&self, ino: Ino) {
-        if let Some((_, borrower @ Borrower::HasInode)) = self.loans.lock().lent.get_mut(&ino) {
+        if let Some(Loan { borrower: borrower @ Borrower::HasInode, .. }) =
+            self.loans.lock().lent.get_mut(&ino)
+        {
             *borrower = Borrower::MayLackInode;
         }
     }
@@ -134,11 +156,15 @@ impl Cache for KernelCache {
             }
             _ => loans.lent.keys().copied().collect(),
         };
-        for ino in &wrong {
-            if let Some((_, borrower @ Borrower::MayLackInode)) = loans.lent.get_mut(ino) {
-                *borrower = Borrower::MayHaveMissedNews;
+        let now = Instant::now();
+        wrong.retain(|ino| {
+            let loan = loans.lent.get_mut(ino).expect("only loans were listed");
+            if loan.borrower == Borrower::MayLackInode {
+                loan.borrower = Borrower::MayHaveMissedNews;
             }
-        }
+            std::mem::replace(&mut loan.is_out, loan.borrower != Borrower::HasInode)
+                && now - loan.at < REMEMBERED
+        });
         drop(loans);
         wrong.sort();
         wrong.dedup();

@@ -9,7 +9,9 @@ mod show;
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, SiteId, Time, VersionId};
+use hawser_model::{
+    Action, Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, Seen, SiteId, Time, VersionId,
+};
 use hawser_tree::ConflictKind;
 
 pub use rules::Rule;
@@ -21,6 +23,8 @@ pub struct Reference {
     versions: BTreeMap<VersionId, Version>,
     /// Where each version was after the committed entries alone.
     committed: BTreeMap<VersionId, Place>,
+    /// The places that committed moves have taken each object's files from.
+    left: Vec<(ObjectId, Place)>,
     /// The rule that decided each operation, in order.
     pub fired: Vec<Rule>,
 }
@@ -86,6 +90,7 @@ impl Reference {
             lines: Vec::new(),
             versions: BTreeMap::new(),
             committed: BTreeMap::new(),
+            left: Vec::new(),
             fired: Vec::new(),
         };
         let (uid, gid) = genesis.root_owner;
@@ -94,7 +99,13 @@ impl Reference {
         tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, Attrs::new(0o755, uid, gid), founded);
         tree.add_version(ObjectId::ROOT.0, 0, None, &Body::Directory, Time(0), founded);
 
-        committed.for_each(|entry| tree.redo(entry));
+        for entry in committed {
+            tree.redo(entry);
+            tree.left.extend(entry.ops.iter().filter_map(|op| match &op.action {
+                Action::Move { from, .. } => Some((op.seen.object, from.clone())),
+                _ => None,
+            }));
+        }
         let places = tree.versions.iter().map(|(id, version)| (*id, tree.lines[version.line].place.clone()));
         tree.committed = places.collect();
         tentative.into_iter().for_each(|entry| tree.redo(entry));
@@ -102,8 +113,10 @@ impl Reference {
     }
 
     /// Whether the committed entries alone have a version at `place`, and its ancestors where they are.
-    pub fn is_committed(&self, version: VersionId, place: &Place) -> bool {
-        self.committed.get(&version) == Some(place)
+    /// If it `is_held_back` for a fork, it is enough that they had it there before a move.
+    pub fn is_committed(&self, Seen { object, version }: Seen, place: &Place, is_held_back: bool) -> bool {
+        let has_left = is_held_back && self.left.contains(&(object, place.clone()));
+        self.committed.get(&version).is_some_and(|now| now == place || has_left)
             && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
     }
 

@@ -361,3 +361,31 @@ fn nor_does_one_whose_later_renames_come_back_one_by_one() {
         story.meet(SKARV, LUNDE).commit(&[SKARV, TERNE]).ends_with(&["d=old"], &[]);
     }
 }
+
+#[test]
+fn an_editor_at_a_restored_site_does_not_overwrite_a_save_that_came_back_meanwhile() {
+    for program in [Program::InPlace, Program::Git, Program::Word] {
+        let story = Story::after(&[write("f", "old")])
+            .step(Step::Backup(SKARV))
+            .at(SKARV, &[write("f", "first life")]);
+        let story = story
+            .settle()
+            .step(Step::Restore(SKARV))
+            .begin(SKARV, &[Act::Load("f".into())])
+            .meet(SKARV, BERGEN);
+        let story = story.at(SKARV, &program.save("f", "second life")).settle();
+        story.shows(BERGEN, &["f=second life", "f (conflict from Skarv)=first life"]);
+    }
+}
+
+#[test]
+fn a_committed_version_stays_committed_while_it_keeps_a_name_for_an_incoming_fork() {
+    let story = Story::after(&[write("f", "old")]).at(BERGEN, &[write("f", "bergen")]);
+    let story = story.at(SKARV, &[write("f", "skarv")]).step(Step::Talk(BERGEN, SKARV));
+    let story = story.step(Step::Fetch(SKARV, BERGEN, 0xff)).step(Step::Land(SKARV));
+    let copy = story.0.shown(SKARV).nodes().find(|node| node.item.is_copy).unwrap().path.clone();
+    let story = story.at(SKARV, &[mv("f", "g")]).at(SKARV, &[mv(&copy, "f")]).step(Step::Talk(BERGEN, SKARV));
+    let story = story.shows(BERGEN, &["f=bergen"]);
+    let ino = story.0.shown(BERGEN).nodes().find(|node| node.path == "f").unwrap().item.ino;
+    assert_eq!(hawser_replica::Log::new(story.0.rows(BERGEN)).is_committed(ino), Ok(true));
+}

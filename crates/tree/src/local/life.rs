@@ -4,7 +4,7 @@
 //! forgotten. It cannot tell, so it seals them itself, under new ids. If entries of that future then
 //! come back from other sites, it withdraws whatever they show to have been sealed twice.
 
-use hawser_model::{Action, Body, ObjectId, Op, Origin, Place, Seen};
+use hawser_model::{Action, Body, ObjectId, Op, Origin, Place, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -40,6 +40,12 @@ impl View<'_> {
             basis = new;
         }
         basis
+    }
+
+    /// Whether this site had forgotten a version of its own. It then came like another site's, unannounced.
+    pub(super) fn has_returned(&self, version: VersionId) -> bool {
+        load(self.rows, Table::Meta, returned_key(version.origin))
+            .is_some_and(|first: u64| first <= version.serial)
     }
 
     /// The branch of a version that nobody has saved over, moved or deleted.
@@ -120,6 +126,9 @@ impl Tree<'_> {
         let mut interrupted: Interrupted = load(self.rows(), Table::Interrupted, &key).unwrap_or_default();
         let mut ops = Vec::new();
         if let Some(version) = returned.made() {
+            if !self.view().has_returned(version.version) {
+                self.txn.put(Table::Meta, returned_key(version.version.origin), &version.version.serial);
+            }
             // If the draft was saved over before it was sealed, the version has an id that is new here.
             let twin = load(self.rows(), Table::Reissued, key_of(version)).or(interrupted.saved.take());
             ops.extend(twin.and_then(|twin| self.withdraw_twin(version, twin, journal)));
@@ -229,6 +238,11 @@ impl Tree<'_> {
 
 fn delete(seen: Seen, branch: Branch) -> Op {
     Op { seen, action: Action::Delete { from: branch.place } }
+}
+
+/// Of the least serial that has come back from that life.
+fn returned_key(origin: Origin) -> Vec<u8> {
+    [b"returned", Key::new().origin(origin).as_ref()].concat()
 }
 
 fn key_of(seen: Seen) -> Key {

@@ -64,7 +64,10 @@ impl Edit<'_, '_> {
     /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
     pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
         let site = self.by.site;
-        let foreign = slots.iter().all(|slot| self.face(*slot).author.site != site);
+        let foreign = slots.iter().all(|slot| {
+            let Face { author, seen, .. } = *self.face(*slot);
+            author.site != site || basis != Some(seen) && self.tree.view().has_returned(seen.version)
+        });
         // A version that is still a draft may be half-written, and its writers share its inode.
         let sealed = slots.iter().all(|slot| {
             self.slot(*slot).shown_before().map(|before| before.seen) == Some(self.face(*slot).seen)

@@ -87,6 +87,13 @@ impl View<'_> {
             && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
     }
 
+    /// Whether a version is still shown at a place that a committed entry once gave it, whatever the log says now.
+    pub fn is_kept_at(&self, seen: Seen, place: &Place) -> bool {
+        let slots = self.record(seen.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+        let mut faces = slots.filter_map(|slot| slot.shown_before().cloned());
+        faces.any(|face| (face.seen, &face.place) == (seen, place) && face.arrival.csn.is_some())
+    }
+
     /// Whether a newer version of a shown file is on its way.
     pub fn is_incoming(&self, ino: Ino) -> bool {
         let faces = self.thing(ino).map(|thing| thing.faces).unwrap_or_default();
