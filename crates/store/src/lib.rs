@@ -82,9 +82,7 @@ pub struct Store {
     failed_with_free_bytes: Option<u64>,
     /// The last commit, if it was left to another thread.
     writing: Option<JoinHandle<fjall::Result<()>>>,
-    /// That thread first waits for the commit before.
-    is_queued: bool,
-    /// Those commits, until they are known to have been written. Readers have seen them, so a recovery must keep them.
+    /// That commit, until it is known to have been written. Readers have seen it, so a recovery must keep it.
     unwritten: Writes,
     ballast: Ballast,
 }
@@ -105,8 +103,8 @@ impl Store {
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        let (latest, failed_with_free_bytes, writing, is_queued, unwritten, ballast) = Default::default();
-        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, is_queued, unwritten, ballast }
+        let (latest, failed_with_free_bytes, writing, unwritten, ballast) = Default::default();
+        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten, ballast }
     }
 
     /// Has it release `ballast` rather than refuse a commit for lack of space.
@@ -129,7 +127,7 @@ impl Store {
     /// Atomically makes `changes`, and writes `notes`; `None` deletes one.
     ///
     /// After any error, which is as a rule a full disk, call [`Self::recover`]. The error of a large commit
-    /// may be returned by one of the next two calls instead; recovering then writes what was shown again.
+    /// may be returned by the next call instead; recovering then writes that commit again.
     pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
         let notes = notes.iter().map(|(number, note)| {
@@ -219,25 +217,19 @@ impl Store {
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
         rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
-        let may_lag = has_room && self.failed_with_free_bytes.is_none();
-        // One commit may queue behind the one that is being written, so that a small one does not wait for it.
-        let ahead = self.writing.take_if(|writing| may_lag && !self.is_queued && !writing.is_finished());
         self.finish_writing()?;
         if !has_room {
             // Recovering from a failed write is slow, and needs room of its own.
             Runway::of(generation.path())?.claim(bytes, &self.ballast)?;
         }
         generation.hot.announce(rows.iter().map(|(key, _)| &key[..]));
-        if may_lag && (rows.len() >= WRITE_BEHIND_ROWS || ahead.is_some()) {
+        if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {
             rows.sort_by(|(a, _), (b, _)| a.cmp(b));
             let rows = Writes::from(rows);
-            self.is_queued = ahead.is_some();
-            self.unwritten = if self.is_queued { overlay(&self.unwritten, &rows) } else { rows.clone() };
-            self.latest = Snapshot::take_ahead(generation.clone(), resident, self.unwritten.clone());
-            self.writing = Some(thread::spawn(move || {
-                ahead.map_or(Ok(()), |ahead| ahead.join().expect("writing does not panic"))?;
-                generation.write(&rows)
-            }));
+            let latest = Snapshot::take_ahead(generation.clone(), resident, rows.clone());
+            let unwritten = rows.clone();
+            self.writing = Some(thread::Builder::new().spawn(move || generation.write(&rows))?);
+            (self.latest, self.unwritten) = (latest, unwritten);
         } else {
             generation.write(&rows).map_err(|error| self.fail(error))?;
             self.latest = Snapshot::take(generation, resident);
@@ -257,14 +249,6 @@ impl Drop for Store {
     fn drop(&mut self) {
         _ = self.finish_writing();
     }
-}
-
-/// The rows of two commits as one.
-fn overlay(earlier: &Writes, later: &Writes) -> Writes {
-    let mut rows = [&later[..], &earlier[..]].concat();
-    rows.sort_by(|(a, _), (b, _)| a.cmp(b));
-    rows.dedup_by(|(a, _), (b, _)| a == b);
-    rows.into()
 }
 
 fn free_bytes(dir: &Path) -> io::Result<u64> {

@@ -84,24 +84,6 @@ fn a_large_commit_is_read_and_exported_whole_while_it_is_still_being_written() {
 }
 
 #[test]
-fn commits_that_come_faster_than_they_are_written_keep_their_order() {
-    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(9));
-    let (mut store, mut model) = (Store::open(dir.path()).unwrap(), MemoryRows::default());
-    let sizes = [20_000, 300, 20_000, 20_000, 300, 300, 20_000, 300];
-    let commits = sizes.map(|rows| random_changes(&mut rng, rows, 200));
-    let snapshots = commits.clone().map(|changes| {
-        store.commit(changes, &[]).unwrap();
-        store.snapshot().clone()
-    });
-    for (changes, snapshot) in commits.into_iter().zip(snapshots) {
-        model.apply(changes);
-        assert!(all_rows(&snapshot) == all_rows(&model));
-    }
-    drop(store);
-    assert!(all_rows(Store::open(dir.path()).unwrap().snapshot()) == all_rows(&model));
-}
-
-#[test]
 fn a_snapshot_outlives_commits_and_clearing() {
     let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(2));
     let mut store = Store::open(dir.path()).unwrap();

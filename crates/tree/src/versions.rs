@@ -84,11 +84,6 @@ impl Tree<'_> {
         self.txn.delete(Table::Versions, key(seen));
     }
 
-    /// The row that [`View::old_version`] reads, for [`crate::storage::Rows::expect`].
-    pub fn old_version_row(seen: Seen) -> (Table, Key) {
-        (Table::Versions, key(seen))
-    }
-
     /// Goes on with the versions that earlier commands have rehearsed.
     pub fn begin_rehearsal(&mut self) {
         self.header.overlay = Overlay::Rehearsing;

@@ -11,8 +11,6 @@ use hawser_tree::rules::{Context, Inapplicable};
 use hawser_tree::storage::{Key, Remembered, Rows, Table};
 use hawser_tree::{Part, Tree, Version};
 
-use super::base::Base;
-use super::queue::Line;
 use super::undo::Before;
 use super::{Effort, Images, Replay, Unfinished, Work};
 use crate::BatchError;
@@ -136,11 +134,10 @@ impl Agenda {
         let outcomes = Vec::from_iter(parts.iter().map(|_| OnceLock::new()));
         rows.share_out(parts.len(), &|index| {
             let (rows, items) = (Remembered::new(rows), parts[index]);
-            let tree = Tree::open(&rows, now);
             if alone {
-                self.read_ahead(&tree);
+                rows.expect(items.iter().map(|(object, _)| (Table::Objects, Key::of(*object))).collect());
             }
-            outcomes[index].get_or_init(|| self.replay_files(tree, items, share));
+            outcomes[index].get_or_init(|| self.replay_files(Tree::open(&rows, now), items, share));
         });
 
         let (mut parts, mut on_directories, mut folded) = (Vec::new(), Vec::new(), Ok(()));
@@ -158,23 +155,6 @@ impl Agenda {
             replay.take(tree, &self.0[place].task).map_err(|error| refuse((place, error)))?;
         }
         Ok(folded.and_then(|()| replay.fold(tree, effort)).map(|()| replay.show(tree, Tree::replace)))
-    }
-
-    /// A part that is alone has idle threads to read for it. Each row says which others are needed.
-    fn read_ahead(&self, tree: &Tree) {
-        let (rows, view) = (tree.rows(), tree.view());
-        rows.expect(self.0.iter().map(|item| (Table::Objects, Key::of(item.object))).collect());
-        let checked = self.0.iter().filter_map(|item| match item.task {
-            Task::Check(seen, Expect::Before(_, None | Some(false)), _) => Some(seen),
-            _ => None,
-        });
-        // Only what is tentative here can have been overtaken by an entry that is new here.
-        let overtaken = Vec::from_iter(checked.filter(|seen| view.object_and_status(seen.object).1));
-        let base_and_version =
-            |seen: &Seen| [(Table::Bases, Key::of(seen.object)), Tree::old_version_row(*seen)];
-        rows.expect(overtaken.iter().flat_map(base_and_version).collect());
-        let queue = |seen: &Seen| Base::load(rows, seen.object)?.queue.only_row(Line::Object(seen.object));
-        rows.expect(overtaken.iter().filter_map(queue).collect());
     }
 
     fn replay_files(
