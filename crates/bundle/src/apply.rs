@@ -49,6 +49,7 @@ pub async fn apply(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     let (note, paths) = (Note::open(notes, "apply")?, part::gather(dirs)?);
+    progress.send_modify(|progress| part::note_gaps(&paths, progress));
     let mut done: BTreeSet<OsString> = note.load().unwrap_or_default();
     let mut applier =
         Applier { site, progress, batches: Vec::new(), batches_bytes: 0, file: None, whole: Vec::new() };

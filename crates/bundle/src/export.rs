@@ -103,7 +103,7 @@ pub async fn export(
             let mut part = Writer::create(dir, exporter.cursor.next)?;
             let is_last = exporter.fill(&mut part, room).await?;
             used_bytes += part.bytes;
-            block_in_place(|| part.finish())?;
+            block_in_place(|| part.finish(is_last))?;
             progress.send_modify(|progress| progress.parts += 1);
             if is_last {
                 note.discard();

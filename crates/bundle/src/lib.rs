@@ -35,6 +35,8 @@ pub struct Progress {
     pub entries: u64,
     /// The log no longer goes back far enough, so the bundle holds only bytes.
     pub without_log: bool,
+    /// The bundle's last part is not among those that were given.
+    pub goes_on: bool,
     /// Files written, or made readable.
     pub files: u64,
     /// How many things went wrong without stopping the rest.

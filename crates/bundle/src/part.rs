@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Progress, at};
 
 const EXTENSION: &str = "hawser";
+const LAST: &str = "-last";
 const BUFFER_BYTES: usize = 1 << 20;
 
 type Checksum = [u8; 8];
@@ -74,10 +75,29 @@ pub(crate) fn gather(dirs: &[PathBuf]) -> Result<Vec<PathBuf>, Error> {
     Ok(paths)
 }
 
+/// Reports the parts that are missing between those in `paths`, and whether more come after them.
+pub(crate) fn note_gaps(paths: &[PathBuf], progress: &mut Progress) {
+    let place = |path: &PathBuf| {
+        let (bundle, rest) = path.file_stem()?.to_str()?.split_once('-')?;
+        Some((bundle.to_owned(), rest.trim_end_matches(LAST).parse::<u64>().ok()?, rest.ends_with(LAST)))
+    };
+    let places: Vec<_> = paths.iter().filter_map(place).collect();
+    for parts in places.chunk_by(|a, b| a.0 == b.0) {
+        for pair in parts.windows(2).filter(|pair| pair[1].1 > pair[0].1.saturating_add(1)) {
+            progress.fail(format!(
+                "bundle {} lacks what comes between parts {} and {}",
+                pair[0].0, pair[0].1, pair[1].1
+            ));
+        }
+        progress.goes_on |= parts.iter().all(|(.., is_last)| !is_last);
+    }
+}
+
 /// Reads every part in `dirs`, without a node. Forgery shows only when a bundle is applied.
 pub fn verify(dirs: &[PathBuf], mut report: impl FnMut(&Progress)) -> Result<Progress, Error> {
-    let mut progress = Progress::default();
-    for path in gather(dirs)? {
+    let (mut progress, paths) = (Progress::default(), gather(dirs)?);
+    note_gaps(&paths, &mut progress);
+    for path in paths {
         match check(&path) {
             Ok(bytes) => (progress.parts, progress.bytes) = (progress.parts + 1, progress.bytes + bytes),
             Err(error) => progress.fail(error),
@@ -105,8 +125,10 @@ pub(crate) struct Writer {
 impl Writer {
     pub fn create(dir: &Path, label: Label) -> Result<Self, Error> {
         let unfinished = dir.join("unfinished");
+        // The disk may have been anywhere, and this could be a link to one of the node's own files.
+        let _ = fs::remove_file(&unfinished);
         let file =
-            BufWriter::with_capacity(BUFFER_BYTES, File::create(&unfinished).map_err(at(&unfinished))?);
+            BufWriter::with_capacity(BUFFER_BYTES, File::create_new(&unfinished).map_err(at(&unfinished))?);
         let mut writer = Self { file, unfinished, label, checksum: Checksum::default(), bytes: 0 };
         writer.write(&Record::Label(label)).map(|()| writer)
     }
@@ -122,13 +144,13 @@ impl Writer {
     }
 
     /// Reads it back from the disk before naming it: a bad disk is better found here than at sea.
-    pub fn finish(mut self) -> Result<(), Error> {
+    pub fn finish(mut self, is_last: bool) -> Result<(), Error> {
         self.write(&Record::End)?;
         self.file.flush().and_then(|()| self.file.get_ref().sync_all()).map_err(at(&self.unfinished))?;
         let _ = rustix::fs::fadvise(self.file.get_ref(), 0, None, Advice::DontNeed);
         check(&self.unfinished)?;
-        let Label { bundle, number, .. } = self.label;
-        let path = self.unfinished.with_file_name(format!("{:016x}-{number:06}.{EXTENSION}", bundle.0));
+        let (Label { bundle, number, .. }, last) = (self.label, if is_last { LAST } else { "" });
+        let path = self.unfinished.with_file_name(format!("{:016x}-{number:06}{last}.{EXTENSION}", bundle.0));
         fs::rename(&self.unfinished, &path).map_err(at(&path))?;
         File::open(path.parent().expect("it is in a directory"))
             .and_then(|dir| dir.sync_all())

@@ -107,6 +107,9 @@ fn show(verb: &str, progress: &BundleProgress) {
 
 fn conclude(verb: &str, progress: &BundleProgress) -> Result<()> {
     eprintln!("{}", summary(verb, progress));
+    if progress.goes_on {
+        eprintln!("That is not the end of the bundle: it goes on, on another disk.");
+    }
     if progress.without_log {
         eprintln!(
             "The log no longer goes back that far, so it holds only bytes. Apply it once the link has brought the names."

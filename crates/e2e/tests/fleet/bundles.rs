@@ -55,6 +55,8 @@ fn two_sites_without_a_link_converge_over_several_disks() {
     assert!(disks.iter().all(|disk| size_bytes(disk) <= 12_000_000));
     assert!(disks.iter().map(|disk| size_bytes(disk)).sum::<u64>() < 20_500_000);
 
+    assert_refused(bundle(&lab, "skarv-2", "verify", &[&disks[0], &disks[2]]), "between parts");
+    assert!(bundle(&lab, "skarv-2", "verify", &[&disks[0]]).unwrap().contains("not the end"));
     assert_refused(bundle(&lab, "skarv-2", "apply", &[&disks[2]]), "an earlier part");
     disks.iter().for_each(|disk| _ = bundle(&lab, "skarv-2", "apply", &[disk]).unwrap());
     lab.kill("skarv-2").unwrap();
