@@ -58,7 +58,7 @@ impl SitePlan {
 }
 
 impl Fleet {
-    /// The site that commits.
+    /// The site that commits at first.
     pub fn primary(&self) -> &str {
         self.0.first().map_or("", |site| &site.name)
     }

@@ -35,6 +35,9 @@ impl<'a> Injector<'a> {
         match planned.kind {
             Partition | CutBetween | Flap | BadLink => self.between_sites(planned, rng),
             Isolate | CutInside | Clock => self.around_nodes(planned, rng),
+            Forget => self.forget(rng),
+            Handover => self.hand_over(planned.site, rng),
+            Verify => self.verify(planned.site, rng),
             // The rest of it is the finale.
             BusyBackup => self.back_up(planned.site),
             _ => self.to_nodes(planned, rng),

@@ -123,7 +123,7 @@ impl<'a> Injector<'a> {
         let (mut pass, lost_pass) = (enter(&nodes)?, enter(&lost)?);
 
         // Without the primary, what comes back has never been committed.
-        let primary = [self.fleet.primary().to_owned()];
+        let primary = [self.primary().to_owned()];
         let away = if kind != LostSite && rng.random_ratio(1, 3) { &primary[..] } else { &[] };
         let mut ongoing = self.part_if_any(away, || {
             let mut scribes =
@@ -166,7 +166,7 @@ impl<'a> Injector<'a> {
             OldSite | BusyBackup => lab.roll_back(site, BACKUP)?,
             LostSite => {
                 lab.wipe(site)?;
-                let token = self.insist(self.fleet.primary(), &["invite", "--site", site])?;
+                let token = self.insist(self.primary(), &["invite", "--site", site])?;
                 let (data, listen) = (lab.data_dir(&nodes[0]), lab.address(&nodes[0]).to_string());
                 let place = ["--data", &data.to_string_lossy(), "--listen", &listen];
                 self.insist(
@@ -182,7 +182,7 @@ impl<'a> Injector<'a> {
             OldSite | BusyBackup => Ok(()),
             LostSite => {
                 lab.wait_ready(&nodes[0], PATIENCE)?;
-                self.await_readable(&nodes[0], &[self.fleet.primary().into()])
+                self.await_readable(&nodes[0], &[self.primary().into()])
             }
             _ => {
                 // An administrator first sees to it that every node that still exists is running.

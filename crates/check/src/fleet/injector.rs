@@ -26,6 +26,8 @@ pub struct Injector<'a> {
     pub fleet: &'a Fleet,
     pub clients: &'a Clients<'a>,
     pub sites: Vec<SiteState>,
+    /// The site that has become the primary, if one has.
+    pub heir: OnceLock<usize>,
     deadline: Mutex<Instant>,
     recorder: Recorder,
     numbers: AtomicUsize,
@@ -54,7 +56,17 @@ impl<'a> Injector<'a> {
         recorder.injecting();
         let sites = fleet.0.iter().map(|_| SiteState::default()).collect();
         let deadline = Instant::now().into();
-        Self { lab, fleet, clients, sites, deadline, recorder, numbers: 0.into(), cuts: Mutex::default() }
+        Self {
+            lab,
+            fleet,
+            clients,
+            sites,
+            heir: OnceLock::new(),
+            deadline,
+            recorder,
+            numbers: 0.into(),
+            cuts: Mutex::default(),
+        }
     }
 
     pub fn begin(&'a self, kind: FaultKind, targets: &[String], detail: impl Into<String>) -> Ongoing<'a> {

@@ -1,5 +1,6 @@
 //! One run: a lab, clients on every node, a seed's faults, and a history of it all.
 
+mod chores;
 mod disks;
 mod faults;
 mod finale;
@@ -133,6 +134,7 @@ impl Run {
         let started = injector.deadline() - self.length;
         let mut plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
         plan.extend(finale.filter(|finale| finale.kind == FaultKind::BusyBackup).cloned());
+        plan.extend(plan::chores(self.seed, injector.fleet, &self.faults, self.length));
         plan.sort_by_key(|planned| planned.at);
         thread::scope(|scope| {
             let start = |planned| {

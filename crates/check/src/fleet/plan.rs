@@ -33,7 +33,8 @@ pub struct Planned {
 /// others many at once, and no common fault always hides a rare one.
 pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Vec<Planned> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let allowed: Vec<_> = allowed.iter().copied().filter(|kind| !kind.is_finale()).collect();
+    let allowed: Vec<_> =
+        allowed.iter().copied().filter(|kind| !kind.is_finale() && !kind.is_chore()).collect();
     let mut kinds: Vec<_> = allowed.iter().copied().filter(|_| rng.random_ratio(2, 3)).collect();
     if kinds.len() < 3 {
         kinds = allowed;
@@ -74,6 +75,25 @@ pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -
         at += Duration::from_millis(rng.random_range(0..2 * mean_gap_ms));
     }
     faults
+}
+
+/// Each chore comes in half of the seeds. They draw on their own numbers, and so move no fault.
+pub fn chores(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Vec<Planned> {
+    let finale = finale(seed, fleet, allowed, length);
+    let doomed = finale.as_ref().filter(|it| it.kind.loses_saves()).map(|it| it.site);
+    // A backup that is older than the retention has weaker promises, which no check allows for.
+    let restores = finale.is_some_and(|it| matches!(it.kind, OldSite | BusyBackup));
+    let fits = |kind: &&FaultKind| kind.is_chore() && !(restores && **kind == Forget);
+    let plan = |&kind: &FaultKind| {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(kind as u64);
+        let can_inherit = |site: &usize| kind != Handover || *site != 0 && Some(*site) != doomed;
+        let sites: Vec<_> = (0..fleet.0.len()).filter(can_inherit).collect();
+        let (at, site) = (length.mul_f64(rng.random_range(0.0..0.7)), *sites.choose(&mut rng)?);
+        let chore = Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() };
+        rng.random_ratio(1, 2).then_some(chore)
+    };
+    allowed.iter().filter(fits).filter_map(plan).collect()
 }
 
 /// Consecutive seeds take the finales in turn. `at` is when a busy backup is made.

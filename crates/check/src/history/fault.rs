@@ -40,6 +40,12 @@ pub enum FaultKind {
     BadLink,
     /// Wall clocks jump by days
     Clock,
+    /// Chore: the retention is set to nothing, so that logs and old versions are dropped as soon as may be
+    Forget,
+    /// Chore: another site becomes the primary
+    Handover,
+    /// Chore: a site checks all that it stores
+    Verify,
     /// Finale: all of a site's disks go back to a copy made at rest
     OldSite,
     /// Finale: the same, but the copy is made in the middle of the run
@@ -72,6 +78,11 @@ impl FaultKind {
     /// Whether it comes alone, after all other faults.
     pub fn is_finale(self) -> bool {
         self.is_disaster() || matches!(self, Self::Influx | Self::PrimaryAway)
+    }
+
+    /// Whether it is an administrator's ordinary work, which excuses nothing.
+    pub fn is_chore(self) -> bool {
+        matches!(self, Self::Forget | Self::Handover | Self::Verify)
     }
 
     /// Whether the site needs an administrator.

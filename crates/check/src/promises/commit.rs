@@ -45,7 +45,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         let key = (call.site(), path, saved.save.version);
         if committed {
             first_committed.entry(key).or_insert(call);
-            if evidence.parted(saved.call.site(), evidence.fleet.primary(), saved.call.start, call.end) {
+            if evidence.kept_from_primary(saved.call, call) {
                 let claim = "a version was committed while its site was cut off from the primary";
                 verdict.accuse(Promise::NoEarlyCommit, claim, &[call, saved.call]);
             }

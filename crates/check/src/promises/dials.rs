@@ -113,16 +113,15 @@ fn floors<'a>(evidence: &'a Evidence, story: &Story<'a>, verdict: &mut Verdict) 
         let last = acknowledged().filter(|(_, turn)| evidence.before(turn.end, wait.start)).last();
         floors.extend(last.map(|(at, _)| floor(at, Promise::WaitMeansHere, wait)));
     }
-    let primary = evidence.fleet.primary();
     for &(answer, number) in &story.commits {
         let Some(&position) = story.positions.get(&number).filter(|&&position| position > 0) else {
             continue;
         };
         let turn = story.turns[position - 1];
-        if evidence.parted(turn.site(), primary, turn.start, answer.end) {
+        if evidence.kept_from_primary(turn, answer) {
             let claim = "a new name was committed while its site was cut off from the primary";
             verdict.accuse(Promise::NoEarlyCommit, claim, &[answer, turn]);
-        } else {
+        } else if let Some(primary) = evidence.primary(answer.start, answer.end) {
             floors.push(Floor {
                 site: primary,
                 lag: NODE_LAG,

@@ -67,14 +67,16 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         match Area::of(path) {
             Area::Own(owner) => {
                 let mut floors = floors(evidence, path, site, owner, &whole);
-                if site == evidence.fleet.primary() {
-                    let committed = commits.iter().filter(|answer| answer.committed && answer.path == path);
-                    floors.extend(committed.map(|answer| Floor {
-                        saved: answer.saved,
-                        promise: Promise::NoEarlyCommit,
-                        witness: answer.call,
-                    }));
-                }
+                let committed = commits.iter().filter(|answer| {
+                    answer.committed
+                        && answer.path == path
+                        && evidence.primary(answer.call.start, answer.call.end) == Some(site)
+                });
+                floors.extend(committed.map(|answer| Floor {
+                    saved: answer.saved,
+                    promise: Promise::NoEarlyCommit,
+                    witness: answer.call,
+                }));
                 whole.iter().for_each(|&look| check_fresh(evidence, look, &floors, verdict));
             }
             Area::Shared => whole.iter().for_each(|&look| check_not_superseded(evidence, look, verdict)),

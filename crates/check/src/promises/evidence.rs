@@ -117,6 +117,21 @@ impl<'a> Evidence<'a> {
         self.waits.iter().copied().filter(over).max_by_key(|wait| wait.start)
     }
 
+    /// The site that was the primary for all of this time, unless a handover may have fallen in it.
+    pub fn primary(&self, from: Micros, to: Micros) -> Option<&'a str> {
+        match self.history.faults().iter().find(|fault| fault.kind == FaultKind::Handover) {
+            Some(handover) if handover.over < from => Some(&handover.targets[0]),
+            Some(handover) if handover.began <= to => None,
+            _ => Some(self.history.fleet.primary()),
+        }
+    }
+
+    /// Whether a change cannot have reached the primary by the end of a later call.
+    pub fn kept_from_primary(&self, change: &Call, later: &Call) -> bool {
+        let primary = self.primary(change.start, later.end);
+        primary.is_some_and(|primary| self.parted(change.site(), primary, change.start, later.end))
+    }
+
     /// Whether a partition kept two sites from hearing of each other for all of this time.
     pub fn parted(&self, a: &str, b: &str, from: Micros, to: Micros) -> bool {
         self.faults().iter().any(|fault| {

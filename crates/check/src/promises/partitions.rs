@@ -30,7 +30,8 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
 }
 
 fn is_calm(evidence: &Evidence, cut: &Fault, site: &str, until: Micros) -> bool {
-    evidence.faults().iter().filter(|other| *other != cut && other.kind != FaultKind::Clock).all(|other| {
+    let is_harmless = |kind: FaultKind| kind == FaultKind::Clock || kind.is_chore();
+    evidence.faults().iter().filter(|other| *other != cut && !is_harmless(other.kind)).all(|other| {
         let concerned = other.targets.iter().any(|it| site_of(it) == site);
         !concerned || other.over + DIGESTED < cut.in_force || other.began > until
     })

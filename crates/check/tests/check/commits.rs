@@ -7,6 +7,16 @@ use hawser_check::promises::Promise::*;
 use crate::story::*;
 
 #[test]
+fn after_a_handover_committed_means_at_the_heir() {
+    only_if_guilty(NoEarlyCommit, |story, guilty| {
+        story.fault(FaultKind::Handover, &["tug"], 2.0, 3.0);
+        story.save_own_twice(Pattern::Fsync);
+        story.probe(6.0, "ship-2", OWN, 2, "committed");
+        story.read(8.0, if guilty { "tug-1" } else { "shore-1" }, OWN, whole(1));
+    });
+}
+
+#[test]
 fn wait_covers_appends() {
     const LOG: &str = "own/ship/log";
     only_if_guilty(WaitMeansHere, |story, guilty| {
