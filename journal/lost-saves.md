@@ -73,3 +73,5 @@ Only a save of the same origin now counts as one. Withdrawing a twin whose bytes
 
 An editor at a restored site read the old version, the site's own later save came back from the fleet, and the editor overwrote it (seed 9534). Only other sites' versions
 counted as unseen. One that has come back now does too.
+
+A twin that had been withdrawn also came back, with two needless records, when its file's later rename returned in a later batch: the delete then named the wrong place. It is now repeated.

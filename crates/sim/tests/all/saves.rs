@@ -389,3 +389,14 @@ fn a_committed_version_stays_committed_while_it_keeps_a_name_for_an_incoming_for
     let ino = story.0.shown(BERGEN).nodes().find(|node| node.path == "f").unwrap().item.ino;
     assert_eq!(hawser_replica::Log::new(story.0.rows(BERGEN)).is_committed(ino), Ok(true));
 }
+
+#[test]
+fn a_save_that_was_sealed_twice_stays_withdrawn_when_its_file_was_later_renamed_or_deleted() {
+    for (later, tree) in [(vec![], &["g=new"][..]), (vec![rm("g")], &[])] {
+        let story = Story::after(&[write("f", "old")]).begin(SKARV, &Program::Word.save("f", "new"));
+        let story = story.step(Step::Backup(SKARV)).at(SKARV, &[]).meet(SKARV, LUNDE);
+        let story = story.at(SKARV, &[mv("f", "g")]).at(SKARV, &later).meet(SKARV, BERGEN);
+        let story = story.step(Step::Restore(SKARV)).at(SKARV, &[]).meet(SKARV, LUNDE);
+        story.commit(&[SKARV]).ends_with(tree, &[]);
+    }
+}

@@ -126,7 +126,7 @@ impl Tree<'_> {
     pub fn withdraw(&mut self, returned: &Op, journal: &mut dyn Journal) -> Vec<Op> {
         let key = key_of(returned.seen);
         let mut interrupted: Interrupted = load(self.rows(), Table::Interrupted, &key).unwrap_or_default();
-        let mut ops = Vec::new();
+        let mut ops = Vec::from_iter(self.withdraw_again(returned.seen.object));
         if let Some(version) = returned.made() {
             if !self.view().has_returned(version.version) {
                 self.txn.put(Table::Meta, returned_key(version.version.origin), &version.version.serial);
@@ -253,7 +253,18 @@ impl Tree<'_> {
         }
         // The one can show in the other's place at once.
         self.land(returned);
+        self.txn.put(Table::Interrupted, Key::of(twin.object), &twin);
         Some(delete(twin, branch))
+    }
+
+    /// A twin forks wherever its file has got to by then. So when later moves come back, the delete that
+    /// withdrew it misses, and is made again.
+    fn withdraw_again(&self, object: ObjectId) -> Option<Op> {
+        let twin = load(self.rows(), Table::Interrupted, Key::of(object))?;
+        let (branch, site) = (self.view().untouched(twin)?, self.view().site());
+        let missed =
+            branch.notes.iter().any(|note| note.kind == NoteKind::DeleteMetMove && note.by.site == site);
+        missed.then(|| delete(twin, branch))
     }
 }
 
