@@ -1,0 +1,83 @@
+# Dropping history
+
+Every save left a log entry and a row for its old version, for ever. All figures here are single runs of an `opt-level = 2` build, on a
+shared machine with a load of 150 to 380 on 32 cores.
+
+## Who may drop what
+
+| Choice | Instead of | Why |
+|---|---|---|
+| An acknowledgement is an entry in the site's own log | A field of the status message | It is signed, relayed and carried on disks for nothing, and commits after all that the site did before. By default there is about one a day, and none while nobody works. |
+| `Forget` is an operation on one object | One entry that says "all before CSN n" | That would have had every site scan its tree, and redo every queue at once. An operation goes through replay like any other, in slices. |
+| The primary finds what to forget in the entries that it truncates | A scan of the tree, or an index by age | A write names the version that it outdates, and a delete its file. |
+| Every operation has an outcome, whatever it names | Refusing work from a site that is too old | A restored site can hand its entries to a third that has not yet heard of the forgetting. One would accept what another refuses. |
+| Deleted directories stay | Forgetting them too | An operation on a file reads no other object, which is what lets replay use threads. It would have had to ask whether its parent exists. |
+
+So acknowledgements keep the outcome *good*, and the rules keep it *safe* without them. An early drop costs history, a conflict copy or a
+file under `Recovered/`. A rename of a forgotten file does nothing. No saved bytes are lost.
+
+A forgotten version counts as its file's first, so no rule needed a new case. Old versions name their branch by position, so only the
+last branch of a file can go: a deleted original stays for as long as its conflict copy lives. A row of under 100 bytes for each origin stays too,
+since it is how a restored site's entries are known to be old.
+
+## Two wrong guesses
+
+The first version acknowledged at any moment with nothing tentative or incoming. We reckoned that such moments are common. The simulator,
+which settles, agreed. In the soak benchmark the log was at 91,000 commits after 100,000 saves, where about 4,000 were due. A site now
+notes a commit, and waits only for the files that it then finds incoming (`replica/src/reclaim/pledge.rs`).
+
+The log still grew, to 72,000 after 80,000 saves. Sweeping, truncating and acknowledging took turns, 64 entries at a time. Now one command does 256 of
+each. Then it grew a third time, rightly: saving flat out, the office left the vessel 70,000 commits behind, and status named the vessel.
+The benchmark is now paced.
+
+## The soak
+
+    hawser-bench --seed 1 soak --rounds 80 [--retention 30d]
+
+Two sites save 2,000 small files at 250 a second. A retention of 10 s stands for 30 days. The office:
+
+| Saves | Commits kept | Tables, MB | Memory, MB | | Nothing dropped: commits | Tables | Memory |
+|---|---|---|---|---|---|---|---|
+| 16,000 | 3,806 | 2.4 | 235 | | 23,950 | 4.5 | 191 |
+| 48,000 | 3,450 | 11.9 | 321 | | 71,000 | 17.7 | 281 |
+| 96,000 | 2,981 | 3.6 | 373 | | 142,086 | 72.3 | 329 |
+| 152,000 | 3,944 | 12.4 | 437 | | 228,730 | 59.4 | 359 |
+
+The log and the tables level off; the tables go up and down with compaction. **Memory had not levelled off when the run ended,** and is higher
+with reclaiming. We believe that it is the store's block cache, which is bounded at 537 MB and which reclaiming reads through. That has not
+been checked. Saves were slower too: the median of the periods' p99 was 27 ms, against 18. That is with a round of truncating each second, where the default is one an hour.
+
+That run wrote too few bytes for any pack to be rewritten. With `--files 200 --bytes 200000 --rate 40 --rounds 60`, the office's packs went up and
+down between 49 and 253 MB over 10,800 saves, which come to some 650 MB.
+
+## Catching up without the log
+
+| Way to find the difference | |
+|---|---|
+| Stamp each object with the CSN of its last change | Says nothing of what has been forgotten, nor of trees that have gone wrong. |
+| A Merkle tree, kept up to date | Several hashes and rows for every operation, for the sake of something that happens once in years. |
+| **Digests of ranges, worked out when asked** | Chosen. Nothing on the path of a save, and it also finds the files behind an alarm. Both ends read their whole state a few times. |
+
+Differences are staged beside the tree, so a transfer that breaks loses nothing, and the next compares against what is staged. Adopting them
+in one command would stall a new site for minutes. So the logs switch at once, and the objects follow in slices, each after the directories above it.
+
+    hawser-bench --seed 1 transfer --files 300000
+
+| 300,000 empty files | Seconds | Bytes on the wire |
+|---|---|---|
+| All of them, by the log | 12.0 | 557,556 |
+| All of them, by a transfer | 60.1 | 2,163,979 |
+| 1,000 changed, evenly spread, by a transfer | 11.5 | 513,693 |
+
+Empty files with numbered names compress far better than real ones, which flatters the first two rows. A changed file costs about 500 bytes,
+we think mostly digests. We have not run it at 30 million files; a new site of that size should start from a seed.
+
+A state bears no signature, so it is taken only from a primary. At first a primary that had just started took one from anybody who claimed to be ahead. A review
+saw that any member could so replace the whole tree. It now wants its own signature on a commit that it lacks.
+
+## What is left
+
+- A site that cannot reach the primary directly cannot catch up once it is older than the log.
+- An adopted state cannot be taken back. If the primary is then replaced by a site with fewer commits, the adopter stays forked.
+- A slice adopts one file with all its old versions, and redoes its whole queue, however long those are.
+- One question is under way at a time, so a round trip carries at most 256 KiB.
