@@ -212,7 +212,7 @@ impl Intake<'_, '_> {
             } else if seen.version.origin == entry.id.origin && seen.version.serial > serial {
                 expect.check(None)
             } else {
-                // A file's first version is the first to be forgotten.
+                // Forgetting any version of a file also marks the file's own id.
                 let is_old = |version: VersionId| {
                     version.serial <= self.writer.tail.origin(self.tree.rows(), version.origin).forgotten
                 };

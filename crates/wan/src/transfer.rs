@@ -77,7 +77,8 @@ async fn answer(
             _ => kept.take().ok_or(ExchangeError::Protocol)?,
         };
         let (answer, rows) = read(trader, move || (transfer::answer(&rows, &question), rows)).await;
-        if let Some(answer) = answer {
+        if let Some(mut answer) = answer {
+            trader.with(|exchange, _, _| exchange.vouch(&rows.log(), &mut answer));
             kept = Some(rows);
             let _ = outbox.send(Message::Answer(answer)).await;
             trader.stir();

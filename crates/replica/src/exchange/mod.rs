@@ -314,6 +314,18 @@ impl Exchange {
             && (now >= self.started + ADOPTION_WAIT || all_heard())
     }
 
+    /// Signs the end of the commits in `answer`, which was made from `log`, if this site can and no other has.
+    pub fn vouch(&self, log: &Log, answer: &mut crate::transfer::Answer) {
+        if let crate::transfer::Answer::Summit(Some(summit)) = answer {
+            let is_founder = log.view.site() == log.view.genesis().primary.id;
+            let keys = Keys {
+                site: &self.key,
+                authority: self.authority.as_ref().or(is_founder.then_some(&self.key)),
+            };
+            summit.signature = summit.signature.or_else(|| keys.sign_commits(log, log.csn(), log.head.chain));
+        }
+    }
+
     /// Whether some peer's log no longer goes back far enough for this site.
     pub fn is_left_behind(&self, log: &Log) -> bool {
         self.peers.values().flat_map(|peer| &peer.heard).any(|heard| heard.floor > log.csn())

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::segment::{Commits, Entries, Reader};
 use crate::replay::Images;
 use crate::writer::Writer;
-use crate::{Chain, Command, Log, transfer};
+use crate::{Chain, Command, Log, Signature, Term, transfer};
 
 const AGREED_KEY: &[u8] = b"reclaim";
 const FLOOR_KEY: &[u8] = b"floor";
@@ -46,6 +46,8 @@ pub(crate) struct Floor {
     /// It has the commits after this one.
     pub csn: Csn,
     pub chain: Chain,
+    /// The primary's there, if this site has one.
+    pub signature: Option<(Signature, Term)>,
     /// No row is left of the commits up to this one. It lags only after a transfer.
     pub swept: Csn,
 }
@@ -163,7 +165,22 @@ impl Log<'_> {
             }),
             _ => false,
         };
-        entry.ops.iter().filter(is_outlived).map(|op| op.seen).collect::<Vec<_>>().into_iter()
+        let mut outlived = Vec::new();
+        for op in entry.ops.iter().filter(is_outlived) {
+            if let Action::Delete { .. } = op.action {
+                outlived.extend(self.leftovers(op.seen));
+            }
+            outlived.push(op.seen);
+        }
+        outlived.into_iter()
+    }
+
+    /// The old versions on a deleted branch, which must not outlast it. There are none unless some primary
+    /// adopted a state, and so never read the entries that superseded them.
+    fn leftovers(&self, head: Seen) -> Vec<Seen> {
+        let Some(object) = self.view.object(head.object) else { return Vec::new() };
+        let branch = |seen: Seen| self.view.find(&object, seen).map(|found| found.branch);
+        self.view.superseded(head.object).filter(|old| branch(*old) == branch(head)).collect()
     }
 }
 
@@ -224,7 +241,7 @@ fn sweep(tree: &mut Tree, limit: u64) {
         segment.stretches().for_each(|(first, count)| Entries::delete(tree.txn(), first, count));
         tree.txn().delete(Table::Commits, Key::new().number(last.0));
         if last > floor.csn {
-            (floor.csn, floor.chain) = (last, segment.chain);
+            (floor.csn, floor.chain, floor.signature) = (last, segment.chain, segment.signature);
         }
         floor.swept = last;
     }
@@ -251,7 +268,10 @@ pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
     }
     for op in &entry.ops {
         match op.action {
-            Action::Forget => writer.tail.forget(tree.rows(), op.seen.version),
+            Action::Forget => {
+                writer.tail.forget(tree.rows(), op.seen.version);
+                writer.tail.forget(tree.rows(), op.seen.object.0);
+            }
             _ => is_change = true,
         }
     }

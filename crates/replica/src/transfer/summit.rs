@@ -20,8 +20,8 @@ const MAX_COUNTER: u64 = 1 << 61;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summit {
     head: Head,
-    /// The primary's on the last commit, unless this is the primary's own.
-    signature: Option<(Signature, Term)>,
+    /// The primary's, on the last commit. A site that can sign keeps none, and adds it with [`crate::Exchange::vouch`].
+    pub(crate) signature: Option<(Signature, Term)>,
     /// As they would be without the tentative entries.
     origins: Vec<(Origin, OriginRow)>,
     members: Vec<Member>,
@@ -42,7 +42,9 @@ impl Summit {
         };
         Self {
             head: log.head,
-            signature: Commits::ending_at(log.rows, log.csn()).and_then(|segment| segment.signature),
+            signature: Commits::ending_at(log.rows, log.csn())
+                .and_then(|segment| segment.signature)
+                .or(Floor::load(log.rows).signature.filter(|_| log.floor() == log.csn())),
             origins: log.origins().map(committed).filter(|(_, row)| row.committed > 0).collect(),
             members: log.view.members_ever(),
             office: (log.view.regime().tenure, log.view.office()),
@@ -121,7 +123,7 @@ impl Summit {
         self.agreed.store(tree.txn());
         tree.set_retention(self.retention_seconds);
         let Head { csn, chain, committed_lamport, .. } = self.head;
-        Floor { csn, chain, ..Floor::load(tree.rows()) }.store(tree.txn());
+        Floor { csn, chain, signature: self.signature, ..Floor::load(tree.rows()) }.store(tree.txn());
         let ours = writer.head;
         writer.head = Head {
             committing: false,

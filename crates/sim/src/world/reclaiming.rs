@@ -95,7 +95,7 @@ impl World {
         if question == Question::Open {
             it.source = Some(self.rows(from).clone());
         }
-        let Some(answer) = transfer::answer(it.source.as_ref().expect("it has been opened"), &question)
+        let Some(mut answer) = transfer::answer(it.source.as_ref().expect("it has been opened"), &question)
         else {
             let summit = it.inquiry.summit().expect("it has been opened").clone();
             let had_work = Log::new(self.rows(to)).tentative_entries() > 0;
@@ -104,6 +104,9 @@ impl World {
             self.tally.count_if(adopted && had_work, "transfer: with tentative entries");
             return Ok(None);
         };
+        self.sites[from]
+            .exchange
+            .vouch(&Log::new(it.source.as_ref().expect("it has been opened")), &mut answer);
         let differences = it.inquiry.hear(&it.asker, carried(&answer));
         for step in Step::staging(&differences.map_err(|error| Protocol.broken(error.to_string()))?) {
             if !self.take_step(to, it.id, step)? {
