@@ -10,9 +10,7 @@ mod show;
 
 use std::collections::BTreeMap;
 
-use hawser_model::{
-    Action, Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, Seen, SiteId, Time, VersionId,
-};
+use hawser_model::{Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, SiteId, Time, VersionId};
 use hawser_tree::ConflictKind;
 
 pub use rules::Rule;
@@ -24,8 +22,8 @@ pub struct Reference {
     versions: BTreeMap<VersionId, Version>,
     /// Where each version was after the committed entries alone.
     committed: BTreeMap<VersionId, Place>,
-    /// The places that committed moves have taken each object's files from.
-    left: Vec<(ObjectId, Place)>,
+    /// The places that committed entries had given each line, and have since moved it from.
+    left: Vec<(usize, Place)>,
     /// The rule that decided each operation, in order.
     pub fired: Vec<Rule>,
 }
@@ -106,11 +104,12 @@ impl Reference {
         tree.begin_recovered(founded);
 
         for entry in committed {
+            let is_named = |line: &Line| entry.ops.iter().any(|op| op.seen.object == line.object);
+            let named = tree.lines.iter().enumerate().filter(|(_, line)| is_named(line));
+            let before: Vec<_> = named.map(|(index, line)| (index, line.place.clone())).collect();
             tree.redo(entry);
-            tree.left.extend(entry.ops.iter().filter_map(|op| match &op.action {
-                Action::Move { from, .. } => Some((op.seen.object, from.clone())),
-                _ => None,
-            }));
+            let moved = before.into_iter().filter(|(line, place)| tree.lines[*line].place != *place);
+            tree.left.extend(moved);
         }
         let places = tree.versions.iter().map(|(id, version)| (*id, tree.lines[version.line].place.clone()));
         tree.committed = places.collect();
@@ -122,9 +121,9 @@ impl Reference {
 
     /// Whether the committed entries alone have a version at `place`, and its ancestors where they are.
     /// If it `is_held_back` for a fork, it is enough that they had it there before a move.
-    pub fn is_committed(&self, Seen { object, version }: Seen, place: &Place, is_held_back: bool) -> bool {
-        let has_left = is_held_back && self.left.contains(&(object, place.clone()));
-        self.committed.get(&version).is_some_and(|now| now == place || has_left)
+    pub fn is_committed(&self, version: VersionId, place: &Place, is_held_back: bool) -> bool {
+        let has_left = || is_held_back && self.left.contains(&(self.versions[&version].line, place.clone()));
+        self.committed.get(&version).is_some_and(|now| now == place || has_left())
             && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
     }
 

@@ -67,9 +67,9 @@ impl World {
             self.shown(index).nodes().filter(|node| log.is_committed(node.item.ino) != Ok(false))
         {
             let members = view.members_of(item.ino).unwrap_or_default();
-            let has_csns = members
-                .iter()
-                .any(|(seen, place)| reference.is_committed(*seen, place, view.is_kept_at(*seen, place)));
+            let has_csns = members.iter().any(|(seen, place)| {
+                reference.is_committed(seen.version, place, view.is_kept_at(*seen, place))
+            });
             let is_ashore = |content| {
                 self.ashore.contains(&content)
                     || self.sites.iter().any(|site| site.entrusted && site.bytes.contains(&content))
