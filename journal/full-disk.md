@@ -93,3 +93,8 @@ them" for a loss. A pin keeps bytes only on its own node, which left three more 
 - The test for that found a wrong answer. When the writes were thrown away the kernel kept their size, and returned the saved bytes
   padded with zeros. It is now told.
 - In seed 9031 a new node exited, because the disk filled before it had made its stores. It now waits for room.
+
+## Room that had not been made
+
+Both tests with a filler that never stops failed in one run, with `ENOSPC` on the first save after the filler was removed. They keep it open for many seconds, and tests share a process, so
+our guess is that a program which another test was starting still held it. The tests now empty the filler before removing it. The guess is not proven.

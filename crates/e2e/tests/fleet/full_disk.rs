@@ -53,6 +53,11 @@ fn assert_intact(mount: &Path, numbers: std::ops::Range<usize>) {
     }
 }
 
+/// Removing it is not enough: a program that another test is just starting may still have it open.
+fn make_room(filler: &Path) {
+    File::create(filler).and_then(|_| fs::remove_file(filler)).unwrap();
+}
+
 fn remove(mount: &Path, numbers: std::ops::Range<usize>) {
     numbers.for_each(|number| fs::remove_file(mount.join(number.to_string())).unwrap());
 }
@@ -218,7 +223,7 @@ fn a_disk_filled_by_another_program_still_reads_and_deletes() {
     fill_from_outside(&lab, "bergen-1");
     lab.start("bergen").unwrap();
     assert_intact(&mount, 15..21);
-    fs::remove_file(lab.disk_dir("bergen").join("older")).unwrap();
+    make_room(&lab.disk_dir("bergen").join("older"));
     save(&mount.join("21"), &numbered(21)).unwrap();
 }
 
@@ -239,7 +244,7 @@ fn one_full_node_stops_neither_saves_nor_incoming_work() {
     lab.wait("bergen", &[], PATIENCE).unwrap();
     assert_intact(&lab.mount(&full), 0..6);
 
-    fs::remove_file(lab.disk_dir(&full).join("filler")).unwrap();
+    make_room(&lab.disk_dir(&full).join("filler"));
     save(&lab.mount(&full).join("6"), &numbered(6)).unwrap();
     converge(&lab);
     assert_eq!(lab.crashed(), Vec::<String>::new());
@@ -298,7 +303,7 @@ fn a_node_reads_deletes_and_restarts_beside_a_program_that_never_stops_filling()
             assert_eq!(fs::read_dir(&at).unwrap().count(), 5);
         });
     });
-    fs::remove_file(lab.disk_dir("bergen").join("filler")).unwrap();
+    make_room(&lab.disk_dir("bergen").join("filler"));
     save(&mount.join("10"), &numbered(10)).unwrap();
     assert_eq!(lab.crashed(), Vec::<String>::new());
 }
@@ -335,7 +340,7 @@ fn a_node_follows_its_site_beside_a_program_that_never_stops_filling() {
             }
         });
     });
-    fs::remove_file(lab.disk_dir(&full).join("filler")).unwrap();
+    make_room(&lab.disk_dir(&full).join("filler"));
     save(&lab.mount(&full).join("4"), &numbered(4)).unwrap();
     converge(&lab);
     assert_eq!(lab.crashed(), Vec::<String>::new());
@@ -376,7 +381,7 @@ fn a_save_that_waits_on_a_full_node_and_a_dead_one_ends_once_there_is_room() {
     let saver = std::thread::spawn(move || hawser_e2e::with_own_descriptors(|| save(&path, &numbered(0))));
     // Long enough for the full node to refuse the bytes.
     std::thread::sleep(Duration::from_secs(5));
-    fs::remove_file(lab.disk_dir(&others[1]).join("filler")).unwrap();
+    make_room(&lab.disk_dir(&others[1]).join("filler"));
     eventually("the save", || saver.is_finished());
     saver.join().unwrap().unwrap();
     assert_intact(&lab.mount(&others[1]), 0..1);
@@ -400,9 +405,7 @@ fn a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead() {
         assert!(fs::read(&path).unwrap() == numbered(0));
         drop(refused);
         eventually("the refused writes to go", || fs::read(&path).unwrap() == b"old old");
-        ["skarv-2", "skarv-3"]
-            .iter()
-            .for_each(|node| fs::remove_file(lab.disk_dir(node).join("filler")).unwrap());
+        ["skarv-2", "skarv-3"].iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
         assert!(patcher.write_all_at(b"patch", 1000).is_err());
     });
     converge(&lab);
@@ -444,7 +447,7 @@ fn a_new_node_on_a_full_disk_waits_for_room() {
         sh(lab.disk_dir("skarv-3"), &format!("truncate -s -{free_kib}K filler && sync -f ."));
         lab.launch("skarv-3").unwrap();
         std::thread::sleep(Duration::from_secs(2));
-        fs::remove_file(lab.disk_dir("skarv-3").join("filler")).unwrap();
+        make_room(&lab.disk_dir("skarv-3").join("filler"));
         lab.wait_ready("skarv-3", PATIENCE).unwrap();
         assert_intact(&lab.mount("skarv-3"), 0..1);
     }
@@ -534,7 +537,7 @@ fn other_sites_entries_leave_room_for_local_saves_and_resume() {
     assert!(lab.wait("skarv", &[], Duration::from_secs(5)).is_err(), "they should not fit");
     save(&vessel.join("survey"), &noise(2, 3 * MIB)).unwrap();
 
-    fs::remove_file(filler).unwrap();
+    make_room(&filler);
     converge(&lab);
 }
 
@@ -563,7 +566,7 @@ fn a_save_is_refused_when_one_node_is_full_and_so_is_the_replacement_for_another
     eventually("the refusal", || saver.is_finished());
     assert_full(saver.join().unwrap());
 
-    others.iter().for_each(|node| fs::remove_file(lab.disk_dir(node).join("filler")).unwrap());
+    others.iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
     save(&lab.mount(&leader).join("1"), &numbered(1)).unwrap();
     converge(&lab);
     assert_intact(&lab.mount(&others[0]), 0..2);
