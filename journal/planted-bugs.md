@@ -18,3 +18,6 @@ The stale follower was caught by a single read in a minute. A rarer form of it c
 
 They were planted again at f37e8bc, after the finales were added, and all four were found: `Convergence` once and `NoRefusal` 2,820
 times; `FreshReads` 8 times; `NoLostSave` 32 times; `NoEarlyCommit` 206 times.
+
+And again at f19fa7b, with the stricter checker: `Convergence` once and `NoRefusal` 88 times; `FreshReads` 11 times; `NoLostSave` 17 times;
+`NoEarlyCommit` 28 times. The last two also broke `NoWaiting`, on overloaded cores.
