@@ -15,6 +15,11 @@ It must work on a vessel with no internet, be built by `cargo build` alone, and 
 - **The node keeps the samples.** A browser that sampled would show an empty plot to whoever comes to ask why a catch-up is slow.
 - **No page counts a directory.** A listing is a hundred rows from a key, so there is no "page 7 of 5,000", and a box that jumps to a name instead.
 
+## At thirty million files
+
+On the tree of `hawser-bench size --stock`, with no backlog and no conflicts, on a busy machine, five requests each: a page of a directory took 1 to 4 ms, and up to 15 the
+first time. Status took 1.2 ms and a history under 2. With a backlog, a directory's page can take a second.
+
 ## What the pictures showed
 
 The first conflict card offered *Keep the copy* without saying whose the copy was.
