@@ -33,9 +33,35 @@ impl Log<'_> {
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
         let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
         let Some(found) = self.view.find(&object, seen) else { return false };
+        let branch = &object.branches[found.branch];
+        // A fork is born with its sibling's pin, and never had the name from before that.
+        let is_own_pin = || {
+            let first =
+                branch.fork.and_then(|(version, _)| self.view.find(&object, Seen { version, ..seen }));
+            branch.fork.is_none()
+                || first.is_some_and(|first| first.version.lamport != branch.arrival.lamport)
+        };
         // A committed move may have taken it from where it is still shown, until a fork lands there.
-        found.version.stored
-            && (object.branches[found.branch].place == *shown || self.view.is_kept_at(seen, shown))
+        let has_yet_to_leave = || {
+            let was_there =
+                branch.pinned_from.as_ref() == Some(&shown.name) && branch.place.parent == shown.parent;
+            self.view.was_committed_at(seen, shown)
+                || was_there
+                    && is_own_pin()
+                    && self.view.is_held_back(seen.object)
+                    && self.is_unmoved(seen, &branch.place)
+        };
+        found.version.stored && (branch.place == *shown || has_yet_to_leave())
+    }
+
+    /// Whether the tentative entries leave a version where the committed ones put it.
+    fn is_unmoved(&self, seen: Seen, committed: &Place) -> bool {
+        let object = self.view.object(seen.object);
+        object.is_some_and(|object| {
+            self.view
+                .find(&object, seen)
+                .is_some_and(|found| object.branches[found.branch].place == *committed)
+        })
     }
 
     fn ancestors_are_ashore(&self, mut directory: ObjectId) -> bool {

@@ -137,7 +137,7 @@ impl Record {
             return;
         }
         let mut awaited = self.awaited_places(&shown);
-        self.sketch = None;
+        let committed = self.sketch.take().map_or(Vec::new(), |sketch| sketch.committed);
         let Some(any) = shown.first().filter(|_| !awaited.is_empty()) else { return };
         let mut faces = self.sealed_faces(any.seen.object);
         let mut pairs: Vec<(&Face, Option<Face>)> = Vec::new();
@@ -161,7 +161,7 @@ impl Record {
             faces.push(Face { place, arrival, claim, pinned_from, ..next });
         }
         faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
-        self.sketch = Some(Sketch::frozen(faces));
+        self.sketch = Some(Sketch { committed, ..Sketch::frozen(faces) });
     }
 
     /// The bodies that the log would show and its draft has never had. An empty file is nobody's work.

@@ -4,7 +4,7 @@
 //! worked out when it is sealed. So any sequence of calls collapses to its net effect, and other
 //! sites' changes cannot come between the steps of a save by replacement.
 
-use hawser_model::{Body, Name, NameRules, NodeId, Time, VersionId};
+use hawser_model::{Body, Name, NameRules, NodeId, Place, Seen, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ino;
@@ -21,6 +21,8 @@ pub(crate) struct Sketch {
     /// `None` during the call that begins the sketch, and while it only holds the object back.
     pub draft: Option<DraftId>,
     pub slots: Vec<Slot>,
+    /// The versions and places that were shown, with nothing tentative, when it began to be held back.
+    pub committed: Vec<(Seen, Place)>,
 }
 
 /// One face, before and now.
@@ -69,7 +71,7 @@ impl Sketch {
     /// Keeps `faces` as they are.
     pub fn frozen(faces: Vec<Face>) -> Self {
         let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
-        Self { draft: None, slots: faces.into_iter().map(unchanged).collect() }
+        Self { draft: None, slots: faces.into_iter().map(unchanged).collect(), committed: Vec::new() }
     }
 }
 

@@ -151,7 +151,10 @@ impl<'a> Tree<'a> {
         });
         let mut record = Record { object, tentative, landed, sketch: old.sketch.clone(), ..old };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
+        let settled = shown.iter().filter(|_| !old.tentative && old.sketch.is_none());
+        let committed: Vec<_> = settled.map(|face| (face.seen, face.place.clone())).collect();
         record.hold_back(shown);
+        record.sketch.iter_mut().for_each(|sketch| sketch.committed.extend_from_slice(&committed));
         refresh_arrivals(id, &mut record);
         (old, record)
     }

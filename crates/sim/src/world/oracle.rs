@@ -68,7 +68,11 @@ impl World {
         {
             let members = view.members_of(item.ino).unwrap_or_default();
             let has_csns = members.iter().any(|(seen, place)| {
-                reference.is_committed(seen.version, place, view.is_kept_at(*seen, place))
+                reference.is_committed(
+                    seen.version,
+                    place,
+                    view.is_held_back(seen.object) || view.was_committed_at(*seen, place),
+                )
             });
             let is_ashore = |content| {
                 self.ashore.contains(&content)

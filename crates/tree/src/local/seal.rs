@@ -140,7 +140,7 @@ impl Tree<'_> {
     fn thaw(&mut self, draft: DraftId, id: ObjectId, slots: Vec<(Slot, Option<Face>)>) -> bool {
         let mut record = self.view().record(id);
         let held = slots.iter().any(|(slot, _)| slot.hold.is_some());
-        let mut sketch = Sketch { draft: Some(draft), slots: Vec::new() };
+        let mut sketch = Sketch { draft: Some(draft), ..Sketch::default() };
         for (mut slot, sealed) in slots {
             let found = sealed.as_ref().and_then(|face| self.view().find(record.object.as_ref()?, face.seen));
             if let (Some(found), Some(face)) = (found, &sealed) {

@@ -7,7 +7,6 @@ use crate::face::Face;
 use crate::local::Draft;
 use crate::object::Position;
 use crate::record::Record;
-use crate::sketch::Slot;
 use crate::storage::{Key, Table, decode_row};
 use crate::{DraftId, Ino};
 
@@ -97,24 +96,10 @@ impl View<'_> {
             && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
     }
 
-    /// Whether a version is still shown at a place that a committed entry once gave it, whatever the log says now.
-    pub fn is_kept_at(&self, seen: Seen, place: &Place) -> bool {
-        let record = self.record(seen.object);
-        // A save that turned out to be a fork never had the place of the branch that it was made on.
-        let is_where_it_forked = |face: &Face| {
-            let first = record
-                .object
-                .as_ref()
-                .and_then(|object| self.find(object, Seen { version: face.line, ..seen }));
-            face.place != *place && first.is_some_and(|first| first.version.lamport == face.arrival.lamport)
-        };
-        let slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);
-        let mut kept = slots.filter_map(Slot::shown_before).filter(|face| face.arrival.csn.is_some());
-        kept.any(|face| (face.seen, &face.place) == (seen, place))
-            && !record
-                .sealed_faces(seen.object)
-                .iter()
-                .any(|face| face.seen == seen && is_where_it_forked(face))
+    /// Whether a version was committed at `place`, and has been held back there since.
+    pub fn was_committed_at(&self, seen: Seen, place: &Place) -> bool {
+        let sketch = self.record(seen.object).sketch;
+        sketch.is_some_and(|sketch| sketch.committed.contains(&(seen, place.clone())))
     }
 
     /// Whether a newer version of a shown file is on its way.
