@@ -86,7 +86,4 @@ saw that any member could so replace the whole tree. It now wants its own signat
 - A slice adopts one file with all its old versions, and redoes its whole queue, however long those are.
 - One question is under way at a time, so a round trip carries at most 256 KiB.
 
-## Open
-
-Seed 11903, at 22b0c66, calls a file committed under a name that no committed entry gave it. It needs a retention of zero and a site that is restored three times from before the kept log,
-and was the one failure in 8,936 new seeds. It has not been diagnosed.
+The simulator's [open seeds](simulation.md#open-since-resolving-takeovers-and-forgetting) include several that forget.

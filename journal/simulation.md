@@ -202,3 +202,26 @@ libFuzzer, 4 processes, two minutes for each target, on the same busy machine.
 
 The second is slow, because each accepted input runs two sites to convergence, and it was still finding new edges when it
 stopped. Bug 12 came from the seeded form of it that `make test` runs, before this run.
+
+## Open: since resolving, takeovers and forgetting
+
+The generator now also resolves conflicts, changes the primary and forgets history, so a seed number no longer gives the history that it did. **100,000 seeds have not passed since.**
+Some 40,000 at f8ab21d gave 38 failures, and the runs were stopped before all had been shrunk.
+
+Of those, 24 were an early `committed`, and my own doing. To keep a held-back version from turning tentative (the checker's seed 9540), I had trusted the place that it was shown
+at. But a save that turns out to be a fork is shown at a place that it never had. Two guesses at telling those apart passed 3,000 seeds and were wrong. 54f9e07 records which
+places were committed when the holding back began, and the 21 of those seeds that we ran again pass, 11903 among them.
+
+The rest are not fixed. Every one that was shrunk needs one of the new steps. Those from 40543 on are from some 7,000 more seeds, at 54f9e07.
+
+| Needs | Seeds | Breaks |
+|---|---|---|
+| Resolving | 25349, 26538, 40543 | `NoLostSave`. By reading, the save's own site overwrote it in each, and the ledger lost track because resolving saves the kept bytes again. That is not confirmed. |
+| Resolving | 12896, 17666 | `NoSupersededSave`: an overwritten version comes back as a copy |
+| Resolving | 14560, 21920 | `Posix` |
+| A takeover | 16657, 29950, 45850; 46990 | `Convergence`; `NeverEarly` |
+| Forgetting, and a restore | 15851; 18077, 46649; 7565 | `Posix`; `Protocol`; `Terminates` |
+| Not shrunk; all three forget | 13634; 13415, 43022 | `Posix`; `NoSupersededSave` |
+
+One more history, with none of those steps, breaks `Posix` when a stale editor replaces its site's own draft after a change of leader. By reading, the check does not follow a
+draft's new ids. It was left alone.
