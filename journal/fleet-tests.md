@@ -32,3 +32,8 @@ Two sites that lost the primary traded nothing for 19.7 s, and a fetch waited 23
 had the bytes. That costs time only.
 
 **Not covered.** kill -9 leaves the page cache alone, so it cannot show a missing fsync. The lab's `power-loss` can.
+
+## Three voters that were two
+
+A test of tokens waited for three voters by waiting until no node was `catching-up`, and once went on while the newest was still listed as `down`: its token named only two
+nodes. After a kill the site then had no majority, as it should not. The test now waits for two followers.

@@ -39,7 +39,7 @@ fn a_token_works_once_across_nodes_and_restarts_and_not_after_it_expires() {
     }
     let mut first = Machine::primary("bergen");
     let mut others = [first.enrol("bergen"), first.enrol("bergen")];
-    eventually("three voters", || !first.ok(&["status"]).contains("catching-up"));
+    eventually("three voters", || first.ok(&["status"]).matches("follower").count() == 2);
     let (used, unused) = (first.invite("skarv"), first.invite("oslo"));
     let brief = first.ok(&["invite", "--site", "tromso", "--expires", "0.001"]);
     succeeded(Machine::blank().join(&used));
