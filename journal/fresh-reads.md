@@ -66,4 +66,4 @@ that has just been cut off, with the kernel more than 30 ms late, could be answe
 Twice (seeds 9550 and 9623) a program opened a file, its node was cut off, and when it got the file's lock seconds later it read the *old* length, and wrote over an
 acknowledged line. When attributes are taken back, the kernel also discards any answer that is on its way, and then goes on with the size that it had. A node without a lease
 answers slowly, never pruned its loans, and took every one back at each change that could have touched anything. So every answer could be discarded. A loan is now taken back once, and
-only while it can still be running. That cause comes from reading the code and the kernel's rule. We have no test that forces it, so the evidence is only that the checker no longer sees it.
+only while it can still be running. That cause comes from reading the code and the kernel's rule. `late_locks.rs` plays that sequence, but it has not been seen to fail on the old code, so the evidence is only that the checker no longer sees it.

@@ -145,7 +145,7 @@ fn a_site_sheds_a_node_and_recovers_from_losing_its_majority() {
     }
     let first = Machine::primary("bergen");
     let [mut second, mut third] = [first.enrol("bergen"), first.enrol("bergen")];
-    eventually("three voters", || !first.ok(&["status"]).contains("catching-up"));
+    eventually("three voters", || first.ok(&["status"]).matches("follower").count() == 2);
     fs::write(first.mount.join("hull"), "lines").unwrap();
     assert_refused(first.hawser(&["recover", "--yes"]), "nothing to recover");
 

@@ -15,6 +15,7 @@ mod editors;
 mod full_disk;
 mod import;
 mod interface;
+mod late_locks;
 mod links;
 mod nodes;
 mod office;
