@@ -21,3 +21,4 @@ times; `FreshReads` 8 times; `NoLostSave` 32 times; `NoEarlyCommit` 206 times.
 
 And again at f19fa7b, with the stricter checker: `Convergence` once and `NoRefusal` 88 times; `FreshReads` 11 times; `NoLostSave` 17 times;
 `NoEarlyCommit` 28 times. The last two also broke `NoWaiting`, on overloaded cores.
+At f8ab21d the same checks found them 1 and 164, 14, 44 and 1,460 times.

@@ -165,7 +165,8 @@ Finales draw on their own random numbers, so older seeds keep their faults.
 
 **Fifty consecutive new seeds passed at 22b0c66**: 9901 to 9950, 2 minutes each, with no panic or alarm in any log. They made 332,792 saves,
 90,493 changes of names and attributes and 1,764,547 reads, under 2,046 faults, of which 194 were power cuts, and through 25 handovers.
-The node's code changed once more after that build, in how a site adopts a state; the rows for f8ab21d cover that.
+The node's code changed twice after that build: in how a site adopts a state (f8ab21d, 30 of 30 new seeds), and for an early `committed`
+that the simulator found and this checker did not (54f9e07, 15 of 16). So the last build has not had fifty, and has one [open](#open) failure.
 
 Reading the promises afresh showed five gaps, which were closed first:
 
@@ -187,16 +188,18 @@ Fleets now had two cores each to themselves. No call then broke the 10 s limit f
 | f19fa7b, from 9401 | 23 | 20 | 160,890 | 750 | Three like 9031 |
 | 63128b5, from 9501 | 60 | 53 | 409,493 | 2,318 | 9534, 9540, 9550; four through a fault of the lab |
 | 2e27ce4, from 9601, with chores from here on | 37 | 33 | 240,752 | 1,424 | 9623; 9604 and 9625 like 9534; 9626 |
-| d55a6df, from 9801 | 9 | 9 | 56,048 | 390 | |
+| d55a6df, from 9801 | 9 | 9 | 56,048 | 390 | None |
 | **22b0c66, from 9901** | 50 | 50 | 332,792 | 2,046 | None |
-| f8ab21d: old seeds again, without chores | 1 | 1 | 7,027 | 13 | |
-| **All** | **249** | **226** | **1,716,039** | **9,443** | |
+| f8ab21d: 8029, 8059, 9420, 9534, 9540, 9550, 9604 and 9623 again, without chores | 8 | 8 | 56,038 | 334 | None |
+| f8ab21d, from 10001 | 30 | 30 | 190,158 | 1,138 | None |
+| 54f9e07, from 10101 | 16 | 15 | 103,815 | 627 | 10116, which is open |
+| **All** | **302** | **278** | **2,059,023** | **11,529** | |
 
-With the tables above that is 581 seeds, 3,166,704 saves and 19,787 faults.
+With the tables above that is 634 seeds, 3,509,688 saves and 21,873 faults.
 
 Not counted: 25 trials of 20 to 60 s, of which two failed (one is under [Open](#open); the other left needless records after a busy backup,
-which 22b0c66 is meant to mend), and 19 runs that I stopped for a newer build. One of those, 9420, had waited 47 s for an influx to arrive.
-Three others showed failed calls or a node not back, probably because I had killed them; I deleted them without making sure.
+which 22b0c66 is meant to mend), and 27 runs that I stopped for a newer build. One of those, 9420, had waited 47 s for an influx to arrive.
+Six others showed failed calls or a node not back. In three that was my killing them; the other three I deleted without making sure.
 
 | Seed | What was seen | Cause | Fix |
 |---|---|---|---|
@@ -216,10 +219,11 @@ show that nothing as rare is left.
 
 | Seed | What was seen |
 |---|---|
+| 10116, at 54f9e07 | **A deleted file came back.** It was moved 0.5 s before a busy backup and deleted 8 s later, all at one site. After the restore it was there again, with a `move-delete` record. Nothing was lost. Probably the move was sealed twice and not withdrawn; a handover lay between. |
 | 9626, at 2e27ce4 | With a retention of 0 s, a site was restored from a busy backup. Its drafts were sealed again after their first sealing had been forgotten. That left a file in `Recovered/`, a deleted file back and a needless copy. Nothing was lost. |
 | 1, for 30 s, at 2e27ce4 | The same, after a handover: a fork alarm at the restored site and one other, with no commit taken back |
 
-Neither has been tried since. The checker now leaves the retention alone before a restore, since a backup that is older than the retention
+The last two have not been tried since. The checker now leaves the retention alone before a restore, since a backup that is older than the retention
 has weaker promises and no check allows for them. That avoids these cases and does not settle them.
 
 Some of the simulator's checks were relaxed for new features:
