@@ -57,6 +57,10 @@ sealed its own, and one of the two was skipped, with a `move-move` record althou
 restored site now moves the file on to the later name if need be, and closes the record. A file that was renamed and then *deleted* in that
 draft still comes back, with a `move-delete` record.
 
+Seed 10116 showed the same rename bringing a file *back*. The forgotten life had deleted it within the same draft, so the log had a delete from the old
+name, and then the restored site's move, and a move beats a delete. When such a delete comes back, the site now deletes the file again from the name that it gave it. It does so
+even if the file is gone at that moment, since the committed order may be the other one. A story with the seed's three calls failed before the change.
+
 ## A save that withdrawing lost
 
 Making busy backups common in the simulator found a lost save at seed 15606. A file had been closed twice and was still open at the backup, and only its

@@ -192,7 +192,7 @@ Fleets now had two cores each to themselves. No call then broke the 10 s limit f
 | **22b0c66, from 9901** | 50 | 50 | 332,792 | 2,046 | None |
 | f8ab21d: 8029, 8059, 9420, 9534, 9540, 9550, 9604 and 9623 again, without chores | 8 | 8 | 56,038 | 334 | None |
 | f8ab21d, from 10001 | 30 | 30 | 190,158 | 1,138 | None |
-| 54f9e07, from 10101 | 16 | 15 | 103,815 | 627 | 10116, which is open |
+| 54f9e07, from 10101 | 16 | 15 | 103,815 | 627 | 10116: a deleted file came back after a restore ([fixed](lost-saves.md#a-rename-that-was-sealed-twice)) |
 | **All** | **302** | **278** | **2,059,023** | **11,529** | |
 
 With the tables above that is 634 seeds, 3,509,688 saves and 21,873 faults.
@@ -219,11 +219,10 @@ show that nothing as rare is left.
 
 | Seed | What was seen |
 |---|---|
-| 10116, at 54f9e07 | **A deleted file came back.** It was moved 0.5 s before a busy backup and deleted 8 s later, all at one site. After the restore it was there again, with a `move-delete` record. Nothing was lost. Probably the move was sealed twice and not withdrawn; a handover lay between. |
 | 9626, at 2e27ce4 | With a retention of 0 s, a site was restored from a busy backup. Its drafts were sealed again after their first sealing had been forgotten. That left a file in `Recovered/`, a deleted file back and a needless copy. Nothing was lost. |
 | 1, for 30 s, at 2e27ce4 | The same, after a handover: a fork alarm at the restored site and one other, with no commit taken back |
 
-The last two have not been tried since. The checker now leaves the retention alone before a restore, since a backup that is older than the retention
+Neither has been tried since. The checker now leaves the retention alone before a restore, since a backup that is older than the retention
 has weaker promises and no check allows for them. That avoids these cases and does not settle them.
 
 Some of the simulator's checks were relaxed for new features:

@@ -363,6 +363,29 @@ fn nor_does_one_whose_later_renames_come_back_one_by_one() {
 }
 
 #[test]
+fn a_rename_on_a_backup_does_not_bring_back_a_file_that_was_deleted_afterwards() {
+    let endings = [
+        vec![rm("b")],
+        vec![mv("b", "c"), rm("c")],
+        vec![mv("b", "c"), write("c", "new"), rm("c")],
+        vec![write("a", "new"), rm("b"), rm("a")],
+    ];
+    for (ending, heard_by) in endings.iter().flat_map(|ending| [(ending, BERGEN), (ending, TERNE)]) {
+        for (at_once, pause_ms) in (1..=ending.len()).flat_map(|at_once| [(at_once, 0), (at_once, 5_000)]) {
+            let restored = || {
+                let story = Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]);
+                let story = story.step(Step::Backup(SKARV)).at(SKARV, &ending[..at_once]).meet(SKARV, LUNDE);
+                let story = story.at(SKARV, &ending[at_once..]).meet(SKARV, heard_by);
+                story.step(Step::Restore(SKARV)).step(Step::Wait(SKARV, pause_ms))
+            };
+            println!("{ending:?}, {at_once} at once, heard by {heard_by}, {pause_ms} ms");
+            restored().commit(&[SKARV, TERNE]).ends_with(&[], &[]);
+            restored().meet(SKARV, LUNDE).commit(&[TERNE, SKARV]).ends_with(&[], &[]);
+        }
+    }
+}
+
+#[test]
 fn an_editor_at_a_restored_site_does_not_overwrite_a_save_that_came_back_meanwhile() {
     for program in [Program::InPlace, Program::Git, Program::Word] {
         let story = Story::after(&[write("f", "old")])

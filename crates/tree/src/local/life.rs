@@ -144,8 +144,10 @@ impl Tree<'_> {
                     seen: Seen { version: branch.head.id, ..returned.seen },
                     action: Action::Move { from: from.clone(), to: to.clone(), pin: false },
                 }));
-                self.txn.delete(Table::Interrupted, key);
+                let interrupted = Interrupted { moved_to: Some(to), ..Interrupted::default() };
+                self.txn.put(Table::Interrupted, key, &interrupted);
             }
+            (Action::Delete { .. }, _) => ops.extend(self.withdraw_revival(returned.seen, journal)),
             // Later moves may come back in later batches, and only they may be what skips this life's.
             (Action::Move { .. }, renamed)
                 if let Some(mut interim) =
@@ -220,6 +222,25 @@ impl Tree<'_> {
             }
         }
         ops
+    }
+
+    /// The file was deleted after the draft had renamed it. Sealed a second time, that rename looks like
+    /// somebody else's, which would bring the file back.
+    fn withdraw_revival(&mut self, deleted: Seen, journal: &mut dyn Journal) -> Option<Op> {
+        let prefix = Key::of(deleted.object);
+        let rows = self.rows().scan(Table::Interrupted, prefix.as_ref(), prefix.as_ref());
+        let versions = rows.filter(|(key, _)| key.len() > prefix.as_ref().len());
+        let interim = versions
+            .map(|(_, row)| decode_row::<Interrupted>(Table::Interrupted, &row))
+            .find_map(|interrupted| interrupted.renamed.map(|(_, to)| to).or(interrupted.moved_to))?;
+        self.seal_object(deleted.object, journal);
+        let view = self.view();
+        let object = view.object(deleted.object)?;
+        let branch = &object.branches[view.find(&object, deleted)?.branch];
+        let is_that = branch.place == interim && branch.arrival.by.site == view.site();
+        // If it is gone in this order, it may yet be back in the one that is committed.
+        (branch.removal().is_some() || is_that && branch.head.id == deleted.version)
+            .then_some(Op { seen: deleted, action: Action::Delete { from: interim } })
     }
 
     fn seal_object(&mut self, id: ObjectId, journal: &mut dyn Journal) {
