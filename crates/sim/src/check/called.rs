@@ -20,14 +20,29 @@ pub struct Past {
     left: Vec<Node>,
     /// What could have been read as each version. A draft's content changes under one version.
     pub(super) read: HashSet<(Seen, Body)>,
+    /// The ids that drafted versions had under an earlier leader, each with the one that it has now.
+    former: Vec<(Seen, Seen)>,
 }
 
 impl Past {
     /// Notes what the site shows.
     pub fn show(&mut self, tree: &Tree) {
         self.read.extend(tree.nodes().map(|node| (node.item.seen, node.item.body.clone())));
+        for (former, now) in &self.former {
+            let nodes = tree.nodes().filter(|node| node.item.seen == *now);
+            self.read.extend(nodes.map(|node| (*former, node.item.body.clone())));
+        }
         let alone = tree.nodes().filter(|node| node.members.len() == 1);
         self.numbers.extend(alone.map(|node| (node.item.seen, node.item.ino)));
+    }
+
+    /// Notes a change of leader, which gives the drafts other ids and leaves the inodes as they are.
+    pub fn new_leader(&mut self, before: &Tree, after: &Tree) {
+        let ids = before.nodes().filter_map(|old| Some((old.item.seen, after.node(old.item.ino)?.item.seen)));
+        for (old, new) in ids.filter(|(old, new)| old != new) {
+            self.former.iter_mut().filter(|(_, now)| *now == old).for_each(|(_, now)| *now = new);
+            self.former.push((old, new));
+        }
     }
 
     /// Notes that the log no longer knows the file which a handle has open.
@@ -104,7 +119,13 @@ impl Called<'_> {
 
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
     pub fn victims(&self) -> impl Iterator<Item = &Node> {
-        self.target().1.into_iter().chain(self.own_copy())
+        self.target().1.or_else(|| self.equal_successor()).into_iter().chain(self.own_copy())
+    }
+
+    /// For a save through an old handle, the version that had taken its name with the very bytes that it read.
+    fn equal_successor(&self) -> Option<&Node> {
+        let saved = self.after.node(self.result.ok()??).filter(|_| matches!(self.call, Call::Save(_)))?;
+        self.before.holder(saved.at.as_ref()?).filter(|old| self.read().any(|body| *body == old.item.body))
     }
 
     /// The conflict copy that the caller's own last save had become, if the call has done away with it.

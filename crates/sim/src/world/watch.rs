@@ -101,6 +101,10 @@ impl World {
                 site.disk.holds.let_go(|_, node| node == *gone);
                 site.disk.past.node_died(&before, &site.shown);
             }
+            Command::Restart { .. } => {
+                let site = &mut self.sites[index];
+                site.disk.past.new_leader(&before, &site.shown);
+            }
             Command::Tick { .. } | Command::Seal => self.sites[index].disk.vacated.expire(),
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
             Command::Discard(_) => {
