@@ -67,7 +67,11 @@ would have renamed the copy, and it stayed. A version was then shown twice. We l
 Thinking about merged forks showed another fault. A save on *k* of them writes to each, and *n* sites that save the same bytes at once leave *nk*,
 again merged: a script run at three sites would make 3, 9, 27 forks of its output. A true join of versions would end that, but needs a second parent
 in every rule. Instead a save keeps four forks and deletes the rest, by the ordinary rule, so their number is bounded by the number of sites.
-Two sites that disagree on which four came first get a needless `edit-delete` record, and lose nothing.
+
+"By the ordinary rule" was a mistake. A delete gives way to a move, so if another site renamed or pinned the file just then, the fifth fork came
+back with the bytes that had been overwritten (seeds 12896 and 17666; resolving made five forks common). Writing each fork before deleting it would
+need no new rule, but the dead forks of *n* sites would grow with *n*². So there is now one more operation, `Absorb`. It dismisses a version wherever
+it has gone, no move revives it, and it leaves no record.
 
 ## What it costs
 

@@ -26,6 +26,15 @@ other site's "keep the copy", which is a save on top of it. It now saves both.
 Random resolutions also found an older fault: a restored site that had sealed a rename twice left a forked save under the first name
 (`a-save-that-forked-follows-a-rename-that-was-sealed-twice.ron`).
 
+Seven more failing seeds needed a resolution. We had guessed that the three lost saves among them were the ledger's fault, and one was not.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 25349 | **A lost save.** A restored site had a new file in a draft, and its user renamed and saved it with the same bytes. It still looked like a twin of what came back, and was withdrawn. A plain rename was lost in the same way. | A call that touches such a draft gives it another version |
+| 12896, 17666 | An overwritten fifth fork came back with a move | [`Absorb`](claims.md#the-last-pins) |
+| 14560, 21920 | The first call sealed a draft, which let another site's version through. A node dropped the whole command, with a misleading error; but a symbolic link is kept by its name, and the newcomer could have been unlinked. | The command checks again before each call, and says to look again |
+| 26538, 40543 | The ledger's fault: a save through an old handle rightly replaced a version with the very bytes that it had read | It counts that as replaced, if the bytes are those |
+
 ## The price
 
 If a third site is editing the file at that moment, the kept version becomes a copy beside its edit. The history shows the same bytes twice.

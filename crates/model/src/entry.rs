@@ -89,6 +89,7 @@ impl Entry {
             }
             Action::Move { .. }
             | Action::Delete { .. }
+            | Action::Absorb
             | Action::Stored
             | Action::Dropped
             | Action::Missing

@@ -88,6 +88,9 @@ pub enum Action {
     Forget,
     /// The primary site does not hold the version's bytes, although an earlier primary did.
     Missing,
+    /// The version was saved over along with equal ones that showed as the same file, and only those go on.
+    /// Unlike a delete, this gives way to no move.
+    Absorb,
 }
 
 impl Op {

@@ -192,7 +192,8 @@ impl Intake<'_, '_> {
         }
         for op in &entry.ops {
             self.follows(entry, op, origin.serial).map_err(|error| BatchError::Inapplicable(id, error))?;
-            let gives_up_bytes = matches!(op.action, Action::Write { .. } | Action::Delete { .. });
+            let gives_up_bytes =
+                matches!(op.action, Action::Write { .. } | Action::Delete { .. } | Action::Absorb);
             self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
         }
         if id.origin.site == self.tree.view().site() {
@@ -238,6 +239,7 @@ impl Intake<'_, '_> {
                 check(op.seen, earlier(None))?;
                 return check(first_of(to.parent), earlier(Some(true)));
             }
+            Action::Absorb => return check(op.seen, earlier(Some(false))),
             _ => return check(op.seen, earlier(None)),
         };
         check(made, Expect::New)?;

@@ -301,6 +301,7 @@ impl Dice<'_> {
                 let to = if self.roll(8) == 7 { from.clone() } else { self.place() };
                 Op { seen, action: Action::Move { from, to, pin: self.roll(4) == 3 } }
             }
+            7 if !directory && self.roll(2) == 1 => Op { seen, action: Action::Absorb },
             7 => Op { seen, action: Action::Delete { from } },
             8 => Op {
                 seen,

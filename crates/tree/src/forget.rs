@@ -29,7 +29,7 @@ impl Object {
         let branch = &mut object.branches[0];
         branch.place.name = Name::new("Recovered").expect("a valid name");
         (branch.head.id, branch.attrs.mode) = (ObjectId::RECOVERED.0, DIRECTORY_MODE);
-        branch.dismissed = Some(Dismissal { depth: 0, by: branch.head.by, forgotten: false });
+        branch.dismissed = Some(Dismissal::new(0, branch.head.by));
         object
     }
 

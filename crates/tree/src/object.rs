@@ -134,6 +134,8 @@ pub struct Dismissal {
     pub by: Stamp,
     /// The branch is to go, as soon as all later ones have.
     pub forgotten: bool,
+    /// Nobody asked for a delete: see [`hawser_model::Action::Absorb`].
+    pub absorbed: bool,
 }
 
 /// The replicated record of something that was not applied as asked.
@@ -274,11 +276,22 @@ impl Branch {
         self.dismissed.filter(|dismissal| dismissal.depth == self.head.depth)
     }
 
+    /// That delete, if somebody asked for it. Only then does a move undo it, or its undoing leave a record.
+    pub(crate) fn deletion(&self) -> Option<Dismissal> {
+        self.removal().filter(|removal| !removal.absorbed)
+    }
+
     /// A site that goes on working against a lost conflict updates its one record, rather than adding more.
     pub(crate) fn note(&mut self, kind: NoteKind, by: Stamp) {
         let same_kind = |other: &NoteKind| discriminant(other) == discriminant(&kind);
         self.notes.retain(|note| note.by.site != by.site || !same_kind(&note.kind));
         self.notes.push(Note { kind, by });
+    }
+}
+
+impl Dismissal {
+    pub(crate) fn new(depth: u64, by: Stamp) -> Self {
+        Self { depth, by, forgotten: false, absorbed: false }
     }
 }
 

@@ -116,7 +116,9 @@ pub fn apply(
     let branch = &mut object.branches[seen.branch];
     match &op.action {
         Action::Create { .. } => Err(Inapplicable::Duplicate),
-        Action::Write { .. } if branch.head.body.is_directory() => Err(Inapplicable::WrongKind),
+        Action::Write { .. } | Action::Absorb if branch.head.body.is_directory() => {
+            Err(Inapplicable::WrongKind)
+        }
         Action::Write { version: id, body, mtime } => {
             let new = version(*id, body, *mtime, Some(&seen.version), context);
             if branch.head.id != seen.version.id {
@@ -131,6 +133,8 @@ pub fn apply(
             Ok(relocate(branch, Move { from, to, pin: *pin, cycle }, context))
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
+        Action::Absorb if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Absorb => Ok(absorb(branch, &seen.version, context)),
         Action::SetAttrs(changes) => Ok(set_attrs(branch, changes, &seen.version)),
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
@@ -221,7 +225,9 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     let Some(removal) = removal else { return Outcome::Applied };
     // It comes back as a newcomer, and cannot take the name from a file made there meanwhile.
     branch.arrival = context.arrival;
-    branch.note(NoteKind::DeleteMetEdit, removal.by);
+    if !removal.absorbed {
+        branch.note(NoteKind::DeleteMetEdit, removal.by);
+    }
     Outcome::RevivedByWrite
 }
 
@@ -231,7 +237,7 @@ fn fork(object: &mut Object, seen: &OldVersion, new: Version, context: &Context)
     fork.fork = Some((fork.head.id, seen.position()));
     fork.pinned_from = sibling.pinned_from.clone();
     fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
-    if let Some(removal) = sibling.removal() {
+    if let Some(removal) = sibling.deletion() {
         fork.note(NoteKind::DeleteMetEdit, removal.by);
     }
     object.branches.push(fork);
@@ -258,7 +264,7 @@ struct Move<'a> {
 }
 
 fn relocate(branch: &mut Branch, Move { from, to, pin, cycle }: Move, context: &Context) -> Outcome {
-    let removal = branch.removal();
+    let removal = branch.deletion();
     if from == to {
         // Sent by a site that works in a directory which is shown only for what is in it.
         let Some(removal) = removal else { return Outcome::AlreadyDone };
@@ -299,12 +305,21 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
         return Outcome::DeleteMetMove;
     }
     if branch.dismissed.is_none_or(|earlier| earlier.depth < seen.depth) {
-        branch.dismissed = Some(Dismissal { depth: seen.depth, by, forgotten: false });
+        branch.dismissed = Some(Dismissal::new(seen.depth, by));
     }
     if branch.head.id != seen.id {
         branch.note(NoteKind::DeleteMetEdit, by);
         return Outcome::DeleteMetEdit;
     }
+    Outcome::Applied
+}
+
+/// Like the save that it stands for, it finds its version wherever that has gone.
+fn absorb(branch: &mut Branch, seen: &Version, context: &Context) -> Outcome {
+    let earlier = branch.dismissed.filter(|earlier| earlier.depth >= seen.depth);
+    let mut dismissal = earlier.unwrap_or(Dismissal::new(seen.depth, context.arrival.by));
+    dismissal.absorbed |= dismissal.depth == seen.depth;
+    branch.dismissed = Some(dismissal);
     Outcome::Applied
 }
 

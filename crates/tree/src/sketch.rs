@@ -34,6 +34,10 @@ pub(crate) struct Slot {
     pub hold: Option<Hold>,
     /// The names that it has left, oldest first.
     pub vacancies: Vec<Vacancy>,
+    /// It was not removed by a user, but left out of a save on the forks that it had merged with.
+    pub absorbed: bool,
+    /// No call has touched it since a cold start, so a forgotten future may have sealed it already.
+    pub interrupted: bool,
 }
 
 /// What the log knows of a slot.
@@ -89,7 +93,14 @@ impl Vacancy {
 
 impl Slot {
     pub fn new(before: Before, now: Face) -> Self {
-        Self { before, now: Some(now), hold: None, vacancies: Vec::new() }
+        Self {
+            before,
+            now: Some(now),
+            hold: None,
+            vacancies: Vec::new(),
+            absorbed: false,
+            interrupted: false,
+        }
     }
 
     pub fn shown_before(&self) -> Option<&Face> {

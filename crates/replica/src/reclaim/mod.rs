@@ -163,11 +163,14 @@ impl Log<'_> {
                             && branch.arrival.csn <= Some(csn)
                     })
             }),
+            Action::Absorb => self.view.object(op.seen.object).is_some_and(|object| {
+                object.branches.iter().any(|it| it.head.id == op.seen.version && it.removal().is_some())
+            }),
             _ => false,
         };
         let mut outlived = Vec::new();
         for op in entry.ops.iter().filter(is_outlived) {
-            if let Action::Delete { .. } = op.action {
+            if let Action::Delete { .. } | Action::Absorb = op.action {
                 outlived.extend(self.leftovers(op.seen));
             }
             outlived.push(op.seen);

@@ -62,6 +62,8 @@ struct Version {
     /// It merges only with what was saved at the same time.
     apart: bool,
     dismissed_by: Option<Deed>,
+    /// It was dismissed by a save, and not by a delete.
+    absorbed: bool,
     /// It is a deleted head, and is to be forgotten once no later line of its file is left.
     outlived: bool,
     forgotten: bool,
@@ -185,6 +187,7 @@ impl Reference {
                 claims: false,
                 apart: false,
                 dismissed_by: None,
+                absorbed: false,
                 outlived: false,
                 forgotten: false,
             },

@@ -38,6 +38,7 @@ rules! {
     DeleteMetEdit => "rule: delete keeps an edited file",
     DeleteMetMove => "rule: delete keeps a moved thing",
     DeleteMetContents => "rule: delete keeps a directory that is not empty",
+    Absorb => "rule: a save absorbs a merged fork",
     SetAttrs => "rule: set attributes",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
@@ -91,7 +92,9 @@ impl Reference {
                 self.add_version(*version, index, is_known.then_some(seen.version), body, *mtime, deed);
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;
-                    self.lines[index].note(EditDelete, deleter);
+                    if !self.versions[&line.head].absorbed {
+                        self.lines[index].note(EditDelete, deleter);
+                    }
                 }
                 match (forks, deleter) {
                     _ if !is_known => Rule::WriteOnForgotten,
@@ -103,6 +106,13 @@ impl Reference {
             }
             Action::Move { from, to, pin } => self.relocate(index, from, to, *pin, deed),
             Action::Delete { from } => self.delete(index, seen.version, from, deed),
+            Action::Absorb => {
+                let version = self.versions.get_mut(&seen.version).expect("found above");
+                if is_known {
+                    (version.dismissed_by, version.absorbed) = (version.dismissed_by.or(Some(deed)), true);
+                }
+                Rule::Absorb
+            }
             Action::SetAttrs(changes) => {
                 for change in changes {
                     match self.lines[index].attrs.apply(change) {
@@ -139,6 +149,7 @@ impl Reference {
 
     fn relocate(&mut self, index: usize, from: &Place, to: &Place, pin: bool, deed: Deed) -> Rule {
         let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
+        let deleter = deleter.filter(|_| !self.versions[&line.head].absorbed);
         if from == to && deleter.is_none() || from != to && line.place == *to {
             return Rule::MoveAlreadyDone;
         }
@@ -146,7 +157,7 @@ impl Reference {
             self.versions
                 .values_mut()
                 .filter(|version| version.line == index)
-                .for_each(|v| (v.dismissed_by, v.outlived) = (None, false));
+                .for_each(|v| (v.dismissed_by, v.outlived, v.absorbed) = (None, false, false));
             self.lines[index].note(if from == to { DirectoryKept } else { MoveDelete }, deleter);
             if from == to {
                 return Rule::MoveKeepsDirectory;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
-use hawser_replica::{Command, Reply};
-use hawser_tree::{Call, Conflict, Ino, Item, LastShown, RenameMode, Resolution, Save};
+use hawser_replica::{Command, Refusal, Reply, execute};
+use hawser_tree::{Call, CallError, Conflict, Ino, Item, LastShown, RenameMode, Resolution, Save};
 
 use super::World;
-use crate::check::Checked;
+use super::oracle::held_back;
+use crate::check::{Checked, Promise, ensure};
 use crate::history::{Act, Path, SiteIndex, User};
 use crate::shown::content;
 
@@ -93,6 +94,16 @@ impl World {
         };
         let plan = view.conflicts().iter().filter(is_meant).find_map(|it| view.plan(it, how).ok());
         let Some(plan) = plan else { return Ok(()) };
+        // A node makes them as one command, which is dropped if one lets another site's change through.
+        let whole = Command::CarryOut { uid: user, plan: plan.clone() };
+        if execute(self.rows(site), self.wall_clock(site), &whole).reply
+            == Err(Refusal::Call(CallError::Changed))
+        {
+            let is_masked = self.view(site).drafts().iter().any(|draft| draft.masking)
+                || !held_back(&self.view(site)).is_empty();
+            ensure!(is_masked, Promise::Posix, "nothing has changed, and {plan:?} is refused");
+            return Ok(());
+        }
         self.tally.count("call: a conflict resolved");
         for call in plan.calls {
             self.call(site, user, call)?;

@@ -423,3 +423,25 @@ fn a_save_that_was_sealed_twice_stays_withdrawn_when_its_file_was_later_renamed_
         story.commit(&[SKARV]).ends_with(tree, &[]);
     }
 }
+
+#[test]
+fn a_draft_that_is_renamed_after_a_restore_is_not_withdrawn_as_sealed_twice() {
+    let story = Story::after(&[]).begin(SKARV, &[write("f", "new")]).step(Step::Backup(SKARV)).settle();
+    let story = story.step(Step::Restore(SKARV)).at(SKARV, &[mv("f", "g")]);
+    story.settle().ends_with(&["f=new", "g=new"], &[]);
+}
+
+#[test]
+fn a_save_on_many_merged_forks_follows_a_rename_and_leaves_none_of_them_behind() {
+    for order in [[SKARV, TERNE], [TERNE, SKARV]] {
+        let mut story = Story::after(&[write("f", "old")]);
+        for text in ["three forks", "nine forks"] {
+            story = [SKARV, TERNE, LUNDE]
+                .iter()
+                .fold(story, |it, site| it.at(*site, &[write("f", text)]))
+                .settle();
+        }
+        let story = story.at(SKARV, &[write("f", "new")]).at(TERNE, &[mv("f", "g")]);
+        story.commit(&order).ends_with(&["g=new"], &[]);
+    }
+}

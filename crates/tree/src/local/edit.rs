@@ -151,6 +151,7 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// Moves a thing, which stays the same object.
     pub fn move_to(&mut self, slots: &[SlotRef], dir: &Directory, name: &Name) {
         for slot in slots {
+            self.take_up(*slot);
             // Within a merged directory a thing stays in its own member, in case they part again.
             let parent = self.face(*slot).place.parent;
             let parent = if dir.members.contains(&parent) { parent } else { dir.members[0] };
@@ -219,12 +220,14 @@ impl<'t, 'a> Edit<'t, 'a> {
     pub fn put(&mut self, slots: &[SlotRef], inode: &Inode) {
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
         for (rank, slot) in slots.iter().enumerate() {
+            self.take_up(*slot);
             let mut face = self.face(*slot).clone();
             let siblings = slots[..rank].iter().filter(|earlier| earlier.record == slot.record);
             if siblings.count() >= MAX_MERGED_FORKS {
                 if self.take(&[*slot]).ino == inode.ino {
                     self.face(slots[0]).ino = inode.ino;
                 }
+                self.slot(*slot).absorbed = true;
                 continue;
             }
             // A draft's version goes on through saves, but whoever saw it has not seen another inode.

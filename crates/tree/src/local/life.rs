@@ -8,6 +8,7 @@ use hawser_model::{Action, Body, ObjectId, Op, Origin, Place, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
+use super::edit::{Edit, SlotRef};
 use crate::record::Record;
 use crate::sketch::Before;
 use crate::storage::{Key, Table, decode_row, load};
@@ -104,8 +105,9 @@ impl Tree<'_> {
         let earlier: Vec<_> = self.rows().scan(Table::Interrupted, &[], &[]).map(|(key, _)| key).collect();
         earlier.into_iter().for_each(|key| self.txn.delete(Table::Interrupted, key));
         for object in self.view().all_drafts().into_iter().flat_map(|(_, draft)| draft.objects) {
-            let slots = self.view().record(object).sketch.into_iter().flat_map(|sketch| sketch.slots);
-            for slot in slots {
+            let mut record = self.view().record(object);
+            for slot in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
+                slot.interrupted = true;
                 let Some(now) = &slot.now else { continue };
                 let (body, public) = (Some(now.body.clone()), slot.public().map(|face| face.body));
                 let drafted = Interrupted { body, public, life: Some(life), ..Interrupted::default() };
@@ -118,6 +120,7 @@ impl Tree<'_> {
                 };
                 self.txn.put(Table::Interrupted, key_of(before.seen), &interrupted);
             }
+            self.store(object, record);
         }
     }
 
@@ -286,6 +289,17 @@ impl Tree<'_> {
         let missed =
             branch.notes.iter().any(|note| note.kind == NoteKind::DeleteMetMove && note.by.site == site);
         missed.then(|| delete(twin, branch))
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Gives a version that was drafted before the cold start another id, now that somebody saves, moves
+    /// or changes it. That is this life's own work, and may not be withdrawn as a twin.
+    pub fn take_up(&mut self, slot: SlotRef) {
+        let sealed = self.slot(slot).shown_before().map(|before| before.seen);
+        if std::mem::take(&mut self.slot(slot).interrupted) && sealed != Some(self.face(slot).seen) {
+            self.face(slot).seen.version = self.tree.header.next_version();
+        }
     }
 }
 

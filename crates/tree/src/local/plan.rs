@@ -28,6 +28,14 @@ impl Tree<'_> {
             require(self.view().lookup(at.dir, &at.name).is_ok_and(is_same), CallError::Changed)?;
         }
         for call in &plan.calls {
+            // An earlier call may have sealed a draft, and so let through what another site had done.
+            let is_premise = |item: Item| plan.premises.iter().any(|(_, then)| then.ino == item.ino);
+            let still_meant = match call {
+                Call::Save(save) => self.view().stat(save.ino).is_ok(),
+                Call::Unlink(at) => self.view().lookup(at.dir, &at.name).is_ok_and(is_premise),
+                _ => true,
+            };
+            require(still_meant, CallError::Changed)?;
             self.call(uid, call, journal)?;
         }
         for (dir, thing) in &plan.goods {

@@ -38,7 +38,7 @@ impl Edit<'_, '_> {
             }
             let face = self.slot(slot).vacancies.split_off(vacancy).swap_remove(0).face;
             let place = face.place.clone();
-            self.slot(slot).now = Some(face);
+            (self.slot(slot).now, self.slot(slot).absorbed) = (Some(face), false);
             self.set_place(slot, place);
             self.face(slot).ino = self.tree.header.next_ino();
         }

@@ -188,6 +188,7 @@ impl Local<'_, '_> {
             // A change of access can make things merge or part, like any other change.
             let slots = if ino == Ino::ROOT { edit.slots_of(&thing) } else { edit.pin_around(&dir, &thing) };
             for slot in slots {
+                edit.take_up(slot);
                 let now = edit.tree.now;
                 let record = edit.record(slot);
                 // The access time follows the modification time only until either is set.

@@ -65,7 +65,11 @@ impl Tree<'_> {
         let Some(mut face) = slot.public() else {
             let delete = |before: &Face| Op {
                 seen: before.seen,
-                action: Action::Delete { from: before.place.clone() },
+                action: if slot.absorbed {
+                    Action::Absorb
+                } else {
+                    Action::Delete { from: before.place.clone() }
+                },
             };
             ops.extend(slot.shown_before().map(delete));
             return (slot, None);
@@ -94,11 +98,16 @@ impl Tree<'_> {
             Before::New => {
                 // A copy is made where it wanted to be and then pinned, so that it has its conflict record.
                 let wanted = face.pinned_from.clone().map(|name| Place { name, ..place.clone() });
+                let first = Seen { version: seen.object.0, ..seen };
                 emit(
-                    seen,
+                    first,
                     Action::Create { place: wanted.clone().unwrap_or(place.clone()), body, mtime, attrs },
                 );
-                wanted.into_iter().for_each(|wanted| emit(seen, move_from(wanted)));
+                wanted.into_iter().for_each(|wanted| emit(first, move_from(wanted)));
+                // See `Edit::take_up`.
+                if seen != first {
+                    emit(first, write);
+                }
                 Vec::new()
             }
             Before::Shown(before) => {
