@@ -12,6 +12,7 @@ mod link;
 mod listen;
 mod serve;
 mod socket;
+mod unproven;
 
 use std::io;
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ pub use join::ask_to_join;
 pub use link::{
     FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
 };
+pub use unproven::Unproven;
 
 type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 type Answer = Pin<Box<dyn Future<Output = bytes::Bytes> + Send>>;

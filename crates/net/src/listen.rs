@@ -1,26 +1,22 @@
 //! The port: finds out who has connected and what for, and hands the connection on.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hawser_trust::Peer;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
 use crate::link::{Port, answer_knock};
-use crate::{Shared, Stream, join, serve, socket, violation, within};
+use crate::{Shared, Stream, Unproven, join, serve, socket, violation, within};
 
-/// Connections that have not yet proved who they are. One more pushes out the oldest from the host that
-/// has the most, so that strangers who connect and say nothing cannot keep members from the port.
-const MAX_UNPROVEN: usize = 256;
-/// Beyond this many, a QUIC client must first show that it is at the address which it claims. That costs
-/// it a round trip, and us no memory, so packets with forged addresses push nobody out.
+/// Beyond this many [`Unproven`], a QUIC client must first show that it is at the address which it claims.
+/// That costs it a round trip, and us no memory, so packets with forged addresses push nobody out.
 const RETRY_FROM_UNPROVEN: usize = 64;
 /// Long enough for a joining site's admission to be made durable over a slow link.
 const GREETING_LIMIT: Duration = Duration::from_secs(60);
@@ -28,28 +24,6 @@ const GREETING_LIMIT: Duration = Duration::from_secs(60);
 enum Arrival {
     Tcp(TcpStream),
     Quic(Arc<Port>, Box<quinn::Incoming>),
-}
-
-/// The tasks that are greeting somebody, oldest first.
-#[derive(Default)]
-struct Unproven(Vec<(IpAddr, AbortHandle)>);
-
-impl Unproven {
-    fn count(&mut self) -> usize {
-        self.0.retain(|(_, task)| !task.is_finished());
-        self.0.len()
-    }
-
-    fn add(&mut self, host: IpAddr, task: AbortHandle) {
-        self.0.push((host, task));
-        if self.count() > MAX_UNPROVEN {
-            let mut counts = HashMap::<IpAddr, usize>::new();
-            self.0.iter().for_each(|(host, _)| *counts.entry(*host).or_default() += 1);
-            let most = counts.values().max();
-            let oldest = self.0.iter().position(|(host, _)| counts.get(host) == most);
-            self.0.remove(oldest.expect("some host has the most")).1.abort();
-        }
-    }
 }
 
 pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {

@@ -45,11 +45,7 @@ pub(super) fn routes(credential: Credential, node: Starting, samples: Arc<Sample
 }
 
 async fn require(State(credential): State<Credential>, request: Request, next: Next) -> Response {
-    let key = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if key.is_some_and(|key| credential.admits(key)) {
+    if credential.is_shown_in(request.headers()) {
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];

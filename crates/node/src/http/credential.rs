@@ -6,6 +6,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+
 use crate::error::{Error, at};
 
 /// Holds the console's address, with the credential as its fragment.
@@ -48,8 +51,9 @@ impl Credential {
         Self(blake3::hash(key.as_bytes()))
     }
 
-    pub(super) fn admits(&self, key: &[u8]) -> bool {
-        blake3::hash(key) == self.0
+    pub(super) fn is_shown_in(&self, headers: &HeaderMap) -> bool {
+        let key = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        key.is_some_and(|key| blake3::hash(key) == self.0)
     }
 }
 

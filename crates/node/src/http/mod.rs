@@ -4,6 +4,7 @@ mod api;
 mod credential;
 mod listing;
 mod metrics;
+mod port;
 mod samples;
 
 use std::sync::Arc;
@@ -51,10 +52,7 @@ pub(crate) async fn serve(listener: TcpListener, credential: Credential, node: S
         .merge(metrics::routes(node.clone()))
         .merge(api::routes(credential, node.clone(), samples.clone()))
         .layer(map_response(harden));
-    tokio::select! {
-        Err(error) = axum::serve(listener, routes) => tracing::error!(%error, "the HTTP port has closed"),
-        () = samples.collect(&node) => {}
-    }
+    tokio::join!(port::accept_all(listener, credential, routes), samples.collect(&node));
 }
 
 async fn harden(mut response: Response) -> Response {
