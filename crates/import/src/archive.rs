@@ -35,6 +35,11 @@ fn add(entry: &mut Entry<impl Read>, records: &Records, packer: &mut Packer) -> 
     if records.number("size").is_some_and(|stated| stated != size) {
         return Err(io::Error::other(format!("the size of {} cannot be made out", path.display())).into());
     }
+    // Without its list it would be open to more people, and so would all within it if it were only left out.
+    if records.has_list_only_as_text() {
+        let advice = "has an access control list that cannot be read; give tar --xattrs in place of --acls";
+        return Err(io::Error::other(format!("{} {advice}", path.display())).into());
+    }
     let found = match describe(&path, entry.header(), records) {
         _ if kind == EntryType::XGlobalHeader => return Ok(()),
         Ok(found) => found,

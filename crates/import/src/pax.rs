@@ -5,6 +5,7 @@
 
 use std::io;
 
+use hawser_model::{ACCESS_ACL, DEFAULT_ACL};
 use tar::{EntryType, Header};
 
 const BLOCK_BYTES: usize = 512;
@@ -63,6 +64,14 @@ impl<'a> Records<'a> {
 
     pub fn is_sparse(&self) -> bool {
         self.0.iter().any(|(key, _)| key.starts_with(b"GNU.sparse."))
+    }
+
+    /// Whether it has an access control list only as text, which names users as another machine knew them.
+    pub fn has_list_only_as_text(&self) -> bool {
+        let lacks = |xattr: &[u8]| self.xattrs().all(|(name, _)| name != xattr);
+        // A list without a mask says no more than the mode.
+        self.text("SCHILY.acl.access").is_some_and(|list| list.contains("mask:")) && lacks(ACCESS_ACL)
+            || self.text("SCHILY.acl.default").is_some_and(|list| !list.is_empty()) && lacks(DEFAULT_ACL)
     }
 
     /// The extended attributes, by their real names.

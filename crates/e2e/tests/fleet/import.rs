@@ -107,3 +107,27 @@ fn a_tar_stream_keeps_binary_attributes_and_odd_names() {
     assert_same_tree(&[old.path().to_owned(), lab.mount("shore")]);
     assert_eq!(sh(lab.mount("shore"), "getfattr -d file x*"), sh(old.path(), "getfattr -d file x*"));
 }
+
+#[test]
+fn imported_access_lists_are_enforced_and_one_that_cannot_be_read_stops_the_import() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore", "skarv"]), tempfile::tempdir().unwrap());
+    sh(old.path(), "mkdir -m 700 team; setfacl -m u:7001:rx,d:u:7001:r team; echo 1 > team/file");
+    for script in ["$import . --to dir", "tar c --format=pax --xattrs . | $import - --to tar"] {
+        let output = import(&lab, "shore", old.path(), script);
+        assert!(output.status.success(), "{}", errors(&output));
+    }
+    let text = import(&lab, "shore", old.path(), "tar c --format=pax --acls . | $import - --to text");
+    assert!(text.status.code() == Some(1) && errors(&text).contains("--xattrs"), "{}", errors(&text));
+    converge(&lab);
+    // The second user is in the directory's group, to which the mode alone would open it.
+    let readers = "for user in 7001 7002; do
+        setpriv --reuid $user --regid 0 --clear-groups cat team/file 2>/dev/null || echo no; done; getfacl -Rn team";
+    assert!(sh(lab.mount("skarv").join("dir"), readers).starts_with("1\nno\n"));
+    for copy in ["dir", "tar"] {
+        assert_eq!(sh(lab.mount("skarv").join(copy), readers), sh(lab.mount("shore").join("dir"), readers));
+    }
+    assert!(!lab.mount("skarv").join("text/team").exists());
+}
