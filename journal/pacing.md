@@ -102,8 +102,18 @@ A site throttles what it sends. It cannot throttle what it receives, so it share
 sending, and tells each its share. Capped at 1 Mbit/s, the wire carried 0.99 in and 1.00 out with one peer, and 1.05 and
 1.02 with four. Through mounts, the busiest 10 s reached 1.08 inward.
 
-## Open: a link that becomes 200 times slower
+## A link that becomes 200 times slower
 
-A test cut a link from 20 to 0.1 Mbit/s in the middle of a transfer, and the sender put 25 MB on its own link in the next 20 s. The pace holds back only
-new bytes. Quinn sends lost ones again at once, so all that was in flight goes round and round until the slow link has taken it. That wastes the sender's link and
-delays small messages for as long, and is not fixed: closing quinn's window is what once made two ends wait for each other.
+The pace holds back only new bytes. Quinn sends lost ones again at once, so when a full link slumps, all that was in flight goes round and
+round until the slow link has taken it. Closing quinn's window would stop that, but it is what once made two ends wait for each other.
+
+So the link is replaced. After three round trips in a row that each lose over 100 packets and nine in ten, the sender closes it. The new one
+has nothing in flight, and only what is still wanted is asked for again. `links -- slump`, one run each at a load of over 100, for the 40 s after the change:
+
+| From 20 Mbit/s to | Sent, MB | | Link used | | Age of the newest small message, s | |
+|---|---|---|---|---|---|---|
+| | before | now | before | now | before | now |
+| 0.1 Mbit/s, 600 ms | 70.5 | 12.5 | 46% | 85% | 39.9 | 0.7 |
+| 0.1 Mbit/s, 50 ms | 18.4 | 7.0 | 33% | 98% | 13.5 | 0.4 |
+| 0.5 Mbit/s, 600 ms | 50.5 | 10.6 | 72% | 85% | 3.8 | 0.7 |
+| 2 Mbit/s, 600 ms: not replaced | 19.6 | 22.0 | 83% | 88% | 0.5 | 0.6 |

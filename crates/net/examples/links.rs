@@ -1,7 +1,7 @@
 //! Measures bare links between sites on the lab's shaped network, with no tree on top. As root:
 //!
 //! ```sh
-//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [both] [shared] [follow] [return] [cap] [idle]
+//! cargo run --release -p hawser-net --example links -- [--tcp] [full] [both] [shared] [follow] [slump] [return] [cap] [idle]
 //! ```
 //!
 //! `--tcp` keeps UDP from the nodes, as a firewall might. The cases run side by side, for two minutes.
@@ -168,6 +168,24 @@ fn follow(shapes: [(f64, u64); 4]) -> String {
     format!("each 10 s: {}", shapes.map(stage).join("; "))
 }
 
+/// What the sender wastes, and how long small messages take, once a full link has become much slower.
+fn slump(mbit: f64, round_trip_ms: u64) -> String {
+    let fleet = Fleet::start(Shape::new(20.0, round_trip_ms, 1.0), QUIET, BUSY, 1);
+    sleep(WARM_UP);
+    fleet.lab.reshape("s0", Shape::new(mbit, round_trip_ms, 1.0)).unwrap();
+    let (before, links) = (fleet.lab.wire("s1"), fleet.tallies[0].links.load(Relaxed));
+    let (used, _) = fleet.use_over(2 * WARM_UP);
+    let heard = fleet.tallies[0].delays.lock().last().map_or(Duration::ZERO, |(sent, _)| *sent);
+    format!(
+        "from 20 to {mbit} Mbit/s, {round_trip_ms} ms: {:.1} MB sent in {:?}, {used:.0}% in; the newest small message \
+         is {:.1?} old; {} links replaced",
+        (fleet.lab.wire("s1") - before).sent_bytes as f64 / 1e6,
+        2 * WARM_UP,
+        EPOCH.elapsed() - heard,
+        fleet.tallies[0].links.load(Relaxed) - links,
+    )
+}
+
 /// From the end of a cut until a message sent after it has arrived, in the slower direction.
 fn comeback(load: Load, cuts: &[f64]) -> String {
     let fleet = Fleet::start(Shape::new(2.0, 600, 1.0), load, load, 1);
@@ -231,6 +249,10 @@ fn main() {
         ("shared", || full(20.0, 150, 0.0, true, 19)),
         ("follow", || follow([(2.0, 600), (20.0, 600), (2.0, 600), (5.0, 600)])),
         ("follow", || follow([(20.0, 150), (20.0, 600), (20.0, 150), (2.0, 600)])),
+        ("slump", || slump(0.1, 600)),
+        ("slump", || slump(0.1, 50)),
+        ("slump", || slump(0.5, 600)),
+        ("slump", || slump(2.0, 600)),
         ("return", || comeback(BUSY, &[1.0, 2.5, 4.0, 6.3, 12.6, 40.9])),
         ("return", || comeback(LIGHT, &[1.0, 2.5, 4.0, 6.3, 12.6, 40.9])),
         ("cap", || capped(1)),

@@ -104,6 +104,21 @@ fn a_transfer_resumes_after_a_cut_and_after_either_end_is_killed() {
 }
 
 #[test]
+fn a_link_that_becomes_far_slower_is_not_flooded_with_what_was_in_flight() {
+    let Some(lab) = shore_and_vessel(Link::new(20.0, 600, 0.0)) else { return };
+    fs::write(lab.mount("shore").join("model"), noise(1, 24 << 20)).unwrap();
+    eventually("a full link", || lab.wire("vessel").received_bytes > 8 << 20);
+    lab.reshape("vessel", Link::new(0.1, 600, 0.0)).unwrap();
+    sleep(Duration::from_secs(20));
+    let before = lab.wire("shore");
+    sleep(Duration::from_secs(10));
+    let wire = lab.wire("shore") - before;
+    assert!(wire.sent_bytes < 4 << 20, "{wire:?}");
+    lab.reshape("vessel", Link::UNSHAPED).unwrap();
+    converge(&lab);
+}
+
+#[test]
 fn work_is_relayed_between_sites_that_never_meet() {
     if !privileged() {
         return;

@@ -68,6 +68,10 @@ impl Governor {
         self.0.state.lock().pace.clone()
     }
 
+    pub(super) fn is_swamped(&self) -> bool {
+        self.0.state.lock().pace.is_swamped()
+    }
+
     pub(super) fn fragment_bytes(&self) -> usize {
         self.0.state.lock().pace.burst_packets() * PAYLOAD_BYTES
     }

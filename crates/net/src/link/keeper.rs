@@ -307,7 +307,8 @@ impl Keeper {
             links[index].carrier.ping(now);
         }
         for (held, pulse) in links.iter().zip(pulses) {
-            if pulse.health(now) == Health::Dead {
+            let is_swamped = held.carrier.path.as_ref().is_some_and(|path| path.governor.is_swamped());
+            if pulse.health(now) == Health::Dead || is_swamped {
                 held.closed.cancel();
             } else if pulse.owes_answer(now) {
                 held.carrier.signal(Frame::Pong);

@@ -28,6 +28,11 @@ const NOISE: f64 = 0.004;
 const DRIFT: f64 = 0.0002;
 /// More loss than this is taken to be our own doing.
 const TOLERATED_LOSS: f64 = 0.08;
+/// A round trip *swamps* the link if it loses this many packets, and this many for each that arrives.
+const SWAMPING_PACKETS: f64 = 100.0;
+const SWAMPING_RATIO: f64 = 9.0;
+/// A short cut also loses all that was in flight, but only once.
+const SWAMPED_AFTER_ROUND_TRIPS: u32 = 3;
 /// An error in the queue is corrected over this many round trips. Fewer would overshoot.
 const CORRECTION: f64 = 2.5;
 /// Sending at twice the link's rate for the round trip that it takes to notice just fills a usual buffer.
@@ -81,6 +86,8 @@ pub(super) struct Pace {
     /// Bytes acknowledged and lost since a time, and the overflow that the period before showed.
     tally: (f64, f64, f64),
     overflow: f64,
+    /// How many periods in a row have swamped the link.
+    swampings: u32,
     last_acked: f64,
     /// A rate that fades with time, as of when.
     fastest_sent: (f64, f64),
@@ -99,6 +106,7 @@ impl Pace {
             base: (f64::MAX, 0.0),
             tally: (0.0, 0.0, 0.0),
             overflow: 0.0,
+            swampings: 0,
             last_acked: 0.0,
             fastest_sent: (0.0, 0.0),
             last_queued: 0.0,
@@ -125,6 +133,12 @@ impl Pace {
         in_flight < if now > self.last_acked + LATE_ACKS { path } else { self.window() }
     }
 
+    /// Whether the link has become so much slower that what was in flight goes round and round. No rate
+    /// helps then: QUIC sends lost bytes again at once, for as long as the connection lasts.
+    pub(super) fn is_swamped(&self) -> bool {
+        self.swampings >= SWAMPED_AFTER_ROUND_TRIPS
+    }
+
     /// How many packets to send together. More fill them better, but a slow sender must spread its few out.
     pub(super) fn burst_packets(&self) -> usize {
         ((self.rate() * self.report_every() / PACKET) as usize).clamp(1, 6)
@@ -138,7 +152,7 @@ impl Pace {
     /// Carries on at the rate that an earlier link to the same site had found. A link which comes and goes
     /// would otherwise spend its time speeding up, and overshoot each time.
     pub(super) fn resume(&mut self, now: f64, earlier: &Self) {
-        let same_path = (0.4..1.5).contains(&(self.round_trip / earlier.round_trip));
+        let same_path = (0.4..1.5).contains(&(self.round_trip / earlier.round_trip)) && !earlier.is_swamped();
         // A climb has proved only part of its rate.
         let proved = if earlier.phase == Phase::Climb { 1.0 / CLIMB_GAIN } else { 1.0 };
         self.rate = earlier.rate.map(|rate| rate * proved).filter(|rate| same_path && *rate > self.rate());
@@ -165,6 +179,8 @@ impl Pace {
                 let delivering = (delivered / (now - since)).max(self.rate() / 2.0);
                 self.rate = Some(self.rate().min(delivering).max(LEAST_RATE / self.round_trip));
             }
+            let is_swamping = lost > (SWAMPING_PACKETS * PACKET).max(SWAMPING_RATIO * delivered);
+            self.swampings = if is_swamping { self.swampings + 1 } else { 0 };
             self.tally = (0.0, 0.0, now);
         }
     }

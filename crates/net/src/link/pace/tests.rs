@@ -263,3 +263,19 @@ fn reports_that_a_busy_receiver_bunches_up_do_not_make_the_rate_run_away() {
     }
     assert!(fastest < 1.25e6, "{fastest}");
 }
+
+#[test]
+fn a_link_is_swamped_only_by_heavy_loss_that_lasts() {
+    let is_swamped_by = |round_trips: &[(u64, u64)]| {
+        let mut pace = Pace::new();
+        for (now, (lost_packets, acked_packets)) in (1..).zip(round_trips) {
+            pace.handle_loss(lost_packets * PACKET as u64);
+            pace.handle_ack(now.into(), acked_packets * PACKET as u64, 0.6);
+        }
+        pace.is_swamped()
+    };
+    assert!(is_swamped_by(&[(1000, 5); 3]));
+    assert!(!is_swamped_by(&[(1000, 5), (0, 1000), (1000, 5), (1000, 5)]), "short cuts");
+    assert!(!is_swamped_by(&[(1000, 200); 9]), "it will soon be through");
+    assert!(!is_swamped_by(&[(30, 1); 9]), "a slow sender on a crowded link");
+}
