@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test bench package demo demo-stop
+.PHONY: setup test campaign bench package demo demo-stop
 
 setup:
 	scripts/setup
@@ -11,6 +11,10 @@ test: setup
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo test --workspace --doc
 	scripts/run-tests
+
+# FROM=SEED repeats a campaign. scripts/campaign --help says how to spread one over several machines.
+campaign: setup
+	scripts/campaign $(if $(FROM),--from $(FROM))
 
 bench: setup
 	cargo build --release

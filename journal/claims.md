@@ -82,3 +82,21 @@ later day. A claim made at sea can take a name from a committed file when the ve
 
 The simulator's editors were rarely stale at the same moment, and its reference shared the design's mistake. What found
 it was a check that knew only the promise: a file that nobody deleted has a name.
+
+## A save no longer pins
+
+Every call pinned, a later step took the pins back if the name was still filled, and a third undid that if any name had changed by it. Sealing pinned a draft's own copies through the
+same steps. With a copy held open and a stale editor in one draft, the second step took back what sealing had just pinned, the draft was due, and so it was sealed again: **for ever**,
+on every node, and again at each restart. Three ordinary saves did it.
+
+Some 500,000 seeds had not. Their users seldom touched a copy, and hardly ever kept one open. One seed in six now works on little but files that are in conflict, and on the old code
+seed 5813 overflows the stack. (A thread that overflows ends the process, so each now carries its seed as its name.)
+
+Now each call says which it is. One that takes a file away pins. One that saves claims, and pins only a copy that it writes or that is itself a draft. Sealing pins directly, and
+calls nothing that seals. One undoing is left: the first rename of a save by replacement cannot know that it is one, so when the file is recalled, the pins of that rename go back with it.
+We weighed letting a vacated name count as held instead. That puts a lookup of vacancies into every listing.
+
+## `hold_back` stays
+
+It looked like a leftover from when saves pinned. So we switched it off, after the change above, and 107 of the first 1,170 seeds broke `LateBytes`. Copies are still pinned, saved, moved and
+deleted. The site that *made* the copy shows it under the real name for as long as it lacks the other version's bytes, and without `hold_back` it would show no drawing at all until they came.

@@ -22,7 +22,7 @@ A call edits what is shown, directly, with its plain POSIX effect. For each obje
 before and the face now, and the object shows that face whatever arrives meanwhile. Sealing compares the two and writes
 the operations.
 
-There is one special step. When a file is put under a name that another file has, or that the same user vacated in the
+There is one special step. When a [new](identity.md) file is put under a name that another file has, or that the same user vacated in the
 last 2 seconds, the *inode* moves and the *object* stays. The object at that name gets a new version; if its old
 content lives on as a backup, that becomes a new object. Every sequence that we know of is an instance of that, and a
 temporary file that came and went leaves no operation at all.
@@ -32,11 +32,12 @@ temporary file that came and went leaves no operation at all.
 | The draft has | It is sealed |
 |---|---|
 | a vacated name | 2 s after the last one was vacated |
+| a finished save, and only names that it has vacated itself | after 250 ms |
 | a new file | after 250 ms, so that a temporary file can vanish first |
 | content of a file that is still open | never: that part stays behind, and the rest goes within 2 s |
 | a directory, or anything else | at once |
 
-Time comes from the leader's marks on the site log, so all nodes agree and wall clocks do not matter.
+Time comes from the leader's marks on the site log, so all nodes agree and wall clocks do not matter. [Stopwatch](stopwatch.md) says what stalls do to it.
 
 ## Freezing a draft's own objects was not enough
 
@@ -59,7 +60,7 @@ sealing, waiting and keeping bytes needed no change. Both checks are strict agai
 - A draft hides other sites' changes to its own objects until it is sealed: normally 2 s, but for as long as a program
   keeps a file open after a close-save without `fsync`.
 - Another site's file that comes to a vacated name waits for the draft too, up to 2 s.
-- Renaming an old file over another waits the 2 s, because `mv drawing drawing.bak` looks just the same.
+- Renaming any file waits the 2 s, because `mv drawing drawing.bak` looks just the same.
 - A file that was created and never saved is dropped if its node dies, rather than sealed as an empty file.
 
 ## Inode numbers

@@ -67,3 +67,26 @@ Twice (seeds 9550 and 9623) a program opened a file, its node was cut off, and w
 acknowledged line. When attributes are taken back, the kernel also discards any answer that is on its way, and then goes on with the size that it had. A node without a lease
 answers slowly, never pruned its loans, and took every one back at each change that could have touched anything. So every answer could be discarded. A loan is now taken back once, and
 only while it can still be running. That cause comes from reading the code and the kernel's rule. `late_locks.rs` plays that sequence, but it has not been seen to fail on the old code, so the evidence is only that the checker no longer sees it.
+
+## Giving notice too readily
+
+The promise checker found a walk through a hundred small files taking over 10 s. On six cores, with no faults, its reads took 2 ms at the median and 715 ms at p99, with
+little between. We guessed that leases lapsed because renewals were slow. A line in the log for each renewal showed otherwise: nine in ten took under 45 ms. But one confirmation
+over 100 ms cost a node its lease, 235 times in a minute among twelve nodes, and it needed up to 128 quick barriers in a row to get it back. So the nodes had none for 37% of the time.
+
+Notice for one hiccup helps nobody, since the writer waits for the tenant or for the end of its lease anyway. Now a tenant is given notice if it does not answer within its lease,
+or has been late every time for a second.
+
+| Four sites of three nodes on six saturated cores, 40 s, one run each | Before | After |
+|---|---|---|
+| Notices | 235 | 18 |
+| Time without a lease | 38% | 1% |
+| Read, p99 | 715 ms | 41 ms |
+| Save, p50 and p99 | 201 ms, 2.3 s | 248 ms, 0.8 s |
+| Reads that were made | 5,240 | 9,683 |
+
+That left the way back. After an election a busy node could go ten seconds without a lease, since one barrier over 100 ms started its count again. Now only a barrier that would have lost
+it the lease does, and it needs 64 quick ones at most.
+
+The price: a paused node now holds saves up for about 570 ms in all, up from 400, though no one call waits more than 300. A node that has turned slow delays them for a second longer,
+and one that is quick once a second goes on doing so.

@@ -94,7 +94,30 @@ them" for a loss. A pin keeps bytes only on its own node, which left three more 
   padded with zeros. It is now told.
 - In seed 9031 a new node exited, because the disk filled before it had made its stores. It now waits for room.
 
+## Writes that were taken must be saved
+
+Once, on an overloaded machine, the `fsync` after a refused write was refused too. A write was taken if its own bytes fitted, but saving also makes lists, and the chunks
+around each change. A new file's estimate for joining its pieces happened to cover that. A file that has been saved before has no such slack, and a run of over 20 s
+is saved by the node in between, which is our reading of that failure. Patching a saved file and filling the disk through it failed every time.
+
+Counting the worst case at each write would ask for half a megabyte for every page of a database. So a save of writes that were taken may use a sixteenth of the reserve instead.
+No further write is taken until that is paid back. What a refusal does to [databases and mappings](locks-and-other-sites.md#when-a-save-is-refused) is another matter.
+
 ## Room that had not been made
 
 Both tests with a filler that never stops failed in one run, with `ENOSPC` on the first save after the filler was removed. They keep it open for many seconds, and tests share a process, so
-our guess is that a program which another test was starting still held it. The tests now empty the filler before removing it. The guess is not proven.
+we guessed that a program which another test was starting still held it, and emptied the filler first. That could have hidden a save that was refused after room had returned.
+
+Those two now remove it plainly, wait for `statvfs` alone to show the room, and save once. The others check that the room is there before they go on. So any such `ENOSPC` is now Hawser's.
+Both passed 50 times running, beside three other tests in the same process. The promise checker also used to excuse `ENOSPC` for 3 s after it had made room. It no longer does, and
+has seen none. So the first failure is still unexplained, but nothing hides the next.
+
+## One user and the reserve
+
+Only bytes and new names were checked against free space. A user who had filled the disk went on with `setxattr`, spent the reserve, and stopped the node for good: root
+could not delete. Any call that adds to the log can do that, given time. Refusing them all on a full disk would have been simplest, but people rename and `chmod` in order to
+tidy up. So new `user.` attributes need room as bytes do, and the rest have an allowance for each user, which starts to count once a quarter of the reserve is gone.
+
+Two other things were without a bound in the same way. Each open directory kept its whole listing: 500 opens of 10,000 long names is 1.3 GB of names. Listing from a live
+cursor would need no memory, but can miss a name that is being moved, so there is a limit for each user instead. And each change of a lock rewrites all of its file's locks on every node,
+so a user may have 2,048 ranges on a file. Both are counted on the node that takes the call, and never refuse another site's entry.

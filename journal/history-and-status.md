@@ -32,3 +32,10 @@ Bytes by author are a counter that each command writes once, since scripts poll 
 backlog shrinks, counting the parts of files that have arrived. The link's rate would mislead wherever deltas or compression do.
 
 The primary cannot work out what a vessel lacks, so the vessel says: one short message every five seconds, and only above a megabyte. An idle link carries none.
+
+## Waiting for other people's drafts
+
+A delete is a draft for two seconds, so `restore` and `history` wait until it is in the log. They used to wait for every draft of the site. Under the promise checker's load
+there always was one, and renames can prolong it: `restore` took 2.7 s at the median and up to 14. They now wait only for the file itself and for what has just left its directory,
+which made that 0.14 s. Restoring a directory still waits for all, and so does a path on which a directory has just been removed: a review found that `rm -r a; hawser restore a/f`
+would otherwise look in an earlier `a`.

@@ -79,3 +79,17 @@ An editor at a restored site read the old version, the site's own later save cam
 counted as unseen. One that has come back now does too.
 
 A twin that had been withdrawn also came back, with two needless records, when its file's later rename returned in a later batch: the delete then named the wrong place. It is now repeated.
+
+## Withdrawing has gone
+
+It lost a save a third time ([resolving.md](resolving.md)), so the sections above are history. A draft that is sealed twice now meets itself under the ordinary rules, as if two sites had made
+the change: equal bytes merge, equal moves and deletes are no conflict, and anything else is a copy or a record. That took out 200 lines, two tables and a flag on every slot.
+
+One case was not harmless: a backup taken between a save's two renames. The first, sealed as a move, took the save that came back to `plan.dwg~`. Now a site that starts cold seals a drafted
+rename *to a backup's name* as a delete and a new file, which is what the finished save would have made of it. The names and bytes are those that the call left. Doing so for every rename would have been
+simpler, but then a plain crash would part a renamed file from another site's edit. With a backup's name that we do not know, the drawing ends under that name, beside its own backup and so with a record.
+
+The price is paid only when all of a site's disks are restored from a copy that held a draft, and the file was touched again afterwards: one copy or one record, or a new file that is back after it was deleted.
+`sim/tests/all/saves.rs` has each case.
+
+Whether a version of the site's own has *come back*, and so is new to its editors, used to be noted as entries arrived. It is now read from the last serial of each life, so it holds however the version came.

@@ -215,20 +215,128 @@ Six others showed failed calls or a node not back. In three that was my killing 
 The last three were found by checks that had been there all along. The lost line came twice in some 200 seeds, so fifty passes do not
 show that nothing as rare is left.
 
+## Nothing kept apart
+
+Real programs then found wrong answers that no check here could see, and the checker avoided the cases that failed: it never forgot history
+before a restore, and never let the primary lose its disks. Somebody who had written none of Hawser extended it, again from the documents.
+
+**Its own fault first.** Seeds 77007 and 77014 had a verdict that changed with the order of the record's files. A clerk that is started again
+writes a second file, and a dial's turns were taken in the order of loading. They are now taken by time, a history is sorted as it is loaded,
+and every invented history is judged a second time with its clients reversed. 77007 keeps every promise. The record of 77014 was not kept.
+
+**Each new client is laid out so that its answer is plain**, like the old ones.
+
+| Client | Why it is laid out so |
+|---|---|
+| SQLite | Rows are a collection, so the checks of appends apply as they are. Each connection is a process, since one with a mapping dies with its node. |
+| A logger | One writer, so each line has a time at which it is due: 30 s in which its node could save, a clean stop, or a minute without faults. Random faults hardly ever leave such a minute, hence the finale `lull`. |
+| Locks | A holder reads through its descriptor and again by name, and notes when it held. Nothing else is needed to judge a swap or two holders. |
+| `resolve` | On the shared documents it would have spoilt their family trees. It has its own, and says which two versions it had read. |
+| `restore` | It repeats a version, which no other check allows. One process has a document to itself. |
+| Users | No owner ever opens a secret up, so any read by another is guilty, and no model of permissions is needed. |
+| Fuzzers | A model of several sites' mounts would repeat the implementation. They are judged only on errors, time, health and sameness. |
+
+Against 0e48e28, one run of 45 s broke `LocksHold`, `WrittenIsSoonSafe`, `PrivateStaysPrivate` and `NoNeedlessConflict`, for a database.
+
+**Takeovers and bundles are chores**, in the middle of the faults, since neither may lose a save. Retirement and the primary's loss can, and so
+are finales. A seed has up to three finales, and the other sites now keep working through them. A test fails if any two kinds can never meet.
+Two pairs were kept apart for longer: a restart while a neighbour is being rebuilt, which [stopped the site](restart-rule.md#a-restart-while-a-disk-is-being-replaced), and harm to
+the data of two nodes of one site. Harm now passes to the next node as soon as Hawser calls the last one whole. Harm to a majority at once may lose saves, and so is a finale, with empty and old disks in any mix.
+Flipped bytes on a majority at once are not tried. One administrator also changes the primary one step at a time, but for rival takeovers.
+
+### What it found
+
+Each seed had 60 s of faults, and a machine of 8 cores to itself. The totals are as judged at the time, so the failures include the checker's own mistakes below.
+
+| Builds | Seeds | Passed | Fuzzing seeds | Passed |
+|---|---|---|---|---|
+| d3125eb, with the new faults and the old clients | 24 | 12 | | |
+| 78bb6ba to 0554c31 | 49 | 9 | 13 | 8 |
+| 4a92b75 to 7d48401 | 48 | 30 | 12 | 11 |
+| a5e6646 | 16 | 13 | | |
+
+That is 1,026,120 saves under 4,367 faults. Sixteen seeds are too few to show that the fixes hold.
+
+| Seed | What was seen | Cause | Fix |
+|---|---|---|---|
+| 200500, 400700, 500500 | **One user read another's file** | Each took one directory home and saved in it. The other's move arrived between the rename and the save. | a122cd2 |
+| 400401, 400302, 400600 | **A database lost commits, or was corrupt** | A node came back after losing its locks. Its first `fsync` failed, but SQLite's rollback, or its next commits, did not. | de941c4 |
+| 300601, 400501 | **The same, after a busy backup** | The backup's journal ended beside the newer database | 01c9d23 |
+| 600502 | **The same, after a plain kill** | It seems that the database was set aside as an unfinished rewrite, and its journal applied to the version before | Not seen since 01c9d23 |
+| 400500 | **Two programs held one `flock`** | The late release of a closed handle ended the lock of the next one | 6e40039 |
+| 300601, 501000 | **A file was swapped under its lock** | Another site's version outranked it at its name | Not seen since 994a6fd |
+| 300501, 300801 | **What `resolve` kept was gone** | It was not saved again if a newer version was on its way, and that was the other site's opposite choice | 631c3ce |
+| 300400 | **`restore` brought back an older file** | Deletes were ordered by a clock that had gone back | b7ffb80 |
+| 100700, 100702 | `committed` for commits that a takeover had abandoned | A site said so until it had adopted the new log | c173f71, in part |
+| 400600, 500800 | A handover never ended, as in 77002 | The heir's fetching waited for the primary's, which the handover held up | 71090ff |
+| 200600 | A panic at SIGTERM | A save for a lock was cancelled | Not seen since 994a6fd |
+
+### Where the checker was wrong
+
+| What it took for a fault | What was so |
+|---|---|
+| A takeover was over once every site named the new primary | A site names it at once, and adopts its log up to 45 s later. The first moment ends the right to say `committed`, and the second ends the fork. |
+| A bundle was refused for ever, and its cut kept a takeover from ending | It was of the abandoned log |
+| A document's name was vacant after `--keep both` | That renames what one site takes for the copy. Another site was editing it as the original, and its edits followed. Nothing is lost, but it would surprise a user. |
+| A kept version was gone | An editor who had read it had saved over it before it was kept |
+| A record after a backup made 2.2 s after a rename | A draft is sealed at the first tick after its 2 s |
+
+`fsetxattr` gave `ESTALE` in 301000 and 801001. An open file cannot get that, but the fuzzer also opens directories, and those did
+once another site had removed them. They now answer for themselves as files do. The failures of databases (200700 and 1000701, and 22, 32 and 38 [below](#the-campaign-before)) are
+[traced elsewhere](locks-and-other-sites.md#when-a-save-is-refused).
+
+My wrong guess: the first two leaks both had a takeover, so I blamed the adoption of a state. The third had no fault at all.
+
+### Excuses that were wider than their causes
+
+An independent reading found that several excuses, once earned, held for the rest of the run or for any outcome. [docs/promises.md](../docs/promises.md) has them as they are now.
+
+| The excuse | What it needs now |
+|---|---|
+| Any number of copies and records, after one unfinished rewrite or one backup | One for each cause, holding what that cause would leave |
+| Any bundle voided every cut; any takeover excused every later refusal of one; after forgetting none had to deliver | It crosses that cut; the takeover came while it was on its way; its export said that it holds only bytes |
+| `restore` could fail or hang for ever after one node's bad disk | Most of the site's nodes have lost the version, or another site is out of reach just then |
+| A database could give any error or answer on a node that was cut off, and fail for good after a full disk | Only errors of I/O, and for a full disk only while it is full. Hawser [had to be mended](locks-and-other-sites.md#when-a-save-is-refused) for both. |
+| 11 s more for every call on a database | WAL mode, while another node has it open or its own has lost its locks |
+| Anything in `Quarantine/` | Only files of the clients that cause quarantines |
+
 ## Open
 
-| Seed | What was seen |
-|---|---|
-| 9626, at 2e27ce4 | With a retention of 0 s, a site was restored from a busy backup. Its drafts were sealed again after their first sealing had been forgotten. That left a file in `Recovered/`, a deleted file back and a needless copy. Nothing was lost. |
-| 1, for 30 s, at 2e27ce4 | The same, after a handover: a fork alarm at the restored site and one other, with no commit taken back |
+| Seed | Build | What was seen |
+|---|---|---|
+| 1000303, for 120 s, on six shared cores | 4f2a84d | It **lost a save**: the editor's read was served from pages that another program had brought in, so the node never heard of it. e66fff7 mends that, but not for a mapped file or a kernel before 6.6. |
+| 900900, 1000701 | a5e6646 | For about 2 s after its status names a new primary, a site still says `committed` of abandoned commits. 7d29faf should mend it, but these seeds have not been run again. |
 
-Neither has been tried since. The checker now leaves the retention alone before a restore, since a backup that is older than the retention
-has weaker promises and no check allows for them. That avoids these cases and does not settle them.
+An early `committed` for a *shared* document is caught only across a cut. `hawser wait` succeeds only a few times in a seed, so `WaitMeansHere` is thinly exercised.
 
-Some of the simulator's checks were relaxed for new features:
+### The last campaign
 
-- After a takeover or a restored primary has forked the log, `OneOrder` lets any site lose commits for the rest of that seed.
-- `NeverEarly` lets a version be committed at a place that its fork has left, while it is held there for an incoming one. That was reviewed.
-- Not reviewed: a site is not compared with the reference while it adopts a state, and `OwnSaves` excuses what the fleet has forgotten.
+The 50 seeds from 1800000000 ran at 2be4793, each fleet alone on eight quiet cores. **Five failed**, and none is mended. The table gives each seed less 1800000000.
+Seed 5 was run a second time, because its first run was ended by mistake before it had a verdict.
 
-In this checker, an early `committed` for a *shared* document is caught only across a cut.
+| Seed | Breaks | What the record shows |
+|---|---|---|
+| 35 | `NoLostSave` | A truncating save got `ENOSPC` from its `close`, 0.6 s before a majority's disks had room again. Its bytes were read 1.8 s later all the same, and the version before was gone. The writer had read that version, so nothing unseen was lost, but a refused save took effect. |
+| 41 | `CommitIsFinal`, `NoFalseAlarm` | After forgetting and two rival takeovers, a handover began. Ten seconds into it the old primary and the heir still had a fork between them, and later a committed version was tentative at a third site. Not traced. |
+| 2 | `RestoresWork`, `NoWaiting` | A new file took 2.3 s to save and was deleted 2.5 s later, and `restore` brought back an earlier one. Perhaps the delete joined the save's draft. The whole fleet was slow then: SQLite's commits took 10 to 13 s at a site that had no fault. |
+| 14 | `NoWaiting`, `NoRefusal` | A node's disk filled just as its store was flushing. The store's worker ended on `ENOSPC`, and the node applied nothing for the 18 s until there was room, although it had released some of its reserve. |
+| 40 | `NoNeedlessConflict` | A file that only one site writes has a `same-name` copy, after that site was restored from a busy backup. Not traced. |
+
+A fleet keeps more than four cores busy. Three runs that had to share their cores with a build broke `NoWaiting`.
+
+### The campaign before
+
+Of the 50 seeds from 1700000000, at e66fff7, **18 failed**, and their records were not kept. That cost more than anything else: several causes below are only inferred.
+We ran those seeds again on four saturated cores each, meaning to save machines. All 18 failed again, though mostly in other ways, and slow nodes proved the best way to find races.
+
+| Breaks | Seeds | Cause |
+|---|---|---|
+| `NoLostSave`, `NoNeedlessConflict` | 38, 22 | Probably a database's index, which [was saved like any file](locks-and-other-sites.md#when-a-save-is-refused) |
+| `NoLostSave`, and files missing for a while | 0, 2, 20, 24, 27, 30, 34 | In the second runs, a [slow save](stopwatch.md) that was taken for a move and a delete |
+| `NoLostSave` | 44, 45 | Not proven. [One way to it](resolving.md#a-name-that-comes-back) is mended. Seed 35 above looks the same. |
+| `NoWaiting` | 2, 5, 10, 11, 27, 29, 31 | Nodes [lost their leases](fresh-reads.md#giving-notice-too-readily) at each hiccup, `restore` waited for everybody's drafts, and each of SQLite's retries went through the site log |
+| `Convergence` | 36 | `hawser wait` waited for a site that had been retired |
+| `WaitMeansHere` | 32 | Probably the checker, whose reader kept an old connection |
+| `BundlesDeliver` | 20 | Not traced, and not seen again |
+
+The short seeds of `make test` passed on 25 machines of 25 at the same commit, so they are no substitute for a campaign.

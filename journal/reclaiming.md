@@ -75,15 +75,4 @@ we think mostly digests. We have not run it at 30 million files; a new site of t
 A state bears no signature, so it is taken only from a primary. At first a primary that had just started took one from anybody who claimed to be ahead. A review
 saw that any member could so replace the whole tree. It now wants its own signature on a commit that it lacks.
 
-## What is left
-
-- A site that cannot reach the primary directly cannot catch up once it is older than the log.
-- An adopted state cannot be taken back. If the primary is then replaced by a site with fewer commits, the adopter stays forked.
-  It also keeps pulling, to no effect, from sites that cannot see the fork. So the simulator keeps changes of primary out of the seeds that
-  forget. With both, 2 seeds of 3,000 fail (983 and 2000): the first is this, and the second has not been looked into.
-- A primary that has adopted a state never reads the entries before it. The old versions that they outdated stay until their file is deleted, and
-  the files that they deleted stay for good.
-- A slice adopts one file with all its old versions, and redoes its whole queue, however long those are.
-- One question is under way at a time, so a round trip carries at most 256 KiB.
-
-The simulator's [open seeds](simulation.md#open-since-resolving-takeovers-and-forgetting) include several that forget.
+[Rejoining](rejoining.md) has since replaced much of this: a state is signed, any site can serve it, and only what differs is read. What is left is listed there.

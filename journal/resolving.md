@@ -40,3 +40,27 @@ Seven more failing seeds needed a resolution. We had guessed that the three lost
 If a third site is editing the file at that moment, the kept version becomes a copy beside its edit. The history shows the same bytes twice.
 A plain `rm` of the copy saves nothing, since a user who deletes one file should not find that they have written another; so by hand the
 loss of both is still possible, and then the history has them.
+
+## Not saving again was wrong too
+
+The kept version was not saved again while a newer one was on its way, since that outlives a delete just as well. But the newer one may be another site's "keep the copy", written
+over the very version that is being kept. The promise checker found that in one seed of four. It is now always saved.
+
+## A name that comes back
+
+Seeds 1700000044 and 45 each lost a version of a disputed document, and left no record. In 44 no save named it as its parent. Running them again did not repeat it, nor did
+21,000 saves of a checker with only editors and arbiters. So this is from reading, and is not proven to be their cause.
+
+A stale editor may replace its own site's version, unless that is on the other side of a conflict from what it read. We asked whether the version that it read was still
+*there*. If another site had deleted it, without having heard of ours, the name came back to ours and the editor overwrote that. A story of six calls lost the save. The two
+sides now stay rivals when another site deletes or moves one (`is_rival` in `tree/src/local/stale.rs`).
+
+Two gaps remain, since a copy there would be a conflict within one site: the version that was read has been forgotten; or it is another file altogether, and our save has a later
+timestamp than its delete. The overwritten version is then in the history.
+
+The simulator's exact test of editors now has them resolve conflicts too. Some thousands of its seeds found nothing, before the change or after.
+
+## The kind of a conflict
+
+Two settled sites listed one copy as `edit-edit` and as `same-name`. One had been asked 27 commits earlier, and those only forgot things. The kind was `edit-edit` if the file had
+any fork, even a deleted one, and forgetting took the fork away. Only the copy itself and living forks count now, and the simulator checks that forgetting changes no record.

@@ -64,6 +64,25 @@ So the state machine is told of an *era* before the first command of every leade
 draws. One run of one leader writes an era, so no era is ever continued in two ways, and names are safe even if a cold
 start were missed. The price is one origin for each election. `cold` now only tells a primary to look for a longer chain.
 
+## A restart while a disk is being replaced
+
+The checker used to keep these two apart, since together they stopped the site until an administrator ran `hawser recover`. The node with the new disk has a new id, and no vote
+until it has caught up. So the restarted node had no leader to hear from, and waited for a word from a voter that no longer existed. Two things were missing.
+
+- **A word from the dead.** A newer node that answers at a voter's address is that machine with a new disk, as the leader already assumed when it promoted one. The voter now counts as having
+  reported an empty log that is known to be incomplete. That is the case of a damaged log, which the second way in covers, so the argument above is unchanged. It rests on the administrator
+  not giving a living node's address to another.
+- **Joining without a majority.** A token is spent in the site log, which a stopped site cannot write.
+
+| Option | |
+|---|---|
+| Leave it to `hawser recover` | It loses nothing here. But it is the one command that can split a site, and a disk that dies in a power cut is too ordinary for it. |
+| Honour any token, and record that later | A used token would open every stopped site |
+| A token that only the issuing process honours, from its memory | Chosen. It is still good once, and needs no disk. |
+
+Letting harm pass from node to node showed a third gap, by reading. A node that came back with an old disk was shown as a `follower` once it had *looked* for the bytes that it lacked, even if
+their only holder was out of reach. An administrator who trusted that could have wiped that holder. It now stays `catching-up` until it has them.
+
 ## What it costs
 
 - A node of three that restarts while another is down waits for it, or for `hawser recover`. Plain Raft would carry on.

@@ -134,62 +134,11 @@ leaves out conflict names. Equal trees need equal digests only when the logs are
 
 ## Breaking each rule on purpose
 
-`scripts/break-rules`, on 3,000 seeds, just before dcf59bb. All 49 breaks were caught. Two need a timing that those seeds lack, and an
-earlier trial missed them, so they have histories written by hand. Seeds run in parallel, so the one named is the first
-to finish failing. The reference nearly always objects before the end of a history, so this trial says little about the
-checks that run only then, `check/superseded.rs` among them.
+`scripts/break-rules`, at e2f96fb. **All 109 breaks were caught.** It tries the kept histories first, and then 3,000 seeds. It prints what caught each break.
+The reference nearly always objects before the end of a history, so this trial says little about the checks that run only then, `check/superseded.rs` among them.
 
-| Broken on purpose | Caught by |
-|---|---|
-| find a file by its id alone | Bytes, seed 0 |
-| a write never forks | NoPanic, seed 4 |
-| a write does not revive | Reference, seed 14 |
-| a revived file keeps its old rank | Reference, seed 90 |
-| deleted parents are not revived | NoPanic, seed 20 |
-| the later of two moves wins | Reference, seed 16 |
-| the same move twice is a conflict | Records, seed 13 |
-| a move to the same place resets arrival order | Reference, seed 28 |
-| no cycle check | NoPanic, seed 63 |
-| the cycle check stops at a deleted directory | it stops with status -6 |
-| a move does not revive | Reference, seed 0 |
-| a delete removes a moved thing | Records, seed 20 |
-| a delete removes an edit that it had not seen | Reference, seed 14 |
-| a delete that meets an edit dismisses nothing | Reference, seed 0 |
-| the same delete twice is a conflict | Records, seed 250 |
-| attributes are not replicated | Posix, seed 13 |
-| no conflict records | Records, seed 0 |
-| directories do not merge | Reference, seed 15 |
-| equal files do not merge | Reference, seed 0 |
-| things merge whoever may read them | Records, seed 16 |
-| a file can keep a name from a directory | Reference, seed 16 |
-| a claim does not hold a name | Reference, seed 91 |
-| a conflict name does not give way | ValidTree, seed 45 |
-| no pinning | Posix, seed 16 |
-| a directory that is worked in stays deleted | Posix, seed 42 |
-| a version is shown before its bytes arrive | Bytes, seed 2 |
-| a superseded version stays shown | Reference, seed 1 |
-| a name does not wait for its fork | LateBytes, seed 28 |
-| a close is published before the release | NoHalfWritten, seed 14 |
-| a stale editor overwrites | Posix, seed 144 |
-| a refilled name is a new file | SameFile, seed 0 |
-| another site's file may take a vacated name | SameFile, seed 140 |
-| a file goes although a draft hides its bytes | OwnSaves, seed 1226 |
-| a save is abandoned before all sites have spoken | NoLostSave, an-absent-site-has-the-bytes-that-their-author-lost |
-| tentative entries stay in order of arrival | Reference, seed 45 |
-| a commit out of order redoes nothing | Records, seed 63 |
-| directory moves are redone one by one | Reference, seed 639 |
-| operations of several origins commit in order | Records, seed 63 |
-| a rehearsal keeps progress that a local entry can precede | Reference, local-entry-sorts-before-a-batch-that-is-rehearsed |
-| a rehearsal forgets directories that came out otherwise | Reference, seed 1945 |
-| rehearsed versions are not kept | NoPanic, seed 471 |
-| every save commutes with a queue | Reference, seed 29 |
-| any save can be applied on top | Reference, seed 673 |
-| any save can overtake | Reference, seed 233 |
-| committed before the bytes are ashore | NeverEarly, seed 17 |
-| committed before its ancestors are | NeverEarly, seed 8 |
-| a restored site keeps its origin | OneOrder, seed 13 |
-| the digest leaves out attributes | Digest, seed 13 |
-| a deleted file's bytes are not kept | OwnSaves, seed 164 |
+Two runs before it missed five between them. Four need a timing that few seeds have, and now have histories written by hand. The fifth, "resolving does not save
+what it keeps", broke no promise that the simulator knew: the ledger counted a save only if there was a call. It now counts what a resolution keeps.
 
 ## Fuzzing
 
@@ -203,7 +152,9 @@ libFuzzer, 4 processes, two minutes for each target, on the same busy machine.
 The second is slow, because each accepted input runs two sites to convergence, and it was still finding new edges when it
 stopped. Bug 12 came from the seeded form of it that `make test` runs, before this run.
 
-## Open: since resolving, takeovers and forgetting
+## Since resolving, takeovers and forgetting
+
+This is how things stood before there was [one way back](rejoining.md), which has the later figures.
 
 The generator now also resolves conflicts, changes the primary and forgets history, so a seed number no longer gives the history that it did. **100,000 seeds have not passed since.**
 Some 40,000 at f8ab21d gave 38 failures, and the runs were stopped before all had been shrunk.
@@ -212,16 +163,94 @@ Of those, 24 were an early `committed`, and my own doing. To keep a held-back ve
 at. But a save that turns out to be a fork is shown at a place that it never had. Two guesses at telling those apart passed 3,000 seeds and were wrong. 54f9e07 records which
 places were committed when the holding back began, and the 21 of those seeds that we ran again pass, 11903 among them.
 
-The rest are not fixed. Every one that was shrunk needs one of the new steps. Those from 40543 on are from some 7,000 more seeds, at 54f9e07.
+The seven that needed a resolution are [fixed](resolving.md#what-i-got-wrong). Every other one that was shrunk needs one of the new steps. Those from 40543 on are from some 7,000 more seeds, at 54f9e07.
 
 | Needs | Seeds | Breaks |
 |---|---|---|
-| Resolving | 25349, 26538, 40543 | `NoLostSave`. By reading, the save's own site overwrote it in each, and the ledger lost track because resolving saves the kept bytes again. That is not confirmed. |
-| Resolving | 12896, 17666 | `NoSupersededSave`: an overwritten version comes back as a copy |
-| Resolving | 14560, 21920 | `Posix` |
 | A takeover | 16657, 29950, 45850; 46990 | `Convergence`; `NeverEarly` |
 | Forgetting, and a restore | 15851; 18077, 46649; 7565 | `Posix`; `Protocol`; `Terminates` |
 | Not shrunk; all three forget | 13634; 13415, 43022 | `Posix`; `NoSupersededSave` |
 
-One more history, with none of those steps, breaks `Posix` when a stale editor replaces its site's own draft after a change of leader. By reading, the check does not follow a
-draft's new ids. It was left alone.
+## A held-back version, for the last time
+
+Whether a version that is held back at an old place counts as committed there had three answers: a list made when the holding back began, and two
+guesses about pins. The list went stale when commits were taken back. Now the committed state itself has each file's last few places, with the newest
+version that it had at each, and the list and the guesses are gone. The reference was made stricter in the same way: it asks whether that very version had the place.
+
+## Wide runs after saves ceased to pin, and old files came to move
+
+Those changes ([claims.md](claims.md#a-save-no-longer-pins), [identity.md](identity.md)) rewrote most of the local calls. Several builds were run, each on new seeds, and every failure was shrunk. Those that
+need a takeover or forgetting are not counted here as faults.
+
+| Seeds | Failed | |
+|---|---|---|
+| about 130,000 | about 1 in 600 | Mostly one mistake in the new check of moves |
+| 55,000 | 41 | |
+| 209,000 | 63 | Seven of them only slow: fleets of 11 to 17 sites with many forks of one file, which now take some 10 s |
+| 88,000 | 20 | With locks in the seeds. All but two needed a lock, a journal's name or forgetting. |
+
+The faults in the tree, each now a kept history or a story:
+
+- **A save was not shown.** A lost version that was put back behind a draft kept its inode number, which the draft's save had too.
+- **A node would have stopped.** A draft's version that had left its name kept an id of the previous origin.
+- A file that was moved and pinned in one draft was logged as one pin, and became a copy of the name that it had left.
+- Exchanging a file with its own copy logged nothing for the copy, so a concurrent delete emptied the name.
+- An editor's own copy had merged with an ordinary file, which was then replaced.
+- Another site's save was taken for an import, and came between the steps of a save.
+- Two sites listed different places for one skipped move of merged forks.
+- About ten more changed a name, an attribute or an inode number when they should not have, or took a save for a move. Most needed merged files.
+
+A dozen were the checks'. None was mended by leaving a kind of step out.
+
+## The last thirteen
+
+A campaign of 100,000 seeds from 1700000000 left 13 failures, and some older ones were still open. Eight of the 13 had a lock. Each fault below has a kept history.
+
+| Seeds, less 1700000000 | Cause | Cure |
+|---|---|---|
+| 82798 | **A panic.** A file had left one name in two members of a merged directory, and was put back twice. Our guess, an object with no branch, was wrong. | It is listed once |
+| 5775, 8291, 27323, 56211 | Under a lock a draft keeps its rank, and did not count as masking for that. So sealing it renamed a copy unasked. | It keeps it only at a contested name, and then masks |
+| 52187 | A file was frozen with the timestamps of its draft, and parted from one that had been saved with it | It takes those that sealing gave it |
+| 53143 | A held save lost its claim when its draft was sealed | It claims when it is sealed itself |
+| 50951, 86447 | A `-wal` that was renamed over its locked database did not wait to be refilled | Only a removed one does not |
+| 82574 | A stale editor's save revived a file in a private directory, which could not be moved out | It is a new file |
+| 45733 | The check's: sealing gives an open file another version, and it had only moved | |
+| 14180, 47284 | The check's: it compared tenures, and now asks whether the restore took the key | |
+
+New seeds then found these. Some came from a private copy of the generator that was biased towards locks, open files and contested names. That was hardly
+better than plain seeds for the number of failures, but it reached merges under a lock, which they seldom do.
+
+- **Old bytes were published over another site's save.** An open file had merged with an equal one, and its next save gave both the same "last public content".
+- **A private save could be read** by a user who had earlier saved the file on a forgotten version ([private-work.md](private-work.md#what-is-left)).
+- **`committed` came too early**, twice after a change of primary: of a deleted version that a move revived, and of the version before one that was lost.
+- A move of a forgotten fork revived its deleted sibling.
+- Merged files parted under a lock, and the name went to the other one ([locks](locks-and-other-sites.md#a-directory-at-a-locked-name)).
+- Resolving was refused for as long as a lock lasted, because a frozen change came through between its calls.
+- Four smaller ones changed or removed a copy's name, or let a waiting log through unannounced.
+
+Four more were the checks'. Three older excuses were narrowed: a fork needs a disaster, bytes are handed on only at a cold start, and a handle's
+version may be unknown only if the fleet forgets or it was never logged. That brought no failure.
+
+| Build | Seeds | About | Failed |
+|---|---|---|---|
+| e06eb23 | from 1800000000 | 12,000 | 1 |
+| 42a206b | biased | 22,000 | 1 |
+| a8e1796 | from 1810000000 | 5,000 | 0 |
+| several, while locked names were rebuilt | biased | 64,000 | 14, some the same |
+| just before 13009d2 | from 1820000000 | 10,000 | 1 |
+| 9d28e53 | from 1830000000 | 24,000 | 3 |
+| just before e9f38fe | biased | 16,000 | 1 |
+| 9d28e53, with one rule broken that played no part | from 3000 | 11,700 | 1 |
+| **851a6ae** | from 1840000000 | 32,000 | **0** |
+
+We looked for a way to make seeds cheaper, at 7 a second on a core. The profile is flat. Decoding records is the largest part at 37%, and a cache would have to copy them instead, so we left it.
+
+## Open
+
+- **A million seeds have not been run**, and a hundred thousand have not passed. Of the last 277,000 or so, on four builds, eight failed.
+- Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
+- By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
+- No random seed stalls a node. Only `tests/all/stalls.rs` does.
+- Four of some 105,000 seeds from 3500000000 fail, and have not been traced: 3500019575 (`OwnSaves`, a restore after forgetting), 3500025262 (`Posix`, a save from a forgotten version),
+  3500044215 (`NeverEarly`, a conflict copy after a takeover) and 3500054385 (`NoSupersededSave`, one file renamed at two sites).
+  Their shrunk histories are in `journal/failing/`, for `hawser-sim replay`. Move each to `crates/sim/tests/histories` when it is mended.

@@ -43,6 +43,10 @@ is used, so neither a pause nor a clock can make a read stale. A node that is al
 A snapshot is a view of the live rows, never a file on the sender. The receiver spools it before it clears anything, so
 it needs room for a second copy, and a sender that dies costs it nothing.
 
+The log is purged by bytes, so a young site still has all of it, and a new disk was sent that. On saturated cores it took 30 to 66 s to execute 90 s of the site's work and what was added meanwhile,
+which the promise checker took for a node that does not recover. Before it admits a newcomer to a log of over 500 entries, the leader now drops the first two, and so has to send a snapshot.
+If its own sync takes over 2 s it sends the log as before.
+
 ## Checkpoints
 
 At first the store was synced only before a purge, at 16 MiB of log. We took that for a bound on a restart, and it is a poor one: a

@@ -25,7 +25,7 @@ draft, and the release lets it go. My first plan was to let go when the node's l
 with the file open for writing would keep everybody's saves from other sites for ever. Now only handles whose writes are in the
 draft hold it.
 
-For the same reason a node that is told to stop does not save open files. Nobody was promised those writes, and they may be half a file.
+For the same reason a node that was told to stop did not save open files. That lost days of an instrument's log; see [open files](open-files.md).
 
 ## The kernel's caches
 

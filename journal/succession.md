@@ -26,6 +26,8 @@ most twice too much.
 
 ## Going back
 
+This, and the landmarks above, have been [replaced](rejoining.md) by adopting the other's state.
+
 | Option | |
 |---|---|
 | Fold the touched objects again from the log | Reads the whole log, and its beginning is dropped |

@@ -179,7 +179,7 @@ impl Applier<'_> {
         let (versions, contents): (Vec<_>, Vec<_>) =
             files.iter().map(|file| (file.seen, file.content)).unzip();
         self.site.secure_all(&contents, Purpose::Incoming).await?;
-        self.site.land(&versions).await.expect("a site that serves refuses no landing");
+        self.site.land(&versions).await?;
         self.progress.send_modify(|progress| progress.files += files.len() as u64);
         Ok(())
     }

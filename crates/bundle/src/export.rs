@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use hawser_content::{BlobId, Pin};
 use hawser_model::{Content, ObjectId, Seen, SiteName, Time};
 use hawser_replica::{Keys, Lacking, MAX_MESSAGE_BYTES};
-use hawser_site::{BytesError, Site};
+use hawser_site::{BytesError, Site, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{block_in_place, yield_now};
@@ -23,6 +23,7 @@ use crate::{Error, Progress, at};
 
 const PART_BYTES: u64 = 256 << 20;
 const OBJECTS_PER_PAGE: usize = 4096;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A file's blobs are listed in memory. This many are some 250 GB.
 const MAX_BLOBS: usize = 4 << 20;
@@ -139,7 +140,7 @@ impl Exporter<'_> {
                         self.page.pop_front();
                     }
                 }
-            } else if !block_in_place(|| self.turn_page(part))? {
+            } else if !self.turn_page(part).await? {
                 return Ok(true);
             }
             self.progress.send_modify(|progress| progress.bytes += part.bytes - before);
@@ -149,8 +150,18 @@ impl Exporter<'_> {
     }
 
     /// Writes a batch of the log, or else reads a page. Returns whether there was either.
-    fn turn_page(&mut self, part: &mut Writer) -> Result<bool, Error> {
-        let (rows, Cursor { lacking, after, .. }) = (self.site.view(), &mut self.cursor);
+    async fn turn_page(&mut self, part: &mut Writer) -> Result<bool, Error> {
+        let mut rows = self.site.view();
+        // A site that is adopting a state has no log to give, which must not pass for the end of it.
+        while rows.log().is_adopting() {
+            tokio::time::sleep(LOOK_EVERY).await;
+            rows = self.site.view();
+        }
+        block_in_place(|| self.turn_page_of(&rows, part))
+    }
+
+    fn turn_page_of(&mut self, rows: &View, part: &mut Writer) -> Result<bool, Error> {
+        let Cursor { lacking, after, .. } = &mut self.cursor;
         if let Some(batch) = lacking.next_batch(&rows.log(), self.keys) {
             self.progress.send_modify(|progress| progress.entries += batch.entries().count() as u64);
             return part.write(&Record::Batch(batch)).map(|()| true);

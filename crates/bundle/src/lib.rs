@@ -69,6 +69,9 @@ pub enum Error {
     /// Something happened to a part on its way.
     #[error("{0} {1}")]
     Damaged(PathBuf, String),
+    /// The site does not show a file whose bytes have come.
+    #[error(transparent)]
+    Refused(#[from] hawser_replica::Refusal),
     /// See the message.
     #[error("{0} is from another fleet")]
     Foreign(PathBuf),

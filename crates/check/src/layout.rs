@@ -5,6 +5,13 @@
 //! | `own/SITE/N-K/plan.dwg` | one process | its versions have one order, and any conflict is needless |
 //! | `own/SITE/board/plan.dwg`, `log`, `ledger`, `claims/` | every node of one site | the nodes must agree |
 //! | `own/SITE/dials/N-KIND` | one process | its changes of names and attributes have one order |
+//! | `own/SITE/books/` | that site, with SQLite | every commit must stay, whoever reads |
+//! | `own/SITE/logs/N` | one process, which never syncs | its lines have one order |
+//! | `archive/NODE/plan.dwg` | one process, which restores old versions | it must show what was restored |
+//! | `disputed/K/plan.dwg` | one process at each site, which settles conflicts | each says what it discarded |
+//! | `disputed/locked-K/plan.dwg` | whoever holds its lock, at each site | versions arrive under locks |
+//! | `homes/` | several users | nobody ever opens a secret up |
+//! | `fuzz/` | everyone, with any call | only errors, waits and sameness are judged |
 //! | `shared/K/plan.dwg` | one editor at each site | each save names the version that its author saw |
 //! | `tree/` | everyone | moves, deletes and names collide |
 //! | `notes/SITE/` | that site, in a run's finale | no save depends on another |
@@ -18,12 +25,27 @@ use serde::{Deserialize, Serialize};
 pub const ROOT: &str = "check";
 /// Where Hawser puts a save that has no other place, as seen from [`ROOT`].
 pub const RECOVERED: &str = "../Recovered";
+/// What Hawser adds to the name of a conflict copy begins so.
+const CONFLICT: &str = " (conflict from ";
 /// Holds the [`Fleet`], so that a client need only be told which node it is on.
 pub const FLEET_FILE: &str = "fleet.json";
 /// How many documents each node has to itself. The first is large.
 pub const OWN_DOCUMENTS: usize = 3;
 /// How many documents all sites edit.
 pub const SHARED_DOCUMENTS: usize = 12;
+
+/// How many documents have their conflicts settled.
+pub const DISPUTED_DOCUMENTS: usize = 3;
+/// How many documents are edited under a lock.
+pub const LOCKED_DOCUMENTS: usize = 2;
+/// The users who keep secrets. Each has a group of the same number.
+pub const TENANTS: [u32; 2] = [7001, 7002];
+/// A user who has none, and whose files anybody may read.
+pub const VISITOR: u32 = 7003;
+/// Where any user may make, replace and move things.
+pub const COMMON: &str = "homes/common";
+/// Where Hawser puts a directory that two users have each taken to a private place.
+pub const QUARANTINE: &str = "../Quarantine";
 
 /// The sites, the primary first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -105,6 +127,36 @@ pub fn shared_document(index: usize) -> String {
     format!("shared/{index}/plan.dwg")
 }
 
+/// A document that every site edits, and whose conflicts every site settles.
+pub fn disputed_document(index: usize) -> String {
+    format!("disputed/{index}/plan.dwg")
+}
+
+/// A document that every node edits, under a lock.
+pub fn locked_document(index: usize) -> String {
+    format!("disputed/locked-{index}/plan.dwg")
+}
+
+/// A document whose old versions one node restores.
+pub fn archive(node: &str) -> String {
+    format!("archive/{node}/plan.dwg")
+}
+
+/// A file that one node appends to, and keeps open.
+pub fn open_log(node: &str) -> String {
+    format!("own/{}/logs/{}", site_of(node), index_of(node) + 1)
+}
+
+/// Whether this is an [`open_log`].
+pub fn is_open_log(path: &str) -> bool {
+    matches!(Area::of(path), Area::Own(_)) && parent_of(path).ends_with("/logs") && !is_conflict_copy(path)
+}
+
+/// The directory that only this user may enter.
+pub fn home(user: u32) -> String {
+    format!("homes/{user}")
+}
+
 /// Where a site saves files that nobody changes afterwards.
 pub fn notes(site: &str) -> String {
     format!("notes/{site}")
@@ -124,15 +176,31 @@ pub enum Collection {
     Ledger,
     /// Files made with `O_EXCL`.
     Claims,
+    /// Rows of an SQLite database with a rollback journal.
+    Rollback,
+    /// Rows of one with a write-ahead log. Only a site's first node adds to it.
+    Wal,
 }
 
 impl Collection {
     /// Each of them.
-    pub const ALL: [Self; 3] = [Self::Log, Self::Ledger, Self::Claims];
+    pub const ALL: [Self; 5] = [Self::Log, Self::Ledger, Self::Claims, Self::Rollback, Self::Wal];
+    /// Those that are no databases.
+    pub const PLAIN: [Self; 3] = [Self::Log, Self::Ledger, Self::Claims];
+
+    /// Whether SQLite keeps it.
+    pub fn is_database(self) -> bool {
+        !Self::PLAIN.contains(&self)
+    }
 
     /// Where a site keeps it.
     pub fn path(self, site: &str) -> String {
-        format!("own/{site}/{}", format!("{self:?}").to_lowercase())
+        let name = format!("{self:?}").to_lowercase();
+        if self.is_database() {
+            format!("own/{site}/books/{name}/rows.db")
+        } else {
+            format!("own/{site}/{name}")
+        }
     }
 
     /// The one at this path.
@@ -199,6 +267,14 @@ pub enum Area<'a> {
     Shared,
     /// Anything goes.
     Tree,
+    /// Documents that all sites edit, while they settle conflicts or hold locks.
+    Disputed,
+    /// Documents whose old versions are restored.
+    Archive,
+    /// Several users' files.
+    Homes,
+    /// The fuzzers'.
+    Fuzz,
     /// Notes, the hoard, and the top of the layout.
     Other,
 }
@@ -211,6 +287,10 @@ impl<'a> Area<'a> {
             (Some("own"), Some(site)) => Self::Own(site),
             (Some("shared"), _) => Self::Shared,
             (Some("tree"), _) => Self::Tree,
+            (Some("disputed"), _) => Self::Disputed,
+            (Some("archive"), _) => Self::Archive,
+            (Some("homes"), _) => Self::Homes,
+            (Some("fuzz"), _) => Self::Fuzz,
             _ => Self::Other,
         }
     }
@@ -240,14 +320,17 @@ pub fn unique_number(path: &str) -> Option<u32> {
 /// directory, or a unique name. Files in `tree/` whose names may clash count as one.
 pub fn file_key(path: &str) -> &str {
     match Area::of(path) {
-        Area::Own(_) | Area::Shared => parent_of(path),
+        _ if let Some((dial, _)) = Dial::around(path) => {
+            dial.split_once(CONFLICT).map_or(dial, |(name, _)| name)
+        }
+        Area::Own(_) | Area::Shared | Area::Disputed | Area::Archive => parent_of(path),
         Area::Tree if unique_number(path).is_some() => &name_of(path)[..9],
         Area::Tree => "tree",
-        Area::Other => path,
+        Area::Homes | Area::Fuzz | Area::Other => path,
     }
 }
 
 /// Whether Hawser gave this name to a conflict copy.
 pub fn is_conflict_copy(path: &str) -> bool {
-    name_of(path).contains(" (conflict from ")
+    name_of(path).contains(CONFLICT)
 }

@@ -55,6 +55,9 @@ enum Cli {
         #[arg(long, default_value_t = 0)]
         skew_ms: u64,
     },
+    /// One connection of a client to a database
+    #[command(hide = true)]
+    Sqlite { database: PathBuf },
 }
 
 #[derive(clap::Args)]
@@ -80,6 +83,12 @@ struct Campaign {
     /// Have every site keep its content in a bucket of an S3 server, which the lab starts
     #[arg(long)]
     buckets: bool,
+    /// Run only fuzzers, three on each node and nearly without a pause, and no finale
+    #[arg(long)]
+    fuzz: bool,
+    /// At most so many finales in each run
+    #[arg(long, default_value_t = 3)]
+    finales: usize,
     /// Only these kinds of fault; with no value, none [default: all]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     faults: Option<Vec<FaultKind>>,
@@ -113,6 +122,7 @@ fn main() -> Result<ExitCode> {
         }
         Cli::Work { role: None, .. } => play_every_role()?,
         Cli::Survey(post) => client::survey(&post).map(|()| true)?,
+        Cli::Sqlite { database } => client::serve_sqlite(&database).map(|()| true)?,
         Cli::Verify { records, skew_ms } => {
             let verdict = judge(&History::load(&records, skew_ms * 1000)?, 1);
             print!("{verdict}");
@@ -163,6 +173,8 @@ impl Campaign {
             nodes: self.nodes.into(),
             buckets: self.buckets,
             faults,
+            finales: if self.fuzz { 0 } else { self.finales },
+            roles: if self.fuzz { Role::FUZZING.into() } else { Role::STEADY.into() },
         };
         let trouble = run.record().err().map(|error| format!("{error:#}"));
         let verdict = match History::load(&[run.dir.join("history")], 0) {

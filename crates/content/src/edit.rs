@@ -23,7 +23,7 @@ pub enum Patch {
 impl Store {
     /// Stores the file of `size` bytes that is `base` with `patches`, and zeros past the base's end.
     ///
-    /// `read(offset, buffer)` supplies the written ranges.
+    /// `read(offset, buffer)` supplies the written ranges, which the caller has [accepted](Purpose::Accepted).
     ///
     /// # Panics
     ///
@@ -35,7 +35,7 @@ impl Store {
         patches: &[Patch],
         mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> Result<Saved> {
-        let mut writer = self.writer(Purpose::Save);
+        let mut writer = self.writer(Purpose::Accepted);
         let mut buffer = Vec::new();
         let mut done = 0;
         for patch in patches {

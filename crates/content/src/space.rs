@@ -22,6 +22,9 @@ pub enum Purpose {
     Repair,
     /// They are in the site log, which cannot go on until they are stored. They may use the ballast.
     Logged,
+    /// They make a file of writes that were taken while there was room. That costs a little more than the writes'
+    /// own bytes, for lists and for the chunks around them, so it may use a sixteenth of the reserve.
+    Accepted,
 }
 
 /// The state of the disk.
@@ -71,6 +74,10 @@ impl Space {
             Purpose::Incoming => self.incoming_bytes,
             Purpose::Logged => u64::MAX,
             Purpose::Save => self.free_bytes,
+            Purpose::Accepted => {
+                let overdraft = (self.reserve_bytes / 16).saturating_sub(self.deficit_bytes);
+                (self.free_bytes + overdraft).min(self.available_bytes)
+            }
             Purpose::Repair => {
                 self.free_bytes.max(self.available_bytes.saturating_sub(self.reserve_bytes / 8 * 3))
             }

@@ -212,6 +212,13 @@ impl Store {
         }
     }
 
+    /// Checks a blob that was damaged before a restart.
+    pub fn check_again(&self, id: BlobId) {
+        if let Err(Error::Missing(_)) = self.load(id) {
+            self.note_loss(id);
+        }
+    }
+
     /// The blobs that have been found damaged and not yet replaced.
     pub fn damaged(&self) -> Vec<BlobId> {
         self.0.damaged.lock().iter().copied().collect()

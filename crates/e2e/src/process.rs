@@ -1,7 +1,8 @@
 //! Using a mount from other processes, and keeping tests out of each other's way.
 
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
 
 /// Runs a bash script in `dir`, which must succeed within ten minutes, and returns its output.
@@ -31,4 +32,41 @@ pub fn with_own_descriptors<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     };
     thread::scope(|scope| scope.spawn(detached).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// A Python program that stays running, and is given its statements one at a time. Dropping it kills it.
+pub struct Program(Child, BufReader<ChildStdout>);
+
+impl Program {
+    /// Starts it in `dir`, with the modules for files, locks and databases imported.
+    pub fn start(dir: impl AsRef<Path>) -> Self {
+        const LOOP: &str = "import fcntl, mmap, os, sqlite3, struct, sys, threading, time\n\
+                            for line in sys.stdin: exec(eval(line)); print('\\0', flush=True)";
+        let mut python = Command::new("python3");
+        python.args(["-c", LOOP]).current_dir(dir).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = python.spawn().expect("python3 runs");
+        let output = BufReader::new(child.stdout.take().expect("it is piped"));
+        Self(child, output)
+    }
+
+    /// Runs statements, which must succeed, and returns what they print.
+    #[track_caller]
+    pub fn run(&mut self, code: &str) -> String {
+        writeln!(self.0.stdin.as_mut().expect("it is piped"), "{code:?}").expect("the program is running");
+        let mut printed = Vec::new();
+        self.1.read_until(0, &mut printed).expect("a pipe can be read");
+        assert_eq!(printed.pop(), Some(0), "the program failed at: {code}");
+        String::from_utf8_lossy(&printed).trim().to_owned()
+    }
+
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
 }

@@ -8,7 +8,7 @@ use crate::error::Cause;
 use crate::file::OpenFile;
 use crate::file_system::now;
 use crate::samba::REAL_NAME_XATTR;
-use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
+use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
 
 /// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
 pub const STATE_XATTR: &[u8] = b"user.hawser.state";
@@ -142,12 +142,17 @@ impl FileSystem {
 
         let mut changes = Vec::new();
         if set.uid.is_some() || set.gid.is_some() {
-            let item = self.current(&self.0.site.view(), ino).await?;
-            if !item.body.is_directory() {
-                changes = without_privileges(&item.attrs, set.drop_set_id);
+            let rows = self.0.site.fresh().await;
+            let Item { body, attrs, place, .. } = self.current(&rows, ino).await?;
+            if !body.is_directory() {
+                changes = without_privileges(&attrs, set.drop_set_id);
+            }
+            // Run as root, SQLite sets a companion's owner at every open: a hundred times while it waits for an index.
+            let is_same = (set.uid, set.gid) == (Some(attrs.uid), Some(attrs.gid));
+            if !(is_same && rows.tree().is_companion_in_use(&place)) {
+                changes.extend(set.uid.map(AttrChange::Uid).into_iter().chain(set.gid.map(AttrChange::Gid)));
             }
         }
-        changes.extend(set.uid.map(AttrChange::Uid).into_iter().chain(set.gid.map(AttrChange::Gid)));
         changes.extend(set.mode.map(AttrChange::Mode));
 
         let file = self.0.files.get(ino);
@@ -169,7 +174,7 @@ impl FileSystem {
         }
     }
 
-    async fn set_attrs(
+    pub(crate) async fn set_attrs(
         &self,
         uid: u32,
         ino: Ino,
@@ -182,6 +187,7 @@ impl FileSystem {
             Some(file) => file.state.lock().await.item.ino,
             None => ino,
         };
+        self.admit_attrs(uid, shown_as, &changes).await?;
         let called = site.call(uid, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await;
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
@@ -196,11 +202,26 @@ impl FileSystem {
             }
             // As on a local disk, the call counts as made just before the file went.
             (Err(CallError::NotFound), None) if site.view().tree().was_unlinked(ino) => {}
+            // So does one through a descriptor, which the kernel cannot make again.
+            (Err(CallError::NotFound), None) if self.opened_dir(ino).is_some() => {}
             // Another site replaced it since the lookup. The kernel tries once more, on the new version.
             (Err(CallError::NotFound), None) => return Err(Errno::STALE),
             (Err(error), _) => return Err(error.errno()),
         }
         Ok(())
+    }
+
+    /// Extended attributes take room as bytes do, except for those that say who may use the file.
+    async fn admit_attrs(&self, uid: u32, ino: Ino, changes: &[AttrChange]) -> Result<()> {
+        let site = &self.0.site;
+        let Ok(Item { mut attrs, .. }) = site.view().tree().stat(ino) else { return Ok(()) };
+        let before = attrs.xattr_bytes();
+        changes.iter().for_each(|change| _ = attrs.apply(change));
+        let is_of_data = |change: &AttrChange| matches!(change, AttrChange::Xattr { name, .. } if name.starts_with(b"user."));
+        if attrs.xattr_bytes() > before && changes.iter().any(is_of_data) {
+            site.admit((attrs.xattr_bytes() - before) as u64).await.map_err(Cause::errno)?;
+        }
+        site.admit_change(uid, attrs.xattr_bytes()).map_err(Cause::errno)
     }
 
     /// A program that is about to change must not keep the rights that were given to the old one.
@@ -234,8 +255,12 @@ impl FileSystem {
     /// The names of the extended attributes that `caller` may know of, each followed by a NUL.
     pub async fn xattr_names(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
         let item = self.current(&self.0.site.fresh().await, ino).await?;
-        let names =
-            item.attrs.xattrs.into_keys().filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
+        let names = item
+            .attrs
+            .xattrs
+            .into_keys()
+            .filter(|name| name != UNFINISHED_XATTR)
+            .filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
         Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
     }
 

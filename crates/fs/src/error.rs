@@ -30,9 +30,11 @@ impl Cause for CallError {
             Self::IsDirectory => Errno::ISDIR,
             Self::NotEmpty => Errno::NOTEMPTY,
             Self::Invalid => Errno::INVAL,
+            Self::TooDeep => Errno::NAMETOOLONG,
             Self::AttrsTooLarge => Errno::NOSPC,
+            Self::Poison => broken(self),
             // Only saves meet these, and they deal with them.
-            Self::Changed | Self::Unlinked | Self::Forgotten => broken(self),
+            Self::Changed | Self::Unlinked | Self::Forgotten | Self::OtherDirectory => broken(self),
         }
     }
 }

@@ -11,8 +11,10 @@ use hawser_site::{Family, Position, Site, View};
 use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
+use crate::database::Index;
 use crate::open_files::OpenFiles;
 use crate::process::Process;
+use crate::progress::{Progress, SAVE_AFTER};
 use crate::stage::Stage;
 use crate::{Errno, HandleId, Metadata};
 
@@ -29,6 +31,7 @@ pub(crate) struct OpenFile {
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
     /// Shared by the releases in progress, so that they can be waited for.
     pub releasing: RwLock<()>,
+    pub is_autosaving: AtomicBool,
     unlinked: AtomicBool,
     table: OpenFiles,
 }
@@ -52,12 +55,21 @@ pub(crate) struct State {
     /// Why, the last time.
     pub discarded_for: Errno,
     pub pages: PageCache,
+    pub progress: Progress,
+    /// The [database](crate::database) that it is or belongs to, if it has been written while that was in use.
+    pub database: Option<Ino>,
+    /// While it is in use as a database's index, this has its bytes.
+    pub index: Option<Index>,
+    /// While its writes are [kept](crate::refusals), the file that this node has locked for their sake.
+    pub kept_under: Option<Ino>,
 }
 
 /// What the next save will consist of.
 pub(crate) struct Unsaved {
     /// Shared only with a save in progress.
     pub stage: Arc<Stage>,
+    /// When to save it, if no program has asked for that by then.
+    pub due: Instant,
     pub mtime: Time,
     pub ctime: Time,
     /// The user who wrote last.
@@ -70,6 +82,25 @@ pub(crate) struct Unsaved {
     pub writers: HashMap<HandleId, Option<Process>>,
     /// Why a close could not save them.
     pub refused: Option<Errno>,
+    /// Some are pages of a mapping.
+    pub is_mapped: bool,
+}
+
+impl Unsaved {
+    pub fn new(stage: Stage, now: Time) -> Self {
+        Self {
+            stage: Arc::new(stage),
+            due: Instant::now() + SAVE_AFTER,
+            mtime: now,
+            ctime: now,
+            uid: 0,
+            basis: None,
+            by_real_name: false,
+            writers: HashMap::new(),
+            refused: None,
+            is_mapped: false,
+        }
+    }
 }
 
 /// Whether the pages that the kernel has cached can be trusted.
@@ -112,6 +143,10 @@ impl OpenFile {
             discards: 0,
             discarded_for: Errno::IO,
             pages,
+            progress: Progress::new(),
+            database: None,
+            index: None,
+            kept_under: None,
         };
         Self {
             ino,
@@ -119,6 +154,7 @@ impl OpenFile {
             state: state.into(),
             lock_owners: Default::default(),
             releasing: RwLock::new(()),
+            is_autosaving: false.into(),
             unlinked: false.into(),
             table,
         }
@@ -128,7 +164,7 @@ impl OpenFile {
     /// returned. Whoever opens the file next must not find them.
     pub async fn outwait_refused_writes(&self) {
         let until = Instant::now() + RELEASE_FOLLOWS_WITHIN;
-        while self.state.lock().await.unsaved.as_ref().is_some_and(|unsaved| unsaved.refused.is_some()) {
+        while self.state.lock().await.has_writes_to_discard() {
             let is_last_look = Instant::now() > until;
             drop(self.releasing.write().await);
             if is_last_look {
@@ -136,6 +172,16 @@ impl OpenFile {
             }
             tokio::time::sleep(RELEASE_FOLLOWS_WITHIN / 50).await;
         }
+    }
+
+    /// Changes the unsaved writes, if there are any.
+    pub async fn update_unsaved(&self, change: impl FnOnce(&mut Unsaved)) {
+        self.state.lock().await.unsaved.as_mut().map(change);
+    }
+
+    /// Whether its writes are [kept](crate::refusals).
+    pub async fn is_kept(&self) -> bool {
+        self.state.lock().await.kept_under.is_some()
     }
 
     /// Whether it is known to have been unlinked at this site, so that saves have nowhere to go.
@@ -163,8 +209,11 @@ impl State {
     }
 
     pub fn size(&self) -> u64 {
-        let base_size = self.base().size;
-        self.unsaved.as_ref().map_or(base_size, |unsaved| unsaved.stage.size(base_size))
+        match (&self.index, &self.unsaved) {
+            (Some(index), _) => index.size(),
+            (None, Some(unsaved)) => unsaved.stage.size(self.base().size),
+            (None, None) => self.base().size,
+        }
     }
 
     /// Catches up with `rows`, unless it has seen later ones.
@@ -207,6 +256,10 @@ impl State {
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());
         self.unsaved.take()
+    }
+
+    fn has_writes_to_discard(&self) -> bool {
+        self.kept_under.is_none() && self.unsaved.as_ref().is_some_and(|unsaved| unsaved.refused.is_some())
     }
 
     /// Throws the unsaved writes away.

@@ -11,16 +11,20 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 
+use crate::autosave::autosave;
+use crate::database::{IndexMemory, clear_up_after_dead_nodes};
 use crate::editors::Editors;
 use crate::error::Cause;
 use crate::handles::{Handle, Handles};
-use crate::listing::DirHandle;
+use crate::listing::{DirHandle, ListingMemory};
+use crate::mappings::lock_mappings;
 use crate::open_files::OpenFiles;
 use crate::process::Threads;
 use crate::recent::Recent;
 use crate::samba::Documents;
 use crate::stage::StagingSpace;
 use crate::strays::release_strays;
+use crate::writers::Writers;
 use crate::{Errno, Result};
 
 /// Enough to cover every system call that is between two of its requests.
@@ -52,16 +56,23 @@ pub(crate) struct Shared {
     pub files: OpenFiles,
     /// Shared by the calls that have created a file and have yet to give it a handle.
     pub creating: Arc<RwLock<()>>,
+    /// Shared by the writes that are under way.
+    pub writing: Arc<RwLock<()>>,
     pub handles: Handles<Handle>,
     pub dir_handles: Handles<DirHandle>,
+    pub listings: ListingMemory,
+    pub indexes: IndexMemory,
     pub editors: Mutex<Editors>,
+    pub writers: Mutex<Writers>,
     pub documents: Mutex<Documents>,
     pub threads: Threads,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
     /// Told of a file whose size and times have changed with no call to say so.
-    pub on_discard: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    pub on_resize: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    /// The major and minor number of the mount.
+    pub device: OnceLock<(u32, u32)>,
     _tasks: JoinSet<()>,
 }
 
@@ -73,19 +84,29 @@ impl FileSystem {
         tasks.spawn(follow_open_files(site.clone(), files.clone()));
         let creating = Arc::new(RwLock::new(()));
         tasks.spawn(release_strays(site.clone(), files.clone(), creating.clone()));
-        Self(Arc::new(Shared {
+        Self(Arc::new_cyclic(|shared| Shared {
+            writing: Arc::default(),
+            device: OnceLock::new(),
             staging: staging_space(&site),
             site,
             files,
             creating,
-            on_discard: OnceLock::new(),
+            on_resize: OnceLock::new(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
+            writers: Mutex::new(Writers::new()),
+            listings: ListingMemory::default(),
+            indexes: IndexMemory::default(),
             documents: Mutex::default(),
             threads: Threads::new(),
             editors: Mutex::new(Editors::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
-            _tasks: tasks,
+            _tasks: {
+                tasks.spawn(autosave(shared.clone()));
+                tasks.spawn(clear_up_after_dead_nodes(shared.clone()));
+                tasks.spawn(lock_mappings(shared.clone()));
+                tasks
+            },
         }))
     }
 
@@ -116,12 +137,11 @@ impl FileSystem {
     /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.
     /// On `ESTALE` the kernel looks the path up again.
     pub(crate) fn item(&self, rows: &View, ino: Ino) -> Result<(Item, bool)> {
-        match rows.tree().stat(ino) {
-            Ok(item) => Ok((item, true)),
-            Err(_) => {
-                self.0.found.lock().get(&ino).map(|(_, item, _)| (item.clone(), false)).ok_or(Errno::STALE)
-            }
+        if let Ok(item) = rows.tree().stat(ino) {
+            return Ok((item, true));
         }
+        let found = self.0.found.lock().get(&ino).map(|(_, item, _)| item.clone());
+        found.or_else(|| self.opened_dir(ino)).map(|item| (item, false)).ok_or(Errno::STALE)
     }
 }
 

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_model::{Body, Content, Seen};
 use hawser_site::{BytesError, Family};
-use hawser_tree::Ino;
+use hawser_tree::{Companion, Ino};
 use parking_lot::{Mutex, RwLock};
 
 use crate::editors::NameKey;
@@ -16,6 +17,7 @@ use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
 use crate::process::Process;
+use crate::progress::{Change, SAVE_AFTER};
 use crate::save::Occasion;
 use crate::stage::{Piece, Stage};
 use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
@@ -48,7 +50,7 @@ impl Access {
     /// Appends must: through it, the kernel would put them where it last saw the file end, and would split
     /// one at a page boundary, where another node's record could then get in. For a handle that only
     /// writes it saves a copy, which the kernel would drop anyway on seeing that the file has changed.
-    pub(crate) fn bypasses_cache(self) -> bool {
+    fn bypasses_cache(self) -> bool {
         self.write && (self.append || !self.read)
     }
 }
@@ -56,6 +58,8 @@ impl Access {
 /// A file that has just been opened.
 #[derive(Clone, Copy, Debug)]
 pub struct Opened {
+    /// Its reads and writes are to go past the kernel's cache of pages.
+    pub bypasses_cache: bool,
     /// For later calls, and at last for [`FileSystem::release`].
     pub handle: HandleId,
     /// The file.
@@ -71,6 +75,15 @@ pub enum Seek {
     Data,
     /// `SEEK_HOLE`.
     Hole,
+}
+
+/// Where a write comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    /// `drop_set_id` is as in [`Access`].
+    Call { drop_set_id: bool },
+    /// The kernel is writing a page back. No program hears of a refusal, and all that share the page would lose it.
+    Mapping,
 }
 
 /// How a process came to a file that it opens.
@@ -93,14 +106,23 @@ pub(crate) struct Handle {
     pub file: Arc<OpenFile>,
     pub uid: u32,
     access: Access,
-    process: Option<Process>,
-    by_real_name: bool,
-    /// What the process had seen before it opened the file blind. The first write uses it up.
+    pub process: Option<Process>,
+    pub by_real_name: bool,
+    /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Seen>>,
-    /// If the process is Samba's: that client, and the name that it opened.
+    /// The process, and the name that it opened.
     document: Option<(Process, NameKey)>,
-    /// Samba opened a version that is new to its client, and has yet to read it.
+    /// It opened a version that is new to it, and has yet to read that.
     unread: AtomicBool,
+    /// The node must hear of its first read, so no read may come from pages that another program has brought in.
+    watches_reads: bool,
+    has_written: AtomicBool,
+    /// It has read or replaced the file, and so knows what is before the bytes that it appends.
+    knows_content: AtomicBool,
+    /// SQLite has locked it as a database.
+    pub locks_database: AtomicBool,
+    /// The kernel has written pages of a mapping back through it.
+    pub wrote_back: AtomicBool,
     /// The kernel was last told through this handle to drop its pages after this many changes.
     pub dropping_pages: AtomicU64,
     /// The file's [`State::discards`] when this handle last knew what is in it.
@@ -127,6 +149,10 @@ impl<T> Handles<T> {
 
     pub fn get(&self, id: HandleId) -> Result<Arc<T>> {
         self.open.read().get(&id).cloned().ok_or(Errno::BADF)
+    }
+
+    pub fn those(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
+        self.open.read().values().filter(|handle| is_wanted(handle)).cloned().collect()
     }
 
     pub fn remove(&self, id: HandleId) -> Result<Arc<T>> {
@@ -176,15 +202,14 @@ impl FileSystem {
             let name = NameKey::new(view.genesis().names, &at);
             let mut editors = self.0.editors.lock();
             let (reads, basis) = (access.read && !access.truncate, editors.basis(process, name));
-            // Samba opens a file for reading even to overwrite it, so only a read counts.
-            way.unread = reads
-                && process.is_some_and(Process::is_samba)
-                && state.size() > 0
-                && basis.is_some_and(|basis| basis != state.item.seen);
+            // SQLite starts a companion afresh without reading it, and loses nothing by that.
+            let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
+            // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
+            way.unread = reads && state.size() > 0 && basis.is_some_and(|basis| basis != state.item.seen);
             way.name = Some(name);
             if reads && !way.unread {
                 editors.saw(process, name, state.item.seen);
-            } else if access.truncate || !access.append {
+            } else {
                 way.basis = basis;
             }
         }
@@ -194,7 +219,7 @@ impl FileSystem {
         if access.truncate {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
-        Ok(Opened { handle: handle.id, metadata: state.metadata(ino), unchanged })
+        Ok(handle.opened(&state, unchanged))
     }
 
     pub(crate) fn add_handle(
@@ -206,7 +231,7 @@ impl FileSystem {
         access: Access,
         Way { name, by_conflict_name, basis, unread }: Way,
     ) -> Arc<Handle> {
-        let document = process.filter(|process| process.is_samba()).zip(name);
+        let document = process.zip(name);
         let handle = |id| Handle {
             id,
             file: file.clone(),
@@ -217,11 +242,16 @@ impl FileSystem {
             basis: Mutex::new(basis),
             document,
             unread: unread.into(),
+            watches_reads: unread,
+            has_written: false.into(),
+            knows_content: (access.read && !unread).into(),
+            locks_database: false.into(),
+            wrote_back: false.into(),
             dropping_pages: state.pages.changes.into(),
             discards: state.discards.into(),
         };
         let (id, handle) = self.0.handles.add(handle);
-        document.inspect(|document| self.0.documents.lock().opened(*document, id, file.ino));
+        handle.of_samba().inspect(|document| self.0.documents.lock().opened(*document, id, file.ino));
         handle
     }
 
@@ -229,16 +259,22 @@ impl FileSystem {
     pub async fn read(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         // Before a read through its cache the kernel asks for the attributes, which refreshes the view.
-        let rows = if handle.access.append { site.fresh().await } else { site.view() };
+        let rows =
+            if handle.bypasses_cache() || handle.access.append { site.fresh().await } else { site.view() };
         if let Some(document) = handle.document
             && handle.unread.swap(false, Ordering::Relaxed)
             && handle.basis.lock().take().is_some()
         {
+            handle.knows_content.store(true, Ordering::Relaxed);
             self.first_read(&handle, document, handle.file.state.lock().await.item.seen);
         }
         loop {
             let mut state = handle.file.state.lock().await;
+            if let Some(index) = &state.index {
+                return Ok(index.read(offset, len));
+            }
             state.observe(site, &rows);
+            self.check_lock_for_reading(&handle, &state.item)?;
             let base = state.base();
             let _pin = site.content().pin(base);
             let read = match &state.unsaved {
@@ -293,23 +329,44 @@ impl FileSystem {
 
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
-        let handle = self.0.handles.get(handle)?;
-        let edited = self.try_edit(&handle, edit, drop_set_id).await;
-        if edited.is_err() {
+        self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }).await
+    }
+
+    /// Like [`Self::edit`], for pages of a mapping. The kernel has kept those for long enough already.
+    pub async fn write_back(&self, id: HandleId, edit: Edit) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        handle.wrote_back.store(true, Ordering::Relaxed);
+        self.write(&handle, edit, Source::Mapping).await?;
+        let due = Instant::now() + SAVE_AFTER / 20;
+        handle.file.update_unsaved(|unsaved| unsaved.due = unsaved.due.min(due)).await;
+        Ok(())
+    }
+
+    async fn write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
+        let _writing = self.0.writing.read().await;
+        let written = self.try_write(handle, edit, source).await;
+        if written.is_err() {
             // The kernel puts a write in its cache before it asks, and leaves it there when refused.
             handle.file.state.lock().await.pages.changes += 1;
         }
-        edited
+        written
     }
 
-    async fn try_edit(&self, handle: &Handle, edit: Edit, drop_set_id: bool) -> Result<()> {
+    async fn try_write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
         let file = &handle.file;
         let turn = file.turn.lock().await;
-        self.drop_privileges(handle.uid, file, drop_set_id).await?;
+        self.drop_privileges(handle.uid, file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
+        if let Some(index) = &mut state.index {
+            return index.apply(&edit);
+        }
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
+        if state.unsaved.is_none() || state.database.is_none() && state.size() == 0 {
+            state.database = self.role_of(&state.item).database.or(state.database);
+        }
+        self.check_lock_on(state.database)?;
         // It may have read writes that were then thrown away, and would be patching bytes that are not there.
         match edit {
             Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),
@@ -322,55 +379,66 @@ impl FileSystem {
         if edit.reach(state.size()) > MAX_FILE_BYTES {
             return Err(Errno::FBIG);
         }
-        if state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
+        // Without `fsync` this is how a program hears that its commits are no longer being saved.
+        let is_refused_log = state.kept_under.is_some()
+            && matches!(edit, Edit::Write { .. })
+            && self.role_of(&state.item).companion == Some(Companion::Wal);
+        if is_refused_log || state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
             drop(state);
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
         }
-        let mut staged = self.stage(handle, &mut state, &edit);
+        let mut staged = self.stage_from(source, handle, &mut state, &edit);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
         drop(state);
         let mut room = self.0.site.search_for_room(unsaved_bytes);
         while staged == Err(Errno::NOSPC) && room.find().await {
-            staged = self.stage(handle, &mut *file.state.lock().await, &edit);
+            staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
         }
         staged
     }
 
     /// The caller has the file's turn.
     pub(crate) fn stage(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
-        let now = now();
+        match &mut state.index {
+            Some(index) => index.apply(edit),
+            None => self.stage_from(Source::Call { drop_set_id: false }, handle, state, edit),
+        }
+    }
+
+    fn stage_from(&self, source: Source, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
+        let (now, change) = (now(), Change::by(edit, state.size()));
+        let apply = |stage: &mut Stage| match source {
+            Source::Call { .. } => stage.apply(edit).map_err(Cause::errno),
+            Source::Mapping => stage.apply_without_room(edit).map_err(Cause::errno),
+        };
         let unsaved = match &mut state.unsaved {
             Some(unsaved) => {
-                Arc::get_mut(&mut unsaved.stage)
-                    .expect("no save is in progress")
-                    .apply(edit)
-                    .map_err(Cause::errno)?;
+                apply(Arc::get_mut(&mut unsaved.stage).expect("no save is in progress"))?;
                 unsaved
             }
             none => {
                 let mut stage = Stage::new(&self.0.staging, edit);
-                stage.apply(edit).map_err(Cause::errno)?;
-                let (stage, writers) = (Arc::new(stage), HashMap::new());
-                none.insert(Unsaved {
-                    stage,
-                    mtime: now,
-                    ctime: now,
-                    uid: 0,
-                    basis: None,
-                    by_real_name: false,
-                    writers,
-                    refused: None,
-                })
+                apply(&mut stage)?;
+                none.insert(Unsaved::new(stage, now))
             }
         };
         (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.uid);
-        unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
+        let appends = matches!(edit, Edit::Append(_));
+        if !appends {
+            unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
+            handle.knows_content.store(true, Ordering::Relaxed);
+        }
         unsaved.by_real_name |= handle.by_real_name;
+        unsaved.is_mapped |= source == Source::Mapping;
+        if !handle.has_written.swap(true, Ordering::Relaxed) {
+            self.0.writers.lock().began(handle.file.ino);
+        }
         // A process that only appends has not seen what is before its own lines.
-        let blind = matches!(edit, Edit::Append(_)) && !handle.access.read && !handle.access.truncate;
+        let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
         unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
-        if handle.access.bypasses_cache() || matches!(edit, Edit::Append(_)) {
+        state.progress.note(handle.id, change);
+        if handle.bypasses_cache() || appends {
             state.pages.changes += 1;
         }
         Ok(())
@@ -414,7 +482,7 @@ impl FileSystem {
         }
         let store = site.content().clone();
         let found = match seek {
-            _ if state.unsaved.is_some() => None,
+            _ if state.unsaved.is_some() || state.index.is_some() => None,
             // If the bytes are not on this node, a read will fetch them.
             Seek::Data => hawser_site::blocking(move || store.next_data(base, offset)).await.ok(),
             Seek::Hole => hawser_site::blocking(move || store.next_hole(base, offset)).await.ok(),
@@ -432,7 +500,12 @@ impl FileSystem {
         if let Some(error) = file.state.lock().await.abandoned.get(&handle) {
             return Err(*error);
         }
-        self.save(file, &turn, Occasion::Sync).await
+        let state = file.state.lock().await;
+        let (stays_here, database) = (self.role_of(&state.item).stays_here, state.database);
+        drop(state);
+        self.check_lock_on(database)?;
+        self.save(file, &turn, if stays_here { Occasion::Close } else { Occasion::Sync }).await?;
+        self.check_lock_on(database)
     }
 
     /// One descriptor of the handle is closed, by the process that locks as `owner`. Saves the file
@@ -443,6 +516,7 @@ impl FileSystem {
         let saved = self.save_writes_of(&handle).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
+            let saved = saved.and(self.hand_over_database(&handle.file).await);
             saved.and(self.save_and_unlock(&handle, Family::Posix, owner, 0..=u64::MAX).await)
         } else {
             saved
@@ -454,6 +528,9 @@ impl FileSystem {
     pub async fn release(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.remove(handle)?;
         let file = &handle.file;
+        if handle.has_written.load(Ordering::Relaxed) {
+            self.0.writers.lock().closed(file.ino, self.0.site.stopwatch());
+        }
         let _releasing = file.releasing.read().await;
         let saved = self.save_writes_of(&handle).await;
         if let Err(error) = saved {
@@ -464,7 +541,10 @@ impl FileSystem {
         }
         self.close_document(&handle);
         if handle.may_have_written() {
-            self.let_go(&handle, &file.turn.lock().await).await;
+            let turn = file.turn.lock().await;
+            if !self.let_go_with_database(&handle, &turn).await {
+                self.let_go(&handle, &turn).await;
+            }
         }
         self.unlock_all(&handle).await;
         handle.pages_were_dropped(&mut *file.state.lock().await);
@@ -473,7 +553,7 @@ impl FileSystem {
 
     /// Already at the close, since the client may open the name again before the release arrives.
     fn close_document(&self, handle: &Handle) {
-        handle.document.inspect(|document| self.0.documents.lock().closed(*document, handle.id));
+        handle.of_samba().inspect(|document| self.0.documents.lock().closed(*document, handle.id));
     }
 
     /// A reader's close neither saves nor waits for a save.
@@ -485,29 +565,49 @@ impl FileSystem {
         // The kernel writes a mapping back through any handle that could have made it.
         let mapped = handle.access.read && handle.access.write;
         let wrote = |unsaved: &Unsaved| mapped || unsaved.writers.contains_key(&handle.id);
-        let state = handle.file.state.lock().await;
+        let mut state = handle.file.state.lock().await;
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
         if state.unsaved.as_ref().is_some_and(wrote) {
+            state.progress.note_close(Instant::now());
             drop(state);
             if let Err(error) = self.save(&handle.file, &turn, Occasion::Close).await {
-                handle
-                    .file
-                    .state
-                    .lock()
-                    .await
-                    .unsaved
-                    .iter_mut()
-                    .for_each(|unsaved| unsaved.refused = Some(error));
+                handle.file.update_unsaved(|unsaved| unsaved.refused = Some(error)).await;
                 return Err(error);
             }
+        } else if state.holders.contains(&handle.id)
+            && state.progress.told.is_unasked
+            && state.database.is_none()
+        {
+            // The bytes are durable already, but only now are they a save.
+            state.progress.closed_at = Some(Instant::now());
+            drop(state);
+            self.show_instead(&handle.file, &turn, None, true).await?;
         }
         Ok(())
     }
 }
 
 impl Handle {
+    pub fn opened(&self, state: &State, unchanged: bool) -> Opened {
+        let (metadata, bypasses_cache) = (state.metadata(self.file.ino), self.bypasses_cache());
+        Opened { handle: self.id, metadata, unchanged, bypasses_cache }
+    }
+
+    fn bypasses_cache(&self) -> bool {
+        self.access.bypasses_cache() || self.watches_reads
+    }
+
+    /// Samba maps no file of its clients.
+    pub fn could_be_mapped(&self) -> bool {
+        self.access.read && self.access.write && self.of_samba().is_none()
+    }
+
+    pub fn of_samba(&self) -> Option<(Process, NameKey)> {
+        self.document.filter(|(process, _)| process.is_samba())
+    }
+
     fn may_have_written(&self) -> bool {
         self.access.write || self.access.truncate
     }

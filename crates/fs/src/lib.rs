@@ -7,6 +7,8 @@
 //! their handles, the writes that they have not saved yet, and which versions they have seen.
 
 mod attributes;
+mod autosave;
+mod database;
 mod editors;
 mod error;
 mod file;
@@ -17,24 +19,29 @@ mod listing;
 mod locate;
 mod lock_files;
 mod locks;
+mod mappings;
 mod names;
 mod open_files;
 mod process;
+mod progress;
 mod recent;
 mod recovery;
+mod refusals;
 mod respelling;
 mod samba;
 mod save;
 mod stage;
 mod stand_ins;
 mod strays;
+mod writers;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
+pub use autosave::{UNFINISHED_XATTR, WritesPaused};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
 pub use handles::{Access, HandleId, Opened, Seek};
 pub use listing::{DirItem, Listing};
-pub use locate::{Located, locate};
+pub use locate::{Located, locate, overlaps};
 pub use locks::LockRequest;
 pub use stage::Edit;

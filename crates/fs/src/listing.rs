@@ -3,21 +3,64 @@
 //! A listing takes many calls, and a name that is moved between two of them could be missed or seen
 //! twice. So the first call has all the names read from one view, and the handle keeps them. A large
 //! directory is read on another thread, while the caller works through the pages that are ready.
+//!
+//! That memory is the node's, so each user has only so much of it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use hawser_model::Kind;
 use hawser_site::View;
-use hawser_tree::{Cursor, Ino, Listed};
+use hawser_tree::{Cursor, Ino, Item, Listed};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::error::Cause;
-use crate::{FileSystem, HandleId, Result};
+use crate::{Caller, Errno, FileSystem, HandleId, Result};
 
 /// The caller's own thread reads this many names, which for most directories is all.
 const FIRST_PAGE_NAMES: usize = 256;
 const PAGE_NAMES: usize = 2048;
+
+/// How much of a user's open directories is kept, apart from the one that is being read: of their first
+/// pages, and of the rest. They are counted apart, so that one huge directory keeps nobody from those in it.
+const USER_BYTES: [usize; 2] = [128 << 20, 256 << 20];
+/// What a name takes beside its bytes.
+const ITEM_BYTES: usize = 64;
+
+/// The memory that each user's listings take.
+#[derive(Clone, Default)]
+pub(crate) struct ListingMemory(Arc<Mutex<HashMap<u32, [usize; 2]>>>);
+
+/// One listing's part of that.
+struct Share {
+    memory: ListingMemory,
+    uid: u32,
+    bytes: [usize; 2],
+}
+
+impl Share {
+    fn take(&mut self, page: &Page) -> Result<()> {
+        let (part, mut users) = (usize::from(page.offset > 0), self.memory.0.lock());
+        let taken = &mut users.entry(self.uid).or_default()[part];
+        if *taken - self.bytes[part] > USER_BYTES[part] {
+            return Err(Errno::NOMEM);
+        }
+        let bytes: usize = page.items.iter().map(|item| item.name.len() + ITEM_BYTES).sum();
+        *taken += bytes;
+        self.bytes[part] += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        let mut users = self.memory.0.lock();
+        let taken = users.remove(&self.uid).unwrap_or_default();
+        let left = [0, 1].map(|part| taken[part] - self.bytes[part]);
+        users.extend((left != [0, 0]).then_some((self.uid, left)));
+    }
+}
 
 /// One name in a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,18 +102,26 @@ impl Page {
     }
 }
 
-/// The pages so far. The sender is dropped after the last.
-type Pages = watch::Receiver<Vec<Arc<Page>>>;
+/// The pages so far, or why there are none any more. The sender is dropped after the last.
+type Pages = watch::Receiver<Result<(Vec<Arc<Page>>, Share)>>;
 
 pub(crate) struct DirHandle {
     dir: Ino,
+    /// As it was when it was opened. Like a file, it answers for itself after it has been removed.
+    opened: Option<Item>,
     pages: Mutex<Option<Pages>>,
 }
 
 impl FileSystem {
     /// Opens a directory.
     pub fn open_dir(&self, dir: Ino) -> HandleId {
-        self.0.dir_handles.add(|_| DirHandle { dir, pages: Mutex::default() }).0
+        let opened = self.item(&self.0.site.view(), dir).ok().map(|(item, _)| item);
+        self.0.dir_handles.add(|_| DirHandle { dir, opened, pages: Mutex::default() }).0
+    }
+
+    /// If a program has this directory open, what it opened.
+    pub(crate) fn opened_dir(&self, dir: Ino) -> Option<Item> {
+        self.0.dir_handles.those(|handle| handle.dir == dir).iter().find_map(|handle| handle.opened.clone())
     }
 
     /// Closes a directory.
@@ -79,26 +130,31 @@ impl FileSystem {
     }
 
     /// The directory as it was when it was last read from offset 0.
-    pub async fn read_dir(&self, handle: HandleId, offset: u64) -> Result<Listing> {
+    /// It fails with `ENOMEM` if the caller's user has too many large directories open.
+    pub async fn read_dir(&self, caller: Caller, handle: HandleId, offset: u64) -> Result<Listing> {
         let handle = self.0.dir_handles.get(handle)?;
         let kept = handle.pages.lock().clone().filter(|_| offset > 0);
         let mut pages = match kept {
             Some(pages) => pages,
             None => {
-                let pages = list(self.0.site.fresh().await, handle.dir)?;
+                let share = Share { memory: self.0.listings.clone(), uid: caller.uid, bytes: [0, 0] };
+                handle.pages.lock().take();
+                let pages = list(self.0.site.fresh().await, handle.dir, share)?;
                 handle.pages.lock().insert(pages).clone()
             }
         };
-        let Ok(pages) = pages.wait_for(|pages| pages.last().is_some_and(|last| last.end() > offset)).await
-        else {
+        let is_here =
+            |(pages, _): &(Vec<Arc<Page>>, Share)| pages.last().is_some_and(|last| last.end() > offset);
+        let Ok(read) = pages.wait_for(|read| read.as_ref().ok().is_none_or(is_here)).await else {
             return Ok(Listing { pages: Vec::new(), offset });
         };
+        let (pages, _) = read.as_ref().map_err(|error| *error)?;
         let passed = pages.partition_point(|page| page.end() <= offset);
         Ok(Listing { pages: pages[passed..].iter().take(2).cloned().collect(), offset })
     }
 }
 
-fn list(rows: View, dir: Ino) -> Result<Pages> {
+fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
     let parent = rows.tree().locate(dir).map_or(dir, |at| at.dir);
     let dots = [(".", dir), ("..", parent)].map(|(name, ino)| DirItem {
         name: name.into(),
@@ -108,16 +164,23 @@ fn list(rows: View, dir: Ino) -> Result<Pages> {
     let (items, mut next) = read_page(&rows, dir, None, FIRST_PAGE_NAMES)?;
     let first = Page { offset: 0, items: dots.into_iter().chain(items).collect() };
     let mut offset = first.end();
-    let (sender, pages) = watch::channel(vec![Arc::new(first)]);
+    share.take(&first)?;
+    let (sender, pages) = watch::channel(Ok((vec![Arc::new(first)], share)));
     if next.is_some() {
         tokio::task::spawn_blocking(move || {
-            while let Some(cursor) = next.take().filter(|_| !sender.is_closed()) {
+            while let Some(cursor) = next.take().filter(|_| !sender.is_closed() && sender.borrow().is_ok()) {
                 let items;
                 (items, next) =
                     read_page(&rows, dir, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
                 let page = Page { offset, items };
                 offset = page.end();
-                sender.send_modify(|pages| pages.push(Arc::new(page)));
+                sender.send_modify(|read| {
+                    let Ok((pages, share)) = read else { return };
+                    match share.take(&page) {
+                        Ok(()) => pages.push(Arc::new(page)),
+                        Err(error) => *read = Err(error),
+                    }
+                });
             }
         });
     }

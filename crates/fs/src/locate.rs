@@ -26,44 +26,93 @@ pub struct Located {
 
 /// The node whose mount holds `path`, if any. Symbolic links are followed only outside the mount.
 pub fn locate(path: &Path) -> io::Result<Option<Located>> {
-    let table = fs::read("/proc/self/mountinfo")?;
-    let mounts: Vec<Mounted> = table.split(|byte| *byte == b'\n').filter_map(Mounted::parse).collect();
-    Ok(resolve(&mounts, &std::path::absolute(path)?, MAX_SYMLINKS))
+    Ok(resolve(&mount_table()?, &std::path::absolute(path)?))
 }
 
-fn resolve(mounts: &[Mounted], path: &Path, symlinks_left: usize) -> Option<Located> {
-    let mut resolved = PathBuf::new();
-    let mut rest = path.components();
-    while let Some(component) = rest.next() {
-        if component == Component::ParentDir {
-            resolved.pop();
-            continue;
+/// Whether a mount on `mountpoint` would lie within `data_dir`, or cover any of it or of the way to it.
+/// The node would then wait for itself. Neither path need exist.
+pub fn overlaps(mountpoint: &Path, data_dir: &Path) -> io::Result<bool> {
+    let (mounts, mountpoint, data_dir) =
+        (mount_table()?, std::path::absolute(mountpoint)?, std::path::absolute(data_dir)?);
+    let overlaps = |data: PathBuf| are_entangled(&mounts, &mountpoint, &data);
+    // What is in it may be links to other disks.
+    let parts = || fs::read_dir(&data_dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    Ok(overlaps(data_dir.clone()) || parts().any(overlaps))
+}
+
+fn are_entangled(mounts: &[Mounted], mountpoint: &Path, data: &Path) -> bool {
+    let (Some(mountpoint), Some(way)) = (follow(mounts, mountpoint), follow(mounts, data)) else {
+        return false;
+    };
+    // A dead node's mount is about to be cleared, so what counts is the directory under it.
+    let source = |path: &Path| {
+        let mount = innermost(mounts.iter().filter(|mount| mount.data_dir.is_none()), path)?;
+        Some(mount.device.join(mount.inside(path)?))
+    };
+    let are_nested = |one: &Path, other: &Path| one.starts_with(other) || other.starts_with(one);
+    are_nested(&mountpoint.end, &way.end)
+        || way.links.iter().any(|link| link.starts_with(&mountpoint.end))
+        || source(&mountpoint.end).zip(source(&way.end)).is_some_and(|(one, other)| are_nested(&one, &other))
+}
+
+fn mount_table() -> io::Result<Vec<Mounted>> {
+    Ok(fs::read("/proc/self/mountinfo")?.split(|byte| *byte == b'\n').filter_map(Mounted::parse).collect())
+}
+
+fn resolve(mounts: &[Mounted], path: &Path) -> Option<Located> {
+    holder(mounts, &follow(mounts, path)?.end)
+}
+
+/// Where a path leads, and the symbolic links that it passes.
+#[derive(Default)]
+struct Way {
+    end: PathBuf,
+    links: Vec<PathBuf>,
+}
+
+/// `None` if the links go round.
+fn follow(mounts: &[Mounted], path: &Path) -> Option<Way> {
+    let (mut way, mut left) = (Way::default(), path.to_owned());
+    loop {
+        let mut rest = left.components();
+        match rest.next() {
+            None => return Some(way),
+            Some(Component::ParentDir) => _ = way.end.pop(),
+            Some(component) => way.end.push(component),
         }
-        resolved.push(component);
-        if holder(mounts, &resolved).is_none()
-            && let Ok(target) = fs::read_link(&resolved)
+        left = rest.as_path().to_owned();
+        if holder(mounts, &way.end).is_none()
+            && let Ok(target) = fs::read_link(&way.end)
         {
-            let path = resolved.parent()?.join(target).join(rest.as_path());
-            return resolve(mounts, &path, symlinks_left.checked_sub(1)?);
+            if way.links.len() == MAX_SYMLINKS {
+                return None;
+            }
+            way.links.push(way.end.clone());
+            way.end.pop();
+            left = target.join(left);
         }
     }
-    holder(mounts, &resolved)
 }
 
 /// Later mounts cover earlier ones.
+fn innermost<'a>(mounts: impl Iterator<Item = &'a Mounted>, path: &Path) -> Option<&'a Mounted> {
+    let covering = mounts.filter(|mount| path.starts_with(&mount.mountpoint));
+    covering.max_by_key(|mount| mount.mountpoint.as_os_str().len())
+}
+
 fn holder(mounts: &[Mounted], path: &Path) -> Option<Located> {
-    let covering = mounts.iter().filter(|mount| path.starts_with(&mount.mountpoint));
-    let mount = covering.max_by_key(|mount| mount.mountpoint.as_os_str().len())?;
-    let inside = mount.root.strip_prefix("/").ok()?.join(path.strip_prefix(&mount.mountpoint).ok()?);
+    let mount = innermost(mounts.iter(), path)?;
     Some(Located {
         data_dir: mount.data_dir.clone()?,
         mountpoint: mount.mountpoint.clone(),
-        inside: inside.components().collect(),
+        inside: mount.inside(path)?,
     })
 }
 
 /// One line of the mount table.
 struct Mounted {
+    /// Such as `8:1`.
+    device: PathBuf,
     /// The directory of the file system that is mounted, which for a bind mount is not its root.
     root: PathBuf,
     mountpoint: PathBuf,
@@ -72,12 +121,19 @@ struct Mounted {
 }
 
 impl Mounted {
+    /// `path`, from the root of the file system.
+    fn inside(&self, path: &Path) -> Option<PathBuf> {
+        let inside = self.root.strip_prefix("/").ok()?.join(path.strip_prefix(&self.mountpoint).ok()?);
+        Some(inside.components().collect())
+    }
+
     fn parse(line: &[u8]) -> Option<Self> {
-        let mut fields = line.split(|byte| *byte == b' ').skip(3);
+        let mut fields = line.split(|byte| *byte == b' ').skip(2);
+        let device = unescape(fields.next()?);
         let (root, mountpoint) = (unescape(fields.next()?), unescape(fields.next()?));
         let mut fields = fields.skip_while(|field| *field != b"-").skip(1);
         let ours = fields.next()?.strip_prefix(b"fuse.") == Some(SUBTYPE.as_bytes());
-        Some(Self { root, mountpoint, data_dir: fields.next().filter(|_| ours).map(unescape) })
+        Some(Self { device, root, mountpoint, data_dir: fields.next().filter(|_| ours).map(unescape) })
     }
 }
 
@@ -98,6 +154,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_mount_point_overlaps_the_data_by_any_name() {
+        let outside = tempfile::tempdir().unwrap();
+        let (dir, link) = (outside.path().to_str().unwrap(), outside.path().join("link"));
+        std::os::unix::fs::symlink("/yard/data", &link).unwrap();
+        let mounts = [
+            "1 0 8:1 / / rw - ext4 /dev/sda1 rw",
+            "2 1 8:1 /yard /bound rw - ext4 /dev/sda1 rw",
+            "3 1 8:2 / /disk rw - ext4 /dev/sda2 rw",
+            "4 1 0:9 / /yard/tree rw - fuse.hawser /yard/data rw",
+        ]
+        .map(|line| Mounted::parse(line.as_bytes()).unwrap());
+        let overlaps = |mountpoint: &str| are_entangled(&mounts, mountpoint.as_ref(), &link);
+        for mountpoint in ["/yard/data", "/yard", "/yard/data/a/b", "/bound", "/bound/data/a", dir] {
+            assert!(overlaps(mountpoint), "{mountpoint}");
+        }
+        for mountpoint in ["/yard/data2", "/yard/tree", "/bound/tree", "/disk/yard", "/yard/data/../a"] {
+            assert!(!overlaps(mountpoint), "{mountpoint}");
+        }
+    }
+
+    #[test]
     fn paths_are_traced_through_links_bind_mounts_and_covering_mounts() {
         let outside = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("/ship yard/hulls", outside.path().join("link")).unwrap();
@@ -108,7 +185,7 @@ mod tests {
             r"4 2 0:7 / /ship\040yard/tmp rw - tmpfs none rw",
         ]
         .map(|line| Mounted::parse(line.as_bytes()).unwrap());
-        let find = |path: &Path| resolve(&mounts, path, MAX_SYMLINKS);
+        let find = |path: &Path| resolve(&mounts, path);
         let inside = |path: &str| find(path.as_ref()).map(|found| found.inside.to_str().unwrap().to_owned());
 
         assert_eq!(inside("/ship yard").unwrap(), "");

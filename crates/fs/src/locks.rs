@@ -10,6 +10,7 @@ use std::time::Duration;
 use hawser_site::{Family, Lock, Mode};
 use tokio::time::timeout;
 
+use crate::database::is_on_database;
 use crate::file::OpenFile;
 use crate::handles::Handle;
 use crate::save::Occasion;
@@ -34,28 +35,42 @@ pub struct LockRequest {
 }
 
 impl LockRequest {
-    fn on(self, file: &OpenFile, mode: Mode) -> Lock {
+    async fn on(self, handle: &Handle, mode: Mode) -> Lock {
         let Self { family, owner, pid, range, .. } = self;
-        Lock { file: file.ino, family, owner, pid, range, mode }
+        let place = Some(handle.file.state.lock().await.item.place.clone()).filter(|_| handle.by_real_name);
+        Lock { file: handle.file.ino, place, family, owner, pid, uid: handle.uid, range, mode }
     }
 }
 
 impl FileSystem {
     /// Takes a lock. If another is in the way, waits for it or fails with `EAGAIN`.
+    /// It fails with `ENOLCK` if the user has too many.
     ///
     /// Returns whether the caller must drop what it has cached of the file.
     pub async fn lock(&self, request: LockRequest, mode: Mode, wait: bool) -> Result<bool> {
         let (site, handle) = (&self.0.site, self.0.handles.get(request.handle)?);
         let (file, owner) = (handle.file.clone(), (request.family, request.owner));
+        let lock = request.clone().on(&handle, mode).await;
+        if !site.has_room_for(&lock, false).await {
+            return Err(Errno::NOLCK);
+        }
+        // Each transaction begins with a lock on the index, and must not go by one that others have left behind.
+        let database = self.database_indexed_by(&file, &request).await;
+        self.check_lock_on(database)?;
+        handle.locks_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
         let held_before = file.lock_owners.lock().insert(owner, handle.id).is_some();
-        if held_before && (mode == Mode::Shared || request.family == Family::Flock) {
+        // The kernel names a handle by its address, which a new one may have before the old one's release is done.
+        if !held_before && site.is_locking(file.ino, owner.0, owner.1) {
+            drop(file.releasing.write().await);
+        }
+        if held_before && (mode == Mode::Shared || lock.family == Family::Flock) {
             // It may be giving up an exclusive lock. On a task, because this call can be dropped.
             let (fs, file) = (self.clone(), file.clone());
+            // The task is cancelled only if the node is stopping.
             tokio::spawn(async move { fs.save_for_others(&file).await })
                 .await
-                .expect("saving does not panic")?;
+                .unwrap_or(Err(Errno::NOTCONN))?;
         }
-        let lock = request.on(&file, mode);
         if wait {
             site.lock(lock).await;
         } else if site.try_lock(lock.clone()).await.is_err() {
@@ -72,6 +87,13 @@ impl FileSystem {
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);
 
+        if let Some(database) = database {
+            // This node may have learnt of the loss only now.
+            self.check_lock_on(Some(database))?;
+            // If this call is dropped here, SQLite closes the file, and the lock goes with that.
+            self.use_index(&handle, database, &request).await;
+        }
+
         // Nothing may wait from here on: dropped now, the call would fail and keep the lock.
         let Ok(mut state) = file.state.try_lock() else { return Ok(true) };
         state.observe(site, &site.view());
@@ -82,7 +104,16 @@ impl FileSystem {
     /// The lock that is in the way of this one, if any.
     pub async fn test_lock(&self, request: LockRequest, mode: Mode) -> Result<Option<Lock>> {
         let handle = self.0.handles.get(request.handle)?;
-        Ok(self.0.site.test_lock(request.on(&handle.file, mode)).await)
+        let is_index = self.database_indexed_by(&handle.file, &request).await.is_some();
+        let (site, lock) = (&self.0.site, request.on(&handle, mode).await);
+        // SQLite asks a hundred times while another node has the index, and again if that has only just let go.
+        if is_index && !site.lease_left().is_zero() {
+            let held = site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
+            if held.is_some() {
+                return Ok(held);
+            }
+        }
+        Ok(site.test_lock(lock).await)
     }
 
     /// Saves the file and gives up a lock. The lock goes even if the save fails.
@@ -92,7 +123,24 @@ impl FileSystem {
             return Ok(());
         }
         handle.pages_were_dropped(&mut *handle.file.state.lock().await);
-        self.save_and_unlock(&handle, request.family, request.owner, request.range).await
+        let (site, file, lock) = (&self.0.site, &handle.file, request.on(&handle, Mode::Shared).await);
+        if !site.has_room_for(&lock, true).await {
+            return Err(Errno::NOLCK);
+        }
+        self.save_and_unlock(&handle, lock.family, lock.owner, lock.range).await?;
+        // The edit that the locks stood for is over. Not so for Windows programs, which lock and unlock
+        // ranges in the middle of a save.
+        if !site.is_locked_here(file.ino) && handle.of_samba().is_none() {
+            let (turn, state) = (file.turn.lock().await, file.state.lock().await);
+            if state.holders == [handle.id]
+                && state.unsaved.is_none()
+                && !self.role_of(&state.item).stays_here
+            {
+                drop(state);
+                self.call_whole(file, &turn).await;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn save_and_unlock(
@@ -103,6 +151,9 @@ impl FileSystem {
         range: RangeInclusive<u64>,
     ) -> Result<()> {
         let saved = self.save_for_others(&handle.file).await;
+        if family == Family::Posix {
+            self.leave_index(&handle.file, owner, &range).await;
+        }
         self.0.site.unlock(handle.file.ino, family, owner, range).await;
         saved
     }
@@ -117,13 +168,17 @@ impl FileSystem {
         }
     }
 
-    async fn save_for_others(&self, file: &OpenFile) -> Result<()> {
+    /// Other nodes get no lock while writes are [kept](crate::refusals), so those need not be saved.
+    pub(crate) async fn save_for_others(&self, file: &OpenFile) -> Result<()> {
         let turn = file.turn.lock().await;
-        let saved = self.save(file, &turn, Occasion::Close).await;
-        if let Err(error) = saved {
+        if !file.is_kept().await
+            && let Err(error) = self.save(file, &turn, Occasion::Close).await
+            && !file.is_kept().await
+        {
             // Saved later, they would land on top of whatever the next holder of the lock has written.
             self.discard_writes(file, &mut *file.state.lock().await, error);
+            return Err(error);
         }
-        saved
+        Ok(())
     }
 }

@@ -10,6 +10,7 @@ use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
 use crate::process::Process;
+use crate::progress::Change;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
 /// About what a new name adds to the metadata.
@@ -90,10 +91,14 @@ impl FileSystem {
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
+        // It has taken the place of a file that has just been removed or renamed.
+        if !access.append && state.item.seen.version != state.item.seen.object.0 {
+            state.progress.note(handle.id, Change::Rewritten);
+        }
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
         }
-        Ok(Opened { handle: handle.id, metadata: state.metadata(file.ino), unchanged: false })
+        Ok(handle.opened(&state, false))
     }
 
     /// `O_CREAT` without `O_EXCL`, for a name that was free when the kernel looked it up.
@@ -149,6 +154,7 @@ impl FileSystem {
             attrs.gid = parent.gid;
             attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
         }
+        site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
         let name = self.name_key(&at);
         let basis = self.0.editors.lock().basis(process, name);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
@@ -163,6 +169,7 @@ impl FileSystem {
     /// Removes anything but a directory. Its handles go on working.
     pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
         let at = self.at(caller, dir, name)?;
+        self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
@@ -188,16 +195,23 @@ impl FileSystem {
         mode: RenameMode,
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
+        let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
+        self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
         let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let process = self.0.threads.process_of(caller.thread);
         let basis = self.0.editors.lock().basis(process, to_key);
+        let source = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let now = self.0.site.stopwatch();
+        let just_closed =
+            source.is_ok_and(|source| self.0.writers.lock().has_just_closed(source.ino, caller.thread, now));
         let moved = self
             .0
             .site
-            .call(caller.uid, Call::Rename { from, to, mode, basis })
+            .call(caller.uid, Call::Rename { from, to, mode, basis, just_closed })
             .await
             .map_err(Cause::errno)?;
         if let Some(moved) = moved {

@@ -1,5 +1,6 @@
 //! Tells processes apart. The kernel names only the calling thread, by a number that it reuses.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
 use std::sync::Arc;
@@ -59,6 +60,24 @@ impl Process {
     /// By its name, which any process may take: this gives it no right that it lacked.
     pub fn is_samba(self) -> bool {
         self.is_samba
+    }
+
+    pub fn pid(self) -> u32 {
+        self.pid
+    }
+
+    /// The inodes on `device` that it has mapped shared and writable, unless it has ended or is hidden.
+    /// This can wait for a call that the process is making on the mount.
+    pub fn mapped_for_writing(self, device: (u32, u32)) -> Option<HashSet<u64>> {
+        let maps = std::fs::read(format!("/proc/{}/maps", self.pid)).ok().filter(|maps| !maps.is_empty())?;
+        let device = format!("{:02x}:{:02x}", device.0, device.1);
+        let inode = |line: &str| {
+            let mut fields = line.split(' ');
+            let is_meant =
+                matches!(fields.nth(1)?.as_bytes(), [_, b'w', _, b's']) && fields.nth(1)? == device;
+            fields.next().filter(|_| is_meant)?.parse().ok()
+        };
+        Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process

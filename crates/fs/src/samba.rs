@@ -62,6 +62,7 @@ impl FileSystem {
 
     /// A client reads a version that is newer than the last that it saw. That is its new basis, unless
     /// it still has the old one open: then the reader is a preview or a virus scanner, not the editor.
+    /// Other programs have no [`Documents`], so for them it always is.
     pub(crate) fn first_read(&self, handle: &Handle, document: (Process, NameKey), seen: Seen) {
         if !self.0.documents.lock().has_another_version(document, handle.file.ino) {
             self.0.editors.lock().saw(Some(document.0), document.1, seen);

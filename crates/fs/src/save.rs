@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_content::{Purpose, Saved};
+use hawser_content::{Purpose, Saved, Store};
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Cargo, Family, Lock, LockLost, Mode};
-use hawser_tree::{Call, CallError, Ino, Item, LastShown, Save};
+use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Save, Writing};
 use tokio::sync::MutexGuard;
 
+use crate::database::Role;
 use crate::editors::NameKey;
 use crate::error::{Cause, broken};
 use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
+use crate::progress::Change;
 use crate::stage::Stage;
 use crate::{Errno, FileSystem, Result};
 
@@ -35,6 +37,8 @@ pub(crate) enum Occasion {
     Close,
     /// The stage cannot take the next write.
     StageFull,
+    /// No program has asked for it. With nothing unsaved, it only tells the site that the file is still open.
+    Unasked,
 }
 
 #[derive(PartialEq, Eq)]
@@ -51,14 +55,24 @@ enum Unbuilt {
 }
 
 /// Proof that the caller has [`OpenFile::turn`].
-type Turn<'a> = MutexGuard<'a, ()>;
+pub(crate) type Turn<'a> = MutexGuard<'a, ()>;
 
 impl FileSystem {
-    /// If it fails, the writes stay staged.
-    pub(crate) async fn save(&self, file: &OpenFile, _: &Turn<'_>, occasion: Occasion) -> Result<()> {
+    /// If it fails, the writes stay staged [for now](crate::refusals).
+    pub(crate) async fn save(&self, file: &OpenFile, turn: &Turn<'_>, occasion: Occasion) -> Result<()> {
+        if occasion == Occasion::Unasked && file.state.lock().await.unsaved.is_none() {
+            return self.show_instead(file, turn, None, false).await;
+        }
+        let saved = self.save_despite_other_nodes(file, occasion).await;
+        self.keep_if_refused(file, turn, saved).await;
+        saved
+    }
+
+    async fn save_despite_other_nodes(&self, file: &OpenFile, occasion: Occasion) -> Result<()> {
         let site = &self.0.site;
         let (family, mode) = (Family::RightOfWay, Mode::Exclusive);
-        let right_of_way = Lock { file: file.ino, family, owner: 0, pid: 0, range: 0..=0, mode };
+        let right_of_way =
+            Lock { file: file.ino, place: None, family, owner: 0, pid: 0, uid: 0, range: 0..=0, mode };
         for _ in 0..TRIES_WITHOUT_RIGHT_OF_WAY {
             if !site.seems_free(&right_of_way) {
                 break;
@@ -87,6 +101,7 @@ impl FileSystem {
         let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
                 state.holders.clear();
+                state.progress.begin_again();
                 let (uid, ino) = (state.item.attrs.uid, state.item.ino);
                 drop(state);
                 self.end_hold(uid, ino).await;
@@ -94,7 +109,11 @@ impl FileSystem {
             return Ok(Attempt::Done);
         };
         Arc::get_mut(&mut unsaved.stage).into_iter().for_each(Stage::settle);
-        let stage = unsaved.stage.clone();
+        let (stage, uid) = (unsaved.stage.clone(), unsaved.uid);
+        // Emptying a file frees room, and any other save has asked for some, but this one only adds to the log.
+        if stage.size(0) == 0 && state.base().size == 0 {
+            site.admit_change(uid, state.item.attrs.xattr_bytes()).map_err(Cause::errno)?;
+        }
         let built_on = (!stage.replaces_all()).then(|| state.base());
         let _base_pin = built_on.map(|base| site.content().pin(base));
         drop(state);
@@ -128,7 +147,7 @@ impl FileSystem {
         let saved = match file.is_unlinked() {
             true => Err(CallError::Unlinked),
             false => self
-                .submit(&state, content, cargo.unwrap_or_default(), built_on, occasion)
+                .submit(&mut state, content, cargo.unwrap_or_default(), built_on, occasion)
                 .await
                 .map_err(|LockLost| {
                     self.discard_writes(file, &mut state, Errno::IO);
@@ -186,12 +205,18 @@ impl FileSystem {
 
     async fn submit(
         &self,
-        state: &State,
+        state: &mut State,
         content: Content,
         cargo: Cargo,
         built_on: Option<Content>,
         occasion: Occasion,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
+        let role = self.role_of(&state.item);
+        let is_asked = match role.companion {
+            Some(kind) => kind == Companion::Wal && content.size > 0,
+            None => matches!(occasion, Occasion::Sync | Occasion::Close),
+        };
+        let writing = writing(state, role, is_asked);
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
         let Item { ino, seen, ref place, ref attrs, .. } = state.item;
         let save = Save {
@@ -204,27 +229,107 @@ impl FileSystem {
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
             last_shown: Some(Box::new(LastShown { seen, place: place.clone(), attrs: attrs.clone() })),
+            writing,
+            public: None,
+            claim: role.claims && content.size > 0,
         };
-        Ok(
-            match self
-                .0
-                .site
-                .call_under_locks(save.ino, unsaved.uid, Call::Save(save.clone()), cargo.clone())
-                .await?
-            {
-                Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
-                result => result,
-            },
-        )
+        let call = Call::Save(save.clone());
+        let saved = match self
+            .0
+            .site
+            .call_under_locks(state.database.unwrap_or(ino), unsaved.uid, call, cargo.clone())
+            .await?
+        {
+            Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
+            result => result,
+        };
+        if saved.is_ok() {
+            state.progress.told = writing;
+        }
+        Ok(saved)
+    }
+
+    /// Leaves the file as it is and held, and says what other sites are to see of it meanwhile, if that is
+    /// to change, and whether any save of it is still to be waited for.
+    pub(crate) async fn show_instead(
+        &self,
+        file: &OpenFile,
+        _: &Turn<'_>,
+        public: Option<Content>,
+        is_asked: bool,
+    ) -> Result<()> {
+        let (site, mut state) = (&self.0.site, file.state.lock().await);
+        state.observe(site, &site.view());
+        if state.holders.is_empty() && public.is_some() {
+            // A hold needs a release to end it. One that is under way waits for the turn.
+            let writers =
+                self.0.handles.those(|handle| handle.file.ino == file.ino && handle.could_be_mapped());
+            state.holders.extend(writers.iter().map(|handle| handle.id));
+        }
+        if state.holders.is_empty() || !state.shown {
+            return Ok(());
+        }
+        let (role, Item { ino, mtime, seen, .. }) = (self.role_of(&state.item), state.item.clone());
+        let (writing, claim) = (writing(&mut state, role, is_asked), role.claims && public.is_some());
+        let (built_on, held_by) = (Some(state.base()), Some(site.node()));
+        let save = Save {
+            built_on,
+            basis: Some(seen),
+            held_by,
+            writing,
+            public,
+            claim,
+            ..Save::new(ino, state.base(), mtime)
+        };
+        match site
+            .call_under_locks(
+                state.database.unwrap_or(ino),
+                state.item.attrs.uid,
+                Call::Save(save),
+                Cargo::default(),
+            )
+            .await
+        {
+            Ok(Ok(_)) => state.progress.told = writing,
+            // Another node has saved or removed it since, and has said what became of it.
+            Ok(Err(_)) => {}
+            Err(LockLost) => return Err(Errno::IO),
+        }
+        state.observe(site, &site.view());
+        Ok(())
+    }
+
+    pub(crate) async fn save_if_written(&self, file: &OpenFile, turn: &Turn<'_>) -> Result<()> {
+        let is_unsaved = file.state.lock().await.unsaved.is_some();
+        if is_unsaved { self.save(file, turn, Occasion::Unasked).await } else { Ok(()) }
+    }
+
+    /// Makes new content in this node's store, out of `sources` that may have to be fetched from another.
+    pub(crate) async fn build_on<T: Send + 'static>(
+        &self,
+        sources: &[Content],
+        build: impl FnOnce(&Store) -> hawser_content::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (site, store) = (&self.0.site, self.0.site.content().clone());
+        for source in sources.iter().filter(|source| !store.holds(**source).unwrap_or(false)) {
+            site.hold(*source).await.map_err(Cause::errno)?;
+        }
+        hawser_site::blocking(move || build(&store)).await.map_err(Cause::errno)
     }
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
-        let (site, seen) = (&self.0.site, item.seen);
+        let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
         let Unsaved { writers, by_real_name, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
+        // The site had dropped it with this node, and a rename will find it under its new number.
+        if state.item.ino != number {
+            self.0.writers.lock().closed(state.item.ino, site.stopwatch());
+        }
         if occasion == Occasion::Sync {
             state.holders.clear();
+            state.progress.begin_again();
         } else {
+            state.progress.closed_at = (occasion == Occasion::Close).then(Instant::now);
             state.holders.retain(|holder| !writers.contains_key(holder));
             state.holders.extend(writers.keys());
         }
@@ -240,35 +345,60 @@ impl FileSystem {
     }
 
     /// Takes a released handle out of the file's affairs.
-    pub(crate) async fn let_go(&self, handle: &Handle, _: &Turn<'_>) {
+    pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
         let mut state = handle.file.state.lock().await;
-        if let Some(unsaved) = &mut state.unsaved
-            && unsaved.writers.remove(&handle.id).is_some()
-            && unsaved.writers.is_empty()
-            && !handle.file.is_unlinked()
-        {
-            // The save failed, and nobody is left to try again.
-            let reason = unsaved.refused.unwrap_or(Errno::IO);
-            self.discard_writes(&handle.file, &mut state, reason);
+        self.leave_unsaved_writes(handle, &mut state);
+        if state.unsaved.is_none() || handle.file.is_unlinked() {
+            drop(state);
+            self.stop_keeping(&handle.file).await;
+            state = handle.file.state.lock().await;
         }
-        state.abandoned.remove(&handle.id);
+        let is_broken_off =
+            state.abandoned.remove(&handle.id).is_some() && state.progress.told.fate == Fate::SetAside;
         let was_last = state.holders == [handle.id];
         state.holders.retain(|holder| *holder != handle.id);
         let ino = state.item.ino;
         drop(state);
-        if was_last {
+        self.finish(handle, turn).await;
+        if was_last && is_broken_off {
+            drop(self.0.site.call(handle.uid, Call::Break { ino, node: self.0.site.node() }).await);
+        } else if was_last {
             self.end_hold(handle.uid, ino).await;
         }
     }
 
-    /// Throws the unsaved writes away. A kernel that kept their size would pad the saved bytes with zeros.
-    pub(crate) fn discard_writes(&self, file: &OpenFile, state: &mut State, reason: Errno) {
-        state.abandon_writes(reason);
-        self.0.on_discard.get().inspect(|tell| tell(file.ino));
+    /// Ends this node's hold on what has been saved, though the file stays open.
+    pub(crate) async fn let_other_sites_see(&self, file: &OpenFile, _: &Turn<'_>) {
+        let mut state = file.state.lock().await;
+        (state.progress.kept_since, state.progress.closed_at) = (None, None);
+        let (uid, ino, holders) = (state.item.attrs.uid, state.item.ino, std::mem::take(&mut state.holders));
+        drop(state);
+        if !holders.is_empty() {
+            self.end_hold(uid, ino).await;
+        }
+    }
+
+    /// Like [`Self::let_other_sites_see`], when a program has as good as said that the file is whole.
+    pub(crate) async fn call_whole(&self, file: &OpenFile, turn: &Turn<'_>) {
+        file.state.lock().await.progress.begin_again();
+        self.let_other_sites_see(file, turn).await;
     }
 
     async fn end_hold(&self, uid: u32, ino: Ino) {
         // It can fail only if the file is gone, and its hold with it.
         drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
     }
+}
+
+fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
+    state.database = role.database.or(state.database);
+    let is_not_the_end = !is_asked || state.progress.outlives_closes;
+    let fate = match role.companion {
+        Some(kind) if kind == Companion::Index || state.size() == 0 => Fate::Dropped,
+        // A database can recover from any state of its files, so none is half of a rewrite.
+        _ if state.database.is_some() => Fate::Kept,
+        _ if state.progress.change() == Change::Rewritten && is_not_the_end => Fate::SetAside,
+        _ => Fate::Sealed,
+    };
+    Writing { is_unasked: !is_asked, fate }
 }

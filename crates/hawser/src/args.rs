@@ -60,6 +60,8 @@ pub(crate) enum Command {
     Fetch(Fetch),
     /// Show or set how long old versions and deleted files are kept
     Retention(crate::retention::Retention),
+    /// List the commands that met a bug in Hawser and were skipped
+    Poison(crate::poison::Poison),
     /// Move the office of primary to another site
     #[command(subcommand)]
     Primary(crate::fleet::Primary),

@@ -1,6 +1,6 @@
 //! The commands that talk to a running node.
 
-use std::io::{IsTerminal, Write, stderr, stdout};
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use hawser_model::Name;
 use hawser_node::{Client, Goal, Request, Response};
 
 use crate::args::{self, BadUsage, Running};
+use crate::escape::{progress, say, stdout};
 use crate::print;
 
 /// Only `wait` should take longer than this. A node that does is paused or stuck.
@@ -23,7 +24,10 @@ pub(crate) fn invite(args: args::Invite) -> Result<()> {
 }
 
 pub(crate) fn console(node: Running) -> Result<()> {
-    Ok(writeln!(stdout(), "{}", hawser_node::console_address(&find(node)?)?)?)
+    match ask(&find(node)?, Request::Console)? {
+        Response::Console(address) => Ok(writeln!(stdout(), "{address}")?),
+        other => Err(unexpected(other)),
+    }
 }
 
 pub(crate) fn wait(args: args::Wait) -> Result<()> {
@@ -39,11 +43,6 @@ pub(crate) fn fetch(args: args::Fetch) -> Result<()> {
 
 /// Shows what a request is waiting for, until it is done.
 pub(crate) fn follow(mut client: Client, timeout: Option<Duration>) -> Result<Response> {
-    let show = |line: &str| {
-        if stderr().is_terminal() {
-            eprint!("\r\x1b[K{line}");
-        }
-    };
     let (started, mut obstacle) = (Instant::now(), "the node to answer".to_owned());
     let outcome = loop {
         let left = timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
@@ -53,9 +52,9 @@ pub(crate) fn follow(mut client: Client, timeout: Option<Duration>) -> Result<Re
             Ok(None) => break Err(anyhow!("timed out waiting for {obstacle}\nhint: see `hawser status`")),
             Err(error) => break Err(error.into()),
         }
-        show(&format!("Waiting for {obstacle}"));
+        progress(&format!("Waiting for {obstacle}"));
     };
-    show("");
+    progress("");
     outcome
 }
 
@@ -68,7 +67,7 @@ pub(crate) fn list_nodes(args: args::ListNodes) -> Result<()> {
 
 pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
     ask(&find(args.node)?, Request::RemoveNode(args.which.clone()))?;
-    eprintln!(
+    say!(
         "Removed {}. Its data directory still holds the site's keys: erase it, or see `hawser site revoke --help`.",
         args.which
     );
@@ -86,7 +85,7 @@ pub(crate) fn recover(args: args::Recover) -> Result<()> {
         bail!("nothing has been done\nhint: to go ahead, run this again with --yes");
     }
     ask(&data, Request::Recover(plan))?;
-    eprintln!("Recovered. Add nodes with `hawser invite`.");
+    say!("Recovered. Add nodes with `hawser invite`.");
     Ok(())
 }
 

@@ -1,6 +1,5 @@
 //! `hawser bundle`.
 
-use std::io::{IsTerminal, stderr};
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Result, anyhow, ensure};
@@ -10,6 +9,7 @@ use hawser_node::{BundleExport, BundleProgress, BundleWork, Client, Request, Res
 
 use crate::args::Running;
 use crate::ask::{find, unexpected};
+use crate::escape::{self, plain, say};
 
 #[derive(Subcommand)]
 pub(crate) enum Bundle {
@@ -100,22 +100,20 @@ fn follow(node: Running, verb: &str, work: BundleWork) -> Result<()> {
 }
 
 fn show(verb: &str, progress: &BundleProgress) {
-    if stderr().is_terminal() {
-        eprint!("\r\x1b[K{}\r", summary(verb, progress));
-    }
+    escape::progress(&summary(verb, progress));
 }
 
 fn conclude(verb: &str, progress: &BundleProgress) -> Result<()> {
-    eprintln!("{}", summary(verb, progress));
+    say!("{}", summary(verb, progress));
     if progress.goes_on {
-        eprintln!("That is not the end of the bundle: it goes on, on another disk.");
+        say!("That is not the end of the bundle: it goes on, on another disk.");
     }
     if progress.without_log {
-        eprintln!(
+        say!(
             "The log no longer goes back that far, so it holds only bytes. Apply it once the link has brought the names."
         );
     }
-    progress.problems.iter().for_each(|problem| eprintln!("  {problem}"));
+    progress.problems.iter().for_each(|problem| say!("  {}", plain(problem)));
     ensure!(
         progress.failures == 0,
         "{} part(s) or file(s) could not be used\nhint: no harm is done, and the link will carry what is missing",

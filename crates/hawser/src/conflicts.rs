@@ -12,7 +12,8 @@ use hawser_node::{ConflictReport, Request, Resolution, Response, Which};
 
 use crate::args::{BadUsage, Query, Running};
 use crate::ask::{ask, find, find_path, unexpected};
-use crate::print::{self, plain};
+use crate::escape::plain;
+use crate::print;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true), group = clap::ArgGroup::new("how").required(true))]

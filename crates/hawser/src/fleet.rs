@@ -1,15 +1,18 @@
 //! `hawser primary`, `hawser site` and `hawser rekey`.
 
-use std::io::{Write, stdout};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use hawser_model::SiteName;
-use hawser_node::{FleetOrder, Request, Response};
+use hawser_node::{Client, FleetOrder, Request, Response};
 
 use crate::args::{Own, Running, duration};
 use crate::ask::{ask, find, unexpected};
+use crate::escape::{plain, say, stdout};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Primary {
@@ -60,15 +63,21 @@ pub(crate) enum Site {
         change: Change,
     },
     /// List the files whose bytes are here and not at the primary, from the root of the tree
-    ///
-    /// A retired site still serves its mount. To rescue its work, run this in the mount's root:
-    /// hawser site unsent -0 | tar c --null -T - -f /media/rescued.tar
     Unsent {
         #[command(flatten)]
         node: Running,
         /// End each path with a zero byte, and not a new line
         #[arg(short = '0', long)]
         null: bool,
+    },
+    /// Write those files to a tar archive, with the permissions that protect them
+    ///
+    /// A retired site still serves its mount. Give the archive to `hawser import - --to rescued` at another site.
+    Rescue {
+        /// The archive. It must not exist yet, and only you will be able to read it
+        file: PathBuf,
+        #[command(flatten)]
+        node: Running,
     },
 }
 
@@ -114,20 +123,38 @@ pub(crate) fn site(command: Site) -> Result<()> {
     match command {
         Site::Retire { name, change } => order(change, FleetOrder::Retire(name)).map(drop),
         Site::Revoke { name, change } => order(change, FleetOrder::Revoke(name)).map(drop),
+        Site::Rescue { file, node } => rescue(&find(node)?, &file),
         Site::Unsent { node, null } => match ask(&find(node)?, Request::Unsent)? {
             Response::Paths(paths) => paths.iter().try_for_each(|path| {
                 let mut line = path.iter().map(|name| name.as_bytes()).collect::<Vec<_>>().join(&b'/');
-                line.push(if null { 0 } else { b'\n' });
-                Ok(stdout().write_all(&line)?)
+                if !null {
+                    return Ok(writeln!(stdout(), "{}", plain(&String::from_utf8_lossy(&line)))?);
+                }
+                line.push(0);
+                Ok(std::io::stdout().write_all(&line)?)
             }),
             other => Err(unexpected(other)),
         },
     }
 }
 
+fn rescue(data: &Path, path: &Path) -> Result<()> {
+    let mut client = Client::ask(data, &Request::Rescue)?;
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let mut file = file.map_err(|error| anyhow::anyhow!("cannot make {}: {error}", path.display()))?;
+    let mut write = || loop {
+        match client.next(None)? {
+            Some(Response::Bytes(bytes, _)) => file.write_all(&bytes)?,
+            Some(Response::Done) => return Ok(file.sync_all()?),
+            other => other.map(unexpected).map_or(Ok(()), Err)?,
+        }
+    };
+    write().inspect_err(|_| _ = std::fs::remove_file(path))
+}
+
 pub(crate) fn rekey(Rekey { node, token }: Rekey) -> Result<()> {
     let site = tokio::runtime::Runtime::new()?.block_on(hawser_node::rekey(&node.data, &token))?;
-    eprintln!(
+    say!(
         "This node has the new keys of {site}. Start it again; it works only with nodes that have them too."
     );
     Ok(())
@@ -157,7 +184,7 @@ fn await_primary(data: &Path, heir: Option<SiteName>, Patience { timeout }: Pati
         let wanted = heir.as_ref().map_or(report.site.as_str(), SiteName::as_str);
         match report.succession {
             None if report.primary == wanted => {
-                eprintln!("{wanted} is now the primary.");
+                say!("{wanted} is now the primary.");
                 return Ok(());
             }
             None => bail!("another change has come between, and the primary is {}", report.primary),
@@ -165,7 +192,7 @@ fn await_primary(data: &Path, heir: Option<SiteName>, Patience { timeout }: Pati
                 bail!("timed out waiting for {obstacle}\nhint: it goes on by itself; see `hawser status`")
             }
             Some(obstacle) if obstacle != shown => {
-                eprintln!("Waiting for {obstacle}");
+                say!("Waiting for {obstacle}");
                 shown = obstacle;
             }
             Some(_) => {}

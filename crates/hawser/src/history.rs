@@ -10,7 +10,8 @@ use hawser_node::{Client, Deed, HistoryReport, Request, Response, RestoreReport}
 
 use crate::args::{Running, duration};
 use crate::ask::{ask, find_path, follow, unexpected};
-use crate::print::{self, count, plain, size};
+use crate::escape::plain;
+use crate::print::{self, count, size};
 
 #[derive(clap::Args)]
 pub(crate) struct History {

@@ -1,6 +1,6 @@
 //! `hawser import`.
 
-use std::io::{IsTerminal, stderr, stdin};
+use std::io::stdin;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -8,6 +8,7 @@ use hawser_node::{Client, ImportProgress, Request, Response};
 
 use crate::args::Import;
 use crate::ask::{find, find_path, unexpected};
+use crate::escape::{self, plain, say};
 
 pub(crate) fn import(args: Import) -> Result<()> {
     let (data, to) = match &args.to {
@@ -27,7 +28,8 @@ pub(crate) fn import(args: Import) -> Result<()> {
         let inside =
             hawser_fs::locate(&path)?.is_some_and(|mount| Some(mount.data_dir) == data.canonicalize().ok());
         ensure!(!inside, "{} is in the tree already\nhint: use cp", path.display());
-        Ok(path)
+        // The node resolves it again, and decides which links to trust.
+        Ok(std::path::absolute(&args.source)?)
     });
     let directory = directory.transpose()?;
     let mut client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
@@ -43,12 +45,10 @@ pub(crate) fn import(args: Import) -> Result<()> {
             Ok(Some(other)) => break Err(unexpected(other)),
             Err(error) => break Err(error.into()),
         }
-        if stderr().is_terminal() {
-            eprint!("\r\x1b[K{}\r", summary(&progress));
-        }
+        escape::progress(&summary(&progress));
     };
-    eprintln!("{}", summary(&progress));
-    progress.problems.iter().for_each(|problem| eprintln!("  {problem}"));
+    say!("{}", summary(&progress));
+    progress.problems.iter().for_each(|problem| say!("  {}", plain(problem)));
     if outcome.is_ok() && progress.failed > 0 {
         bail!(
             "{} could not be imported\nhint: an import never replaces a file; mend these and run it again",

@@ -1,13 +1,19 @@
 //! The `hawser` program. It exits with 0 for success, 1 for failure and 2 for bad usage.
 
+// Text goes out through `escape`.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod args;
 mod ask;
 mod bundle;
 mod conflicts;
+mod escape;
 mod fleet;
 mod help;
 mod history;
 mod import;
+mod log;
+mod poison;
 mod print;
 mod privileges;
 mod retention;
@@ -22,18 +28,29 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use args::Command;
+use escape::say;
 
 /// Most of what a call allocates is freed on another thread, which the C library is slow at.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let outcome = match args::Args::parse().command {
+    let command = match args::Args::try_parse() {
+        Ok(args) => args.command,
+        Err(help) if !help.use_stderr() => help.exit(),
+        // It repeats the argument, which the shell may have made from a file's name.
+        Err(error) => {
+            say!("{}", error.to_string().trim_end());
+            return ExitCode::from(2);
+        }
+    };
+    let outcome = match command {
         Command::Init(args) => run::init(args),
         Command::Join(args) => run::join(args),
         Command::Seed(args) => run::seed(args),
         Command::Serve(args) => run::serve(args),
         Command::Retention(args) => retention::retention(args),
+        Command::Poison(args) => poison::poison(args),
         Command::Reset(args) => run::reset(args),
         Command::Invite(args) => ask::invite(args),
         Command::Status(args) => status::status(args),
@@ -66,6 +83,6 @@ fn fail(error: anyhow::Error) -> ExitCode {
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {}", error.to_string().lines().map(print::plain).collect::<Vec<_>>().join("\n"));
+    say!("error: {error}");
     ExitCode::from(if error.is::<args::BadUsage>() { 2 } else { 1 })
 }

@@ -5,13 +5,15 @@ use std::io::{self, Write};
 use hawser_node::NodeReport;
 use serde::Serialize;
 
+use crate::escape::stdout;
+
 /// Prints `report` as JSON, or in words.
 pub(crate) fn either<T: Serialize + ?Sized>(
     json: bool,
     report: &T,
     in_words: fn(&mut dyn Write, &T) -> io::Result<()>,
 ) -> anyhow::Result<()> {
-    let mut out = io::stdout().lock();
+    let mut out = stdout();
     if json {
         writeln!(out, "{}", serde_json::to_string_pretty(report)?)?;
     } else {
@@ -43,11 +45,6 @@ pub(crate) fn count(number: u64, noun: &str) -> String {
 /// `2027-01-04 10:33:25 UTC`.
 pub(crate) fn time(time: &str) -> String {
     time.replace('T', " ").replace('Z', " UTC")
-}
-
-/// Anybody can name a file, and a name must not be able to drive the reader's terminal.
-pub(crate) fn plain(path: &str) -> String {
-    path.replace(char::is_control, "?")
 }
 
 pub(crate) fn size(bytes: u64) -> String {

@@ -1,6 +1,6 @@
 //! `hawser retention`, and what `hawser status` says about reclaiming.
 
-use std::io::{self, Write, stdout};
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -8,7 +8,7 @@ use hawser_node::{Request, Response, SiteReport};
 
 use crate::args::Running;
 use crate::ask::{ask, find, unexpected};
-use crate::print::plain;
+use crate::escape::stdout;
 
 #[derive(clap::Args)]
 pub(crate) struct Retention {
@@ -43,22 +43,17 @@ pub(crate) fn retention(args: Retention) -> Result<()> {
     Ok(writeln!(stdout(), "Old versions and deleted files are kept for {period}.")?)
 }
 
-/// The lines of `hawser status` about reclaiming, and about trees that differ. Usually there are none.
+/// The lines of `hawser status` about reclaiming. Usually there are none.
 pub(crate) fn print(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     if report.transferring {
         writeln!(
             out,
-            "Behind     the log that the fleet keeps; catching up needs a link to {}",
-            report.primary
+            "Rejoining  from another site's state, since the log cannot bring this one up to date"
         )?;
     }
     if !report.reclaiming_waits_for.is_empty() {
         let sites = report.reclaiming_waits_for.join(", ");
         writeln!(out, "Reclaiming waits for {sites} to catch up; until then old history keeps growing")?;
-    }
-    for peer in report.peers.iter().filter(|peer| peer.diverged) {
-        writeln!(out, "ALARM      {} shows another tree after the same commits", peer.site)?;
-        peer.differing_paths.iter().try_for_each(|path| writeln!(out, "           {}", plain(path)))?;
     }
     Ok(())
 }

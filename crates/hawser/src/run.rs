@@ -1,26 +1,24 @@
 //! The commands that own a data directory.
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hawser_model::NameRules;
-use hawser_node::{Addresses, Prepared, ServeOptions};
+use hawser_node::{Addresses, Console, Prepared, ServeOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
-use crate::args::{self, BadUsage, LogFormat, Port};
+use crate::args::{self, Port};
+use crate::escape::say;
 use crate::privileges::mount_and_become;
 
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
     let names = if args.case_insensitive { NameRules::Folded } else { NameRules::Exact };
     let Prepared { site, .. } = hawser_node::init(&args.node.data, args.site, addresses(args.port), names)?;
-    eprintln!("Made a new fleet, with {site} as its primary site.");
+    say!("Made a new fleet, with {site} as its primary site.");
     suggest_serving(&args.node.data);
     Ok(())
 }
@@ -36,8 +34,8 @@ pub(crate) fn join(args: args::Join) -> Result<()> {
     );
     let Prepared { site, neighbours } = Runtime::new()?.block_on(joining)?;
     match neighbours.join(", ").as_str() {
-        "" => eprintln!("Joined the fleet as the only node of {site}."),
-        neighbours => eprintln!("Joined {site}, and will catch up from {neighbours}."),
+        "" => say!("Joined the fleet as the only node of {site}."),
+        neighbours => say!("Joined {site}, and will catch up from {neighbours}."),
     }
     suggest_serving(&args.node.data);
     Ok(())
@@ -45,35 +43,47 @@ pub(crate) fn join(args: args::Join) -> Result<()> {
 
 pub(crate) fn seed(args: args::Seed) -> Result<()> {
     keep_files_private(&args.to)?;
-    let copied = || eprintln!("Copied. The node may be started again, while the seed is checked and signed.");
+    let copied = || say!("Copied. The node may be started again, while the seed is checked and signed.");
     let made = hawser_node::seed(&args.node.data, &args.to, copied)?;
-    eprintln!("The seed holds {} files and directories, in {}.", made.items, crate::print::size(made.bytes));
-    eprintln!("Next: carry it to the new site, and add --seed DIR to `hawser join`.");
+    say!("The seed holds {} files and directories, in {}.", made.items, crate::print::size(made.bytes));
+    say!("Next: carry it to the new site, and add --seed DIR to `hawser join`.");
     Ok(())
 }
 
 pub(crate) fn reset(args: args::Reset) -> Result<()> {
     keep_files_private(&args.node.data)?;
     let (Prepared { site, neighbours }, aside) = hawser_node::reset(&args.node.data)?;
-    eprintln!("The old state is now in {}. Delete it once you are satisfied.", aside.display());
+    say!("The old state is now in {}. Delete it once you are satisfied.", aside.display());
     match neighbours.join(", ").as_str() {
-        "" => eprintln!(
-            "The node will refill from other sites. Saves that had not left {site} will be missing."
-        ),
-        neighbours => eprintln!("The node will refill from {neighbours}."),
+        "" => say!("The node will refill from other sites. Saves that had not left {site} will be missing."),
+        neighbours => say!("The node will refill from {neighbours}."),
     }
     suggest_serving(&args.node.data);
     Ok(())
 }
 
 pub(crate) fn serve(args: args::Serve) -> Result<()> {
-    start_logging(&args.log, args.log_format)?;
+    crate::log::start(&args.log, args.log_format)?;
     let bucket = args.bucket.as_deref().map(hawser_bucket::S3::from_env).transpose();
     let bucket = bucket.map_err(|error| args::BadUsage(error.to_string()))?;
+    ensure!(
+        !hawser_fs::overlaps(&args.mount, &args.node.data)?,
+        "the mount point {} overlaps the data directory {}\nhint: keep them apart, as in --data /var/lib/hawser \
+         --mount /srv/hawser",
+        args.mount.display(),
+        args.node.data.display()
+    );
+    // A broken invariant stops the node, which restarts from its log. Only one met by a command is contained.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     umask(0o077.into());
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 
+    let console = args.http.map(Console::bind).transpose()?.map(Into::into);
     let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
     let early_mount = early_mount.transpose()?.map(Into::into);
 
@@ -91,7 +101,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
             data: args.node.data,
             mount: args.mount,
             early_mount,
-            http: args.http,
+            console,
             max_rate: args.max_rate,
             bucket: bucket.map(|bucket| (std::sync::Arc::new(bucket) as _, args.bucket_after)),
         };
@@ -115,30 +125,11 @@ fn keep_files_private(data: &Path) -> Result<()> {
 fn addresses(Port { listen, advertise }: Port) -> Addresses {
     let advertise = advertise.unwrap_or_else(|| listen.clone());
     if advertise.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
-        eprintln!(
-            "warning: other machines cannot dial {advertise}; give --advertise HOST:PORT if they need to"
-        );
+        say!("warning: other machines cannot dial {advertise}; give --advertise HOST:PORT if they need to");
     }
     Addresses { listen, advertise }
 }
 
 fn suggest_serving(data: &Path) {
-    eprintln!("Next: hawser serve --data {} --mount DIR", data.display());
-}
-
-fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
-    // A bare level means Hawser's own messages. The Raft library reports each missed heartbeat as an error.
-    let filter = match filter.parse::<LevelFilter>() {
-        Ok(level) => format!("warn,openraft=off,fuser=error,hawser={level}"),
-        Err(_) => filter.to_owned(),
-    };
-    let filter = EnvFilter::try_new(filter).map_err(|error| BadUsage(format!("bad log filter: {error}")))?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // A log on a full disk must not stop the node.
-    let logs = logs.log_internal_errors(false);
-    match format {
-        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().init(),
-    }
-    Ok(())
+    say!("Next: hawser serve --data {} --mount DIR", data.display());
 }

@@ -5,16 +5,17 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use hawser_node::{Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished};
+use hawser_node::{Alarm, Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished};
 
 use crate::args::Running;
 use crate::ask::{ask, find, find_path, unexpected};
-use crate::print::{self, count, plain, size};
+use crate::escape::{Escaping, plain};
+use crate::print::{self, count, size};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const BAR_WIDTH: u64 = 30;
 
-/// How many names in a directory are shown. JSON has more.
+/// How many names in a directory, or in an alarm, are shown. JSON has more.
 const CHILDREN: usize = 20;
 
 #[derive(clap::Args)]
@@ -78,7 +79,9 @@ fn watch(json: bool, look: impl Fn() -> Result<Response>) -> Result<()> {
             Err(error) => writeln!(page, "{error}")?,
         }
         let clear = if out.is_terminal() && !json { "\x1b[H\x1b[J" } else { "" };
-        out.write_all(&[clear.as_bytes(), &page, b"\n"].concat())?;
+        let mut screen = Escaping(Vec::from(clear));
+        screen.write_all(&page)?;
+        out.write_all(&[&screen.0[..], b"\n"].concat())?;
         out.flush()?;
         std::thread::sleep(WATCH_EVERY);
         answer = look();
@@ -100,6 +103,13 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     let SiteReport { site, primary, .. } = report;
     let rank = if site == primary { "the primary".to_owned() } else { format!("the primary is {primary}") };
     writeln!(out, "Site       {site} ({rank})")?;
+    for Alarm { message, paths, .. } in &report.alarms {
+        writeln!(out, "ALARM      {message}")?;
+        paths.iter().take(CHILDREN).try_for_each(|path| writeln!(out, "             {}", plain(path)))?;
+        if paths.len() > CHILDREN {
+            writeln!(out, "             and more; see --json")?;
+        }
+    }
     writeln!(out, "Log        {} committed, {} tentative", report.committed_csn, report.tentative_entries)?;
     if let Some(obstacle) = &report.succession {
         writeln!(out, "Primary    changing; waiting for {obstacle}")?;
@@ -129,6 +139,14 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         writeln!(out, "Caught up  in about {}", span(seconds))?;
     }
     report.obstacles.iter().try_for_each(|obstacle| writeln!(out, "Held up    {obstacle}"))?;
+    report.locks.iter().try_for_each(|lock| writeln!(out, "Held up    {}", plain(&lock.to_string())))?;
+    if report.unsaved_files > 0 {
+        writeln!(
+            out,
+            "Writing    {} with writes that are on no disk yet",
+            count(report.unsaved_files, "open file")
+        )?;
+    }
     match report.open_conflicts {
         0 => writeln!(out, "Conflicts  none")?,
         open => writeln!(out, "Conflicts  {open} open; see `hawser conflicts`")?,
@@ -172,18 +190,39 @@ fn peer(report: &PeerReport) -> String {
     parts.extend(
         report.catch_up_seconds.filter(|left| *left > 0).map(|left| format!("about {} left", span(left))),
     );
-    parts.extend(report.forked.then(|| "ALARM: its commit log has forked from ours".to_owned()));
     parts.join("; ")
 }
 
 fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
+    if !report.shown {
+        let path = plain(&report.path);
+        return writeln!(
+            out,
+            "{path}: incoming (new, and on its way from another site; `hawser fetch` hurries it)"
+        );
+    }
     let state = match report.state {
         State::Committed => "committed (safe at the primary site)",
+        State::Tentative if report.unsaved => "tentative (open, and its latest writes are on no disk yet)",
         State::Tentative => "tentative (saved here, not yet safe at the primary site)",
     };
     writeln!(out, "{}: {state}", plain(&report.path))?;
+    if report.damaged {
+        let what = if report.beneath.is_some() { "a file beneath it" } else { "it" };
+        writeln!(
+            out,
+            "  ALARM: {what} is damaged here, and cannot be read until it is repaired; see `hawser verify`"
+        )?;
+    }
     if report.incoming {
         writeln!(out, "  a newer version is on its way from another site")?;
+    }
+    if report.unfinished {
+        writeln!(out, "  it is unfinished: the program that writes it has not closed it")?;
+    }
+    report.locks.iter().try_for_each(|lock| writeln!(out, "  {}", plain(&lock.to_string())))?;
+    if report.incoming && !report.locks.is_empty() {
+        writeln!(out, "  other sites' changes to it are shown once it is unlocked")?;
     }
     if report.conflict {
         writeln!(out, "  it has an open conflict; see `hawser conflicts`")?;

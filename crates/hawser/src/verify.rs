@@ -1,7 +1,7 @@
 //! `hawser verify`.
 
 use std::collections::BTreeSet;
-use std::io::{IsTerminal, Write, stderr, stdout};
+use std::io::{IsTerminal, Write, stderr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -10,6 +10,7 @@ use hawser_node::{Client, Request, Response, Scrub};
 
 use crate::args::Running;
 use crate::ask::{find, unexpected};
+use crate::escape::{plain, progress, say, stdout};
 
 /// How often progress is shown where a line cannot be written over.
 const LOG_EVERY: Duration = Duration::from_secs(60);
@@ -34,27 +35,25 @@ pub(crate) fn verify(args: Verify) -> Result<()> {
         }
         let activities: Vec<_> = nodes.iter().map(|(_, scrub)| scrub.activity()).collect();
         if stderr().is_terminal() {
-            eprint!("\r\x1b[KVerifying: {}\r", activities.join(", "));
+            progress(&format!("Verifying: {}", activities.join(", ")));
         } else if logged.elapsed() >= LOG_EVERY {
-            eprintln!("Verifying: {}", activities.join(", "));
+            say!("Verifying: {}", activities.join(", "));
             logged = Instant::now();
         }
     }
-    if stderr().is_terminal() {
-        eprint!("\x1b[K");
-    }
+    progress("");
     report(&nodes)
 }
 
 fn report(nodes: &[(String, Scrub)]) -> Result<()> {
-    let mut out = stdout().lock();
+    let mut out = stdout();
     for (address, scrub) in nodes {
         writeln!(out, "{address}: {}", summary(scrub))?;
     }
     let spell = |path: &Vec<Name>| path.iter().map(Name::to_string).collect::<Vec<_>>().join("/");
     let paths: BTreeSet<_> = nodes.iter().flat_map(|(_, scrub)| &scrub.paths).map(spell).collect();
     for path in &paths {
-        writeln!(out, "damaged: {path}")?;
+        writeln!(out, "damaged: {}", plain(path))?;
     }
     let any = |test: fn(&Scrub) -> bool| nodes.iter().any(|(_, scrub)| test(scrub));
     if any(|scrub| scrub.metadata.is_some()) && nodes.len() > 1 {

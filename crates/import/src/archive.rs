@@ -13,6 +13,12 @@ use crate::Error;
 use crate::packer::{Found, Packer};
 use crate::pax::Records;
 
+/// All that describes one entry: long names, extended headers and a sparse file's map. It is held in memory.
+const MAX_HEADER_BYTES: usize = 8 << 20;
+
+/// A few bytes of map can stand for any number of zeros, and they all have to be read.
+const MAX_SPARSE_BYTES: u64 = 16 << 40;
+
 pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> {
     let tape = RefCell::default();
     let mut archive = Archive::new(Stream { bytes: BufReader::with_capacity(1 << 20, stream), tape: &tape });
@@ -23,7 +29,7 @@ pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> 
         let headers = tape.take().unwrap_or_default();
         add(&mut entry, &Records::find(&headers)?, packer)?;
         // So that what is skipped is not taped.
-        io::copy(&mut entry, &mut io::sink())?;
+        packer.skip(&mut entry)?;
     }
 }
 
@@ -34,6 +40,9 @@ fn add(entry: &mut Entry<impl Read>, records: &Records, packer: &mut Packer) -> 
     let link = path_of("linkpath", &entry.link_name_bytes().unwrap_or_default());
     if records.number("size").is_some_and(|stated| stated != size) {
         return Err(io::Error::other(format!("the size of {} cannot be made out", path.display())).into());
+    }
+    if kind == EntryType::GNUSparse && size > MAX_SPARSE_BYTES {
+        return Err(io::Error::other(format!("{} is a sparse file of over 16 TiB", path.display())).into());
     }
     // Without its list it would be open to more people, and so would all within it if it were only left out.
     if records.has_list_only_as_text() {
@@ -94,7 +103,15 @@ impl<R: Read> Read for Stream<'_, R> {
         if read == 0 && !buffer.is_empty() {
             return Err(io::Error::other("the tar stream ends too soon"));
         }
-        self.tape.borrow_mut().iter_mut().for_each(|tape| tape.extend(&buffer[..read]));
+        if let Some(tape) = &mut *self.tape.borrow_mut() {
+            if tape.len() + read > MAX_HEADER_BYTES {
+                let limit = MAX_HEADER_BYTES >> 20;
+                return Err(io::Error::other(format!(
+                    "the headers of one entry are larger than {limit} MiB"
+                )));
+            }
+            tape.extend(&buffer[..read]);
+        }
         Ok(read)
     }
 }

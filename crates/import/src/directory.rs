@@ -1,56 +1,128 @@
 //! A directory on this machine as a source. Links are copied, never followed.
 
+use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use hawser_model::{Attrs, Body, Special, Time};
+use rustix::fs::{Mode, OFlags};
 
 use crate::Error;
-use crate::packer::{Found, Packer};
+use crate::handle::Handle;
+use crate::packer::{Found, MAX_PATH_BYTES, Packer};
 
 pub(crate) fn read(top: &Path, data: &Path, packer: &mut Packer) -> Result<(), Error> {
-    let (device, data) = (top.metadata()?.dev(), data.metadata()?);
-    fs::read_dir(top)?;
-    let mut unread = vec![PathBuf::new()];
-    while let Some(directory) = unread.pop() {
-        let listed =
-            fs::read_dir(top.join(&directory)).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
-        let entries = listed.or_else(|error| packer.problem(&directory, error).map(|()| Vec::new()))?;
-        for entry in entries {
-            let (path, whole) = (&directory.join(entry.file_name()), entry.path());
-            let described = entry
-                .metadata()
-                .and_then(|stat| Ok((describe(path, &whole, &stat)?, body(&whole, &stat)?, stat)));
-            match described {
-                Err(error) => packer.problem(path, error)?,
-                Ok((found, None, stat)) => packer.file(found, stat.len(), || Steady::open(&whole, &stat))?,
-                Ok((.., stat)) if (stat.dev(), stat.ino()) == (data.dev(), data.ino()) => {
-                    packer.problem(path, "it is this node's own data directory")?;
-                }
-                // It might be the tree itself, and the import would then never end.
-                Ok((.., stat)) if stat.is_dir() && stat.dev() != device => {
-                    packer.problem(path, "it is another file system; import it by itself")?;
-                }
-                Ok((found, Some(body), stat)) => {
-                    packer.add(found, body)?;
-                    unread.extend(stat.is_dir().then(|| path.clone()));
-                }
-            }
+    let (top, own) = (Handle::resolve(top)?, own_files(data)?);
+    refuse_within(&top, &own)?;
+    fs::read_dir(top.path())?;
+    packer.add(describe(Path::new(""), &top)?, Body::Directory)?;
+    let mut walk = Walk { device: top.stat.dev(), own, packer, unread: Vec::new() };
+    walk.list(top, Path::new(""))?;
+    while let Some(directory) = walk.unread.pop() {
+        match directory.reach() {
+            Ok(handle) => walk.list(handle, &directory.path)?,
+            Err(error) => walk.packer.problem(&directory.path, error)?,
         }
     }
     Ok(())
 }
 
-fn describe<'a>(path: &'a Path, whole: &Path, stat: &Metadata) -> io::Result<Found<'a>> {
+/// The node's data directory and what is directly in it, such as its keys. They may have other names too.
+fn own_files(data: &Path) -> io::Result<HashSet<(u64, u64)>> {
+    let within = fs::read_dir(data)?.filter_map(|entry| entry.ok()?.metadata().ok());
+    Ok(within.chain([data.metadata()?]).map(|stat| (stat.dev(), stat.ino())).collect())
+}
+
+fn refuse_within(top: &Handle, own: &HashSet<(u64, u64)>) -> io::Result<()> {
+    let parent = |dir: &Handle| dir.child(OsStr::new("..")).ok().filter(|above| above.id() != dir.id());
+    if own.contains(&top.id())
+        || std::iter::successors(parent(top), parent).any(|dir| own.contains(&dir.id()))
+    {
+        return Err(io::Error::other("it is this node's own data"));
+    }
+    Ok(())
+}
+
+struct Walk<'a> {
+    device: u64,
+    own: HashSet<(u64, u64)>,
+    packer: &'a mut Packer,
+    unread: Vec<Unread>,
+}
+
+/// A directory that has been added, and not yet listed. It holds only its parent, so that the open
+/// descriptors go by the source's depth and not by its breadth.
+struct Unread {
+    parent: Rc<Handle>,
+    path: PathBuf,
+    added: Metadata,
+}
+
+impl Unread {
+    /// Fails if something else has its name now, whose files would get this one's protection.
+    fn reach(&self) -> io::Result<Handle> {
+        let state = |stat: &Metadata| (stat.dev(), stat.ino(), stat.mode(), stat.uid(), stat.gid());
+        let handle = self.parent.child(self.path.file_name().unwrap_or_default())?;
+        if state(&handle.stat) != state(&self.added) {
+            return Err(io::Error::other("it changed while it was read"));
+        }
+        Ok(handle)
+    }
+}
+
+impl Walk<'_> {
+    fn list(&mut self, directory: Handle, path: &Path) -> Result<(), Error> {
+        let directory = Rc::new(directory);
+        let names = fs::read_dir(directory.path())
+            .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>());
+        for name in names.or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))? {
+            let path = path.join(&name);
+            match directory.child(&name) {
+                Ok(handle) => self.add(&directory, &path, &handle)?,
+                Err(error) => self.packer.problem(&path, error)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, parent: &Rc<Handle>, path: &Path, handle: &Handle) -> Result<(), Error> {
+        let (stat, packer) = (&handle.stat, &mut *self.packer);
+        if self.own.contains(&handle.id()) {
+            return packer.problem(path, "it is this node's own data");
+        } else if stat.is_dir() && stat.dev() != self.device {
+            // It might be the tree itself, and the import would then never end.
+            return packer.problem(path, "it is another file system; import it by itself");
+        }
+        match describe(path, handle).and_then(|found| Ok((found, body(handle)?))) {
+            Err(error) => packer.problem(path, error),
+            Ok((found, None)) => packer.file(found, stat.len(), || Steady::open(handle)),
+            Ok((found, Some(body))) => {
+                if stat.is_dir() && path.as_os_str().len() <= MAX_PATH_BYTES {
+                    self.unread.push(Unread {
+                        parent: parent.clone(),
+                        path: path.into(),
+                        added: stat.clone(),
+                    });
+                }
+                packer.add(found, body)
+            }
+        }
+    }
+}
+
+fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
+    let (stat, whole) = (&handle.stat, handle.path());
     let mut attrs = Attrs::new((stat.mode() & 0o7777) as u16, stat.uid(), stat.gid());
-    match xattr::list(whole) {
+    match xattr::list_deref(&whole) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
         names => {
             for name in names? {
-                attrs.xattrs.extend(xattr::get(whole, &name)?.map(|value| (name.into_vec(), value)));
+                attrs.xattrs.extend(xattr::get_deref(&whole, &name)?.map(|value| (name.into_vec(), value)));
             }
         }
     }
@@ -61,18 +133,16 @@ fn describe<'a>(path: &'a Path, whole: &Path, stat: &Metadata) -> io::Result<Fou
 struct Steady<'a>(File, &'a Metadata);
 
 impl<'a> Steady<'a> {
-    /// Whoever owns the directory could have put a link or a pipe in the file's place.
-    fn open(path: &Path, listed: &'a Metadata) -> io::Result<Self> {
-        Ok(Self(
-            File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?,
-            listed,
-        ))
+    /// It does not wait for whoever holds a lease on the file.
+    fn open(handle: &'a Handle) -> io::Result<Self> {
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(Self(rustix::fs::open(handle.path(), flags, Mode::empty())?.into(), &handle.stat))
     }
 }
 
 impl Read for Steady<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let state = |stat: &Metadata| (stat.dev(), stat.ino(), stat.len(), stat.mtime(), stat.mtime_nsec());
+        let state = |stat: &Metadata| (stat.len(), stat.mtime(), stat.mtime_nsec());
         match self.0.read(buffer)? {
             0 if state(&self.0.metadata()?) != state(self.1) => {
                 Err(io::Error::other("it changed while it was read"))
@@ -83,10 +153,11 @@ impl Read for Steady<'_> {
 }
 
 /// `None` for a regular file.
-fn body(whole: &Path, stat: &Metadata) -> io::Result<Option<Body>> {
+fn body(handle: &Handle) -> io::Result<Option<Body>> {
+    let stat = &handle.stat;
     Ok(match stat.file_type() {
         kind if kind.is_dir() => Some(Body::Directory),
-        kind if kind.is_symlink() => Some(Body::Symlink(fs::read_link(whole)?.into_os_string().into_vec())),
+        kind if kind.is_symlink() => Some(Body::Symlink(handle.target()?.into_os_string().into_vec())),
         kind if kind.is_fifo() => Some(Body::Special(Special::Fifo)),
         kind if kind.is_socket() => Some(Body::Special(Special::Socket)),
         kind if kind.is_char_device() => Some(Body::Special(Special::CharDevice(stat.rdev() as u32))),
@@ -100,16 +171,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_file_that_is_edited_or_swapped_for_a_link_after_it_was_listed_is_not_read() {
+    fn a_file_is_read_as_it_was_listed_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, link) = (dir.path().join("file"), dir.path().join("link"));
+        let [path, aside, secret] = ["file", "aside", "secret"].map(|name| dir.path().join(name));
         fs::write(&path, "first").unwrap();
-        let listed = path.metadata().unwrap();
-        let read = |path| Steady::open(path, &listed).and_then(io::read_to_string);
-        assert_eq!(read(&path).unwrap(), "first");
-        std::os::unix::fs::symlink(&path, &link).unwrap();
-        assert!(read(&link).is_err());
-        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        assert!(read(&path).is_err());
+        fs::write(&secret, "other").unwrap();
+        let listed = Handle::resolve(&path).unwrap();
+        let read = || Steady::open(&listed).and_then(io::read_to_string);
+        fs::rename(&path, &aside).unwrap();
+        std::os::unix::fs::symlink(&secret, &path).unwrap();
+        assert_eq!(read().unwrap(), "first");
+        File::open(&aside).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert!(read().is_err());
+    }
+
+    #[test]
+    fn a_directory_that_is_swapped_before_its_turn_is_not_entered() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, aside, secret] = ["work", "aside", "secret"].map(|name| dir.path().join(name));
+        [&path, &secret].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        let parent = Rc::new(Handle::resolve(dir.path()).unwrap());
+        let unread = Unread { parent, path: "work".into(), added: path.metadata().unwrap() };
+        assert!(unread.reach().is_ok());
+        fs::rename(&path, aside).unwrap();
+        std::os::unix::fs::symlink(&secret, &path).unwrap();
+        assert!(unread.reach().is_err());
+        fs::remove_file(&path).and_then(|()| fs::rename(secret, &path)).unwrap();
+        assert!(unread.reach().is_err());
     }
 }

@@ -6,6 +6,8 @@
 
 mod archive;
 mod directory;
+mod handle;
+mod header;
 mod packer;
 mod pax;
 
@@ -20,6 +22,7 @@ use hawser_tree::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
+pub use header::{TAR_BLOCK_BYTES, tar_header};
 use packer::{Batch, Packer};
 
 /// Batches that may wait for each of the two later stages.
@@ -37,7 +40,7 @@ pub enum Source {
     Directory {
         /// The directory.
         path: PathBuf,
-        /// The node's own data, which is left out if it lies inside.
+        /// The node's own data, which is never imported.
         data: PathBuf,
     },
     /// An uncompressed tar stream.
@@ -79,7 +82,8 @@ pub enum Error {
     Abandoned,
 }
 
-/// Imports `source` under the directory `to`. Directories that have to be made on the way get `owner`.
+/// Imports `source` under the directory `to`. If that has to be made, it is as the source's top is, and
+/// those above it get `owner`.
 /// Dropping the future stops the import.
 pub async fn import(
     site: &Site,

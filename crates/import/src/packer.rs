@@ -1,6 +1,8 @@
 //! Gathers what a source holds into batches, storing file bytes on the way.
 
+use std::collections::HashMap;
 use std::fmt::Display;
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
@@ -8,7 +10,7 @@ use std::path::{Component, Path};
 use hawser_content::{Purpose, Saved};
 use hawser_model::{Attrs, Body, Name, Time};
 use hawser_site::Site;
-use hawser_tree::{Imported, Ino, Item, Shipment};
+use hawser_tree::{Imported, Ino, Item, Protection, Shipment};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Error;
@@ -20,6 +22,11 @@ const BATCH_CONTENT_BYTES: u64 = 64 << 20;
 /// Of paths and extended attributes, which go in the site log.
 const BATCH_COMMAND_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 1 << 20;
+
+/// No program could open a longer path by its name.
+pub(crate) const MAX_PATH_BYTES: usize = 4096;
+/// Of one thing's attributes and link. The tree has tighter bounds, but a command must reach it to be refused.
+const MAX_DESCRIPTION_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -51,11 +58,42 @@ pub(crate) struct Packer {
     buffer: Vec<u8>,
     /// The directory last looked for in the tree, and what it is there.
     looked_up: Option<(Vec<Name>, Option<Ino>)>,
+    protections: Protections,
+}
+
+/// How the source protects each of its directories. They are kept by a hash of the path, since there may be millions.
+#[derive(Default)]
+struct Protections(HashMap<u64, Protection>, RandomState);
+
+impl Protections {
+    fn note(&mut self, path: &[Name], attrs: &Attrs) {
+        let key = self.keys(path).last();
+        self.0.extend(key.map(|key| (key, Protection::of(attrs))));
+    }
+
+    fn along(&self, path: &[Name]) -> Vec<Option<Protection>> {
+        self.keys(path).map(|key| self.0.get(&key).copied()).collect()
+    }
+
+    fn keys(&self, path: &[Name]) -> impl Iterator<Item = u64> {
+        path.iter().scan(self.1.build_hasher(), |hasher, name| {
+            name.as_bytes().hash(hasher);
+            Some(hasher.finish())
+        })
+    }
 }
 
 impl Packer {
     pub fn new(site: Site, to: Vec<Name>, sender: mpsc::Sender<Batch>) -> Self {
-        Self { site, to, batch: Batch::default(), sender, buffer: vec![0; READ_BYTES], looked_up: None }
+        Self {
+            site,
+            to,
+            batch: Batch::default(),
+            sender,
+            buffer: vec![0; READ_BYTES],
+            looked_up: None,
+            protections: Protections::default(),
+        }
     }
 
     /// Adds a regular file of `size` bytes. It is opened only if the tree does not have it.
@@ -116,24 +154,47 @@ impl Packer {
             Ok(names) => names,
             Err(reason) => return self.problem(found.path, reason),
         };
-        // The source's top stands for the directory that is imported into, which stays as it is.
-        let Some(name) = (directory.len() > self.to.len()).then(|| directory.pop()).flatten() else {
+        // The source's top stands for the directory that is imported into. If that is there, it stays as it is.
+        if directory.len() == self.to.len() && (!body.is_directory() || self.has_destination()) {
             return Ok(());
-        };
+        }
+        if body.is_directory() {
+            self.protections.note(&directory, &found.attrs);
+        }
+        let name = directory.pop().expect("the tree has its root");
+        let link = if let Body::Symlink(target) = &body { target.len() } else { 0 };
         let xattrs: usize = found.attrs.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
-        self.batch.command_bytes += found.path.as_os_str().len() + xattrs;
+        if link + xattrs > MAX_DESCRIPTION_BYTES {
+            return self.problem(found.path, "its extended attributes, or its link, are too large");
+        }
+        self.batch.command_bytes += found.path.as_os_str().len() + link + xattrs;
         let thing = Imported { name, body, mtime: found.mtime, attrs: found.attrs };
         match self.batch.shipments.last_mut().filter(|shipment| shipment.directory == directory) {
             Some(shipment) => shipment.goods.push(thing),
-            None => self.batch.shipments.push(Shipment { directory, goods: vec![thing] }),
+            None => {
+                let protections = self.protections.along(&directory);
+                self.batch.command_bytes += size_of_val(&protections[..]);
+                self.batch.shipments.push(Shipment { directory, protections, goods: vec![thing] });
+            }
         }
         self.count()
     }
 
     /// Notes that something is left out.
     pub fn problem(&mut self, path: &Path, reason: impl Display) -> Result<(), Error> {
-        self.batch.problems.push(format!("{}: {reason}", path.display()));
+        let (path, reason) = (path.to_string_lossy(), reason.to_string());
+        self.batch.problems.push(format!("{path:.MAX_PATH_BYTES$}: {reason:.MAX_PATH_BYTES$}"));
         self.count()
+    }
+
+    /// Reads what is not wanted, unless the import is abandoned first.
+    pub fn skip(&mut self, mut reader: impl Read) -> Result<(), Error> {
+        while reader.read(&mut self.buffer)? > 0 {
+            if self.sender.is_closed() {
+                return Err(Error::Abandoned);
+            }
+        }
+        Ok(())
     }
 
     pub fn send(&mut self) -> Result<(), Error> {
@@ -162,18 +223,30 @@ impl Packer {
 
     /// The path in the tree of a path in the source, which may be hostile.
     fn names(&self, path: &Path) -> Result<Vec<Name>, String> {
+        if path.as_os_str().len() > MAX_PATH_BYTES {
+            return Err(format!("its path is longer than {MAX_PATH_BYTES} bytes"));
+        }
         let named = path.components().filter(|part| !matches!(part, Component::RootDir | Component::CurDir));
         let names =
             named.map(|part| Name::new(part.as_os_str().as_bytes()).map_err(|error| error.to_string()));
         self.to.iter().cloned().map(Ok).chain(names).collect()
     }
 
+    fn has_destination(&self) -> bool {
+        self.find(&self.to).is_some()
+    }
+
+    fn find(&self, path: &[Name]) -> Option<Ino> {
+        let rows = self.site.view();
+        let view = rows.tree();
+        path.iter().try_fold(Ino::ROOT, |dir, name| Some(view.lookup(dir, name).ok()?.ino))
+    }
+
     fn in_tree(&mut self, path: &Path) -> Option<Item> {
         let (mut directory, rows) = (self.names(path).ok()?, self.site.view());
         let (name, view) = (directory.pop()?, rows.tree());
         if self.looked_up.as_ref().is_none_or(|(last, _)| *last != directory) {
-            let ino =
-                directory.iter().try_fold(Ino::ROOT, |dir, name| Some(view.lookup(dir, name).ok()?.ino));
+            let ino = self.find(&directory);
             self.looked_up = Some((directory, ino));
         }
         let item = view.lookup(self.looked_up.as_ref()?.1?, &name).ok()?;

@@ -170,7 +170,12 @@ impl Lab {
 
     /// Waits until every site has everything committed and readable, and all have the same digest.
     pub fn settle(&self, timeout: Duration) -> Result<()> {
-        let (sites, started) = (self.sites(), Instant::now());
+        self.settle_among(&self.sites(), timeout)
+    }
+
+    /// As [`Self::settle`], for a fleet whose other sites have been retired.
+    pub fn settle_among(&self, sites: &[String], timeout: Duration) -> Result<()> {
+        let started = Instant::now();
         thread::scope(|scope| {
             let waits: Vec<_> =
                 sites.iter().map(|site| scope.spawn(|| self.wait(site, &[], timeout))).collect();

@@ -12,8 +12,7 @@ pub const MAX_XATTR_NAME_BYTES: usize = 255;
 /// The longest value of an extended attribute.
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
 
-/// The attributes that outlive a version. The modification time belongs to the version instead,
-/// so that old bytes are never shown with a new time.
+/// The attributes that a version hands on to the next. Its modification time is not among them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attrs {
     /// Permission bits, at most `0o7777`.
@@ -52,6 +51,11 @@ impl Attrs {
         Self { mode, uid, gid, xattrs: BTreeMap::new() }
     }
 
+    /// The size of the extended attributes, with their names.
+    pub fn xattr_bytes(&self) -> usize {
+        self.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
     /// Whether both grant the same rights to the same people, so that merging them reveals nothing.
     pub fn same_access(&self, other: &Self) -> bool {
         (self.mode, self.uid, self.gid) == (other.mode, other.uid, other.gid)
@@ -59,7 +63,7 @@ impl Attrs {
             && self.nt_acl() == other.nt_acl()
     }
 
-    fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
+    pub(crate) fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
         self.xattrs.get(NT_ACL).map(|value| without_time(value))
     }
 
@@ -77,6 +81,11 @@ impl Attrs {
             AttrChange::Xattr { name, value: None } => drop(self.xattrs.remove(name)),
         }
         None
+    }
+
+    /// Makes `changes`, and hands back the last modification time among them.
+    pub fn apply_all(&mut self, changes: &[AttrChange]) -> Option<Time> {
+        changes.iter().filter_map(|change| self.apply(change)).last()
     }
 
     /// The changes that turn these attributes into `wanted`.
@@ -103,6 +112,14 @@ impl Attrs {
 }
 
 impl AttrChange {
+    /// Whether both change the same field.
+    pub fn is_of_same_field(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Xattr { name, .. }, Self::Xattr { name: other, .. }) => name == other,
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+
     /// Whether the new value is in range.
     pub fn is_valid(&self) -> bool {
         match self {

@@ -48,7 +48,7 @@ pub enum EntryError {
     #[error("it has an impossible content: a directory as a new version, a bad link target or a bad size")]
     Body,
     /// See the message.
-    #[error("it has a mode or an extended attribute that is out of range")]
+    #[error("it has a mode, an extended attribute or a list of barriers that is out of range")]
     Attrs,
     /// See the message.
     #[error("it lists too many addresses, or one that is too long")]
@@ -71,8 +71,9 @@ impl Entry {
         self.ops.iter().try_for_each(|op| self.check_op(op))
     }
 
-    fn check_op(&self, Op { seen, action }: &Op) -> Result<(), EntryError> {
+    fn check_op(&self, op @ Op { seen, action }: &Op) -> Result<(), EntryError> {
         require(seen.object != ObjectId::ROOT || matches!(action, Action::SetAttrs(_)), EntryError::Root)?;
+        require(op.made().is_none_or(|made| made.version.serial > 0), EntryError::Counter)?;
         match action {
             Action::Create { body, attrs, .. } => {
                 let own = seen.version == seen.object.0 && seen.version.origin == self.id.origin;
@@ -84,11 +85,15 @@ impl Entry {
                 require(version.origin == self.id.origin, EntryError::ForeignId)?;
                 require(body.is_valid() && !body.is_directory(), EntryError::Body)
             }
+            Action::SetAside { attrs, .. } => require(attrs.is_valid(), EntryError::Attrs),
             Action::SetAttrs(changes) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
-            Action::Move { .. }
-            | Action::Delete { .. }
+            Action::ReplaceAttrs(attrs) => require(attrs.is_valid(), EntryError::Attrs),
+            Action::Move { passage, .. } | Action::Guard { passage, .. } => {
+                require(passage.is_valid(), EntryError::Attrs)
+            }
+            Action::Delete { .. }
             | Action::Absorb
             | Action::Stored
             | Action::Dropped

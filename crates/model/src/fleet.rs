@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Csn, NameRules, SiteId, Succession};
+use crate::{Csn, NameRules, SiteId, Succession, Tenure};
 
 const MAX_ADDRESSES: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -98,8 +98,8 @@ pub enum FleetChange {
     Admit(Member),
     /// The author's site says where its nodes now are.
     Addresses(Vec<String>),
-    /// The primary resumes committing after a cold start.
-    OpenEpoch(u64),
+    /// The primary of this tenure begins to commit, or resumes after a cold start.
+    OpenEpoch(u64, Tenure),
     /// The office of primary passes on.
     Succession(Succession),
     /// The primary ends a site's membership, for good.
@@ -119,7 +119,12 @@ pub enum FleetChange {
         chain: [u8; 32],
     },
     /// The primary lets every site drop the commits up to here from its log.
-    Truncate(Csn),
+    Truncate {
+        /// The last of those commits.
+        csn: Csn,
+        /// The commit chain after it.
+        chain: [u8; 32],
+    },
 }
 
 impl FleetChange {

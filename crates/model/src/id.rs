@@ -54,6 +54,14 @@ impl ObjectId {
 
     /// `Recovered/`, for saves to files that have been forgotten. No entry creates it either.
     pub const RECOVERED: Self = Self(VersionId { serial: 1, ..Self::ROOT.0 });
+
+    /// `Quarantine/`, for what holds private work of people who may not read each other's.
+    pub const QUARANTINE: Self = Self(VersionId { serial: 2, ..Self::ROOT.0 });
+
+    /// Whether this is one of those two directories, which are shown only while something is in them.
+    pub fn is_shown_on_demand(self) -> bool {
+        self == Self::RECOVERED || self == Self::QUARANTINE
+    }
 }
 
 /// An object as somebody saw it. After a fork the object's id is ambiguous, and the version is not.

@@ -5,6 +5,7 @@
 
 mod acl;
 mod attrs;
+mod barrier;
 mod body;
 pub mod codec;
 mod entry;
@@ -18,6 +19,7 @@ mod time;
 
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
+pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
 pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY};
 pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};

@@ -15,12 +15,14 @@ pub struct Tenure {
     pub handovers: u32,
     /// The primary.
     pub site: SiteId,
+    /// The site that last took the office by force, or else the founder. It tells the heirs of two rivals apart.
+    pub taker: SiteId,
 }
 
 impl Tenure {
     /// The founder's.
     pub const fn first(site: SiteId) -> Self {
-        Self { takeovers: 0, handovers: 0, site }
+        Self { takeovers: 0, handovers: 0, site, taker: site }
     }
 
     /// The one that follows if this is handed to `site`.
@@ -30,7 +32,7 @@ impl Tenure {
 
     /// The one that follows if `site` takes this by force.
     pub fn taken_by(self, site: SiteId) -> Self {
-        Self { takeovers: self.takeovers.saturating_add(1), handovers: 0, site }
+        Self { takeovers: self.takeovers.saturating_add(1), handovers: 0, site, taker: site }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttrChange, Attrs, Body, Name, ObjectId, Seen, SiteId, Time, VersionId};
+use crate::{AttrChange, Attrs, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time, VersionId};
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub enum Action {
         to: Place,
         /// Nobody asked for this move: it fixes a conflict copy under the name that it was shown with.
         pin: bool,
+        /// The barriers above both places, unless they are in one directory.
+        passage: Passage,
     },
     /// Removes a file, or a directory that looked empty.
     Delete {
@@ -91,6 +93,27 @@ pub enum Action {
     /// The version was saved over along with equal ones that showed as the same file, and only those go on.
     /// Unlike a delete, this gives way to no move.
     Absorb,
+    /// The version was renamed, and the save that follows put a new file under its name. That may as well
+    /// have been a renumbering, so another site's move or change of attributes may be meant for either file.
+    SetAside {
+        /// The place seen.
+        from: Place,
+        /// The attributes seen.
+        attrs: Attrs,
+        /// Where the version's bytes are now.
+        to: Place,
+    },
+    /// Gives a version exactly these attributes, because it has another owner than the one before it.
+    ReplaceAttrs(Attrs),
+    /// The author has saved something in this directory or file, and relies on the barriers above it.
+    Guard {
+        /// The place seen.
+        place: Place,
+        /// The timestamp of the entry that the author saw bring it there.
+        since: Lamport,
+        /// The barriers that were relied on before, and those that are now.
+        passage: Passage,
+    },
 }
 
 impl Op {

@@ -44,6 +44,10 @@ pub enum Service {
     Pieces,
     /// Steps of `hawser verify`.
     Scrub,
+    /// Questions about the files that are open on a node.
+    Mount,
+    /// Whether a step of the site log has failed on a node.
+    Poison,
 }
 
 /// A node, and where it listens.

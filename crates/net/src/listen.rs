@@ -1,13 +1,11 @@
 //! The port: finds out who has connected and what for, and hands the connection on.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hawser_trust::Peer;
-use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -27,7 +25,6 @@ enum Arrival {
 }
 
 pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
-    let complaints = Arc::new(Complaints::default());
     let mut unproven = Unproven::default();
     loop {
         let (arrival, from) = match next_arrival(&shared, &listener).await {
@@ -44,7 +41,7 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
                 continue;
             }
         };
-        let (shared, complaints) = (shared.clone(), complaints.clone());
+        let shared = shared.clone();
         let task = tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
             let admitted = match arrival {
                 Arrival::Tcp(tcp) => within(GREETING_LIMIT, admit(&shared, tcp)).await,
@@ -52,8 +49,12 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
                     within(GREETING_LIMIT, admit_link(&shared, port, *incoming)).await
                 }
             };
-            if let Err(error) = admitted {
-                complaints.note(from, &error);
+            match admitted {
+                Ok(()) => {}
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(%from, %error, "refused a connection");
+                }
+                Err(error) => tracing::debug!(%from, %error, "a connection ended before it was admitted"),
             }
         }));
         unproven.add(from.ip(), task.abort_handle());
@@ -125,21 +126,4 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
         }
     };
     greeting::answer(&mut stream, Err(refusal)).await
-}
-
-/// Logs refused connections, at most ten a minute, so that a port scan cannot fill the disk.
-#[derive(Default)]
-struct Complaints(Mutex<VecDeque<Instant>>);
-
-impl Complaints {
-    fn note(&self, from: SocketAddr, error: &io::Error) {
-        let mut recent = self.0.lock();
-        recent.retain(|at| at.elapsed() < Duration::from_secs(60));
-        if error.kind() == io::ErrorKind::InvalidData && recent.len() < 10 {
-            recent.push_back(Instant::now());
-            tracing::warn!(%from, %error, "refused a connection");
-        } else {
-            tracing::debug!(%from, %error, "a connection ended before it was admitted");
-        }
-    }
 }

@@ -159,7 +159,7 @@ async fn forged_handshakes_push_nobody_out_and_members_still_get_in() {
 #[tokio::test]
 async fn a_token_is_shown_only_to_the_site_that_issued_it() {
     let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
-    let token = bergen.invite("oslo".parse().unwrap(), Vec::new(), Time(0)).unwrap();
+    let token = bergen.invite("oslo".parse().unwrap(), 0, Vec::new(), Time(0)).unwrap();
     for (site, trusted) in [(&bergen, true), (&skarv, false), (&foreign, false)] {
         let (net, at) = node(site, 1).await;
         net.serve_joins(|request| async { request });

@@ -44,10 +44,11 @@ export async function files({ path, from }) {
   ];
 }
 
-function state({ state, incoming, conflict, beneath }) {
+function state({ state, incoming, conflict, damaged, beneath }) {
   return [
     badge(state === "committed" ? "good" : "busy", state),
     incoming && badge("in", "incoming"),
+    damaged && badge("bad", "damaged"),
     conflict && el("a", { href: "#conflicts" }, badge("bad", "conflict")),
     beneath?.tentative > 0 && badge("busy", `${count(beneath.tentative)} tentative within`),
     beneath?.incoming_files > 0 && badge("in", `${bytes(beneath.incoming_bytes)} incoming within`),

@@ -8,7 +8,10 @@ export async function fleet({ site }) {
   const isLevel = !site.incoming_bytes && !site.outgoing_bytes && !site.tentative_entries;
   const eta = isLevel ? "Nothing to do" : site.catch_up_seconds === null ? "Cannot tell" : span(site.catch_up_seconds);
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
+  const alarms = site.alarms.map(({ message, paths }) =>
+    el("p", {}, badge("bad", "alarm"), " ", message, paths.slice(0, 20).map((path) => [el("br", {}), faint(path)])));
   return [
+    alarms.length > 0 && el("section", { class: "warning", role: "alert" }, alarms),
     el("div", { class: "row" },
       figure("Time to catch up", eta, site.bytes_per_second ? `at ${bytes(site.bytes_per_second)}/s` : `commit ${count(site.committed_csn)}`),
       figure("Incoming", bytes(site.remaining_bytes), `${count(site.incoming_files)} files`),

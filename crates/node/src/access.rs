@@ -1,7 +1,7 @@
 //! What a caller may be told or have done: no more than it could learn or do through the mount.
 
 use hawser_model::{AttrChange, Attrs, Name};
-use hawser_tree::{At, Call, CallError, Ino, View};
+use hawser_tree::{At, Call, CallError, Ino, Reader, View};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -77,12 +77,9 @@ impl Caller {
         self.may(attrs, READ)
     }
 
-    /// Whether this caller may have the bytes that a file used to hold. Being able to read it is not
-    /// enough, since what was taken out of a file before it was shared was not meant for its readers.
-    /// `involved` are the users who saved or deleted those bytes.
-    pub(crate) fn may_recover(&self, attrs: &Attrs, involved: &[u32]) -> bool {
-        self.uid == attrs.uid
-            || self.may_read(attrs) && (self.may(attrs, WRITE) || involved.contains(&self.uid))
+    /// This caller, as somebody who asks about the past.
+    pub(crate) fn as_reader(&self) -> Reader<'_> {
+        Reader { uid: if self.is_administrator() { 0 } else { self.uid }, groups: &self.groups }
     }
 
     /// Whether the kernel would let this caller make a call in a directory that it has reached.

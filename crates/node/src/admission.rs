@@ -1,4 +1,7 @@
 //! The inviting side of a join: issues tokens, and redeems each of them once.
+//!
+//! The site log records which have been used. A site without a majority can record nothing, and may be waiting for
+//! the very node that is to join, with a new disk. So a token that it issues is *confined* to one node's memory.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +11,11 @@ use hawser_site::Role;
 use hawser_trust::{Credentials, Token, TrustError};
 use serde::{Deserialize, Serialize};
 
+use crate::home::Identity;
 use crate::serve::Node;
+
+/// After a hiccup or an election.
+const MAJORITY_BACK_WITHIN: Duration = Duration::from_secs(10);
 
 /// What a joining node sends.
 #[derive(Serialize, Deserialize)]
@@ -34,15 +41,60 @@ impl Node {
         // A joining node tries them in order, and this one is known to be up.
         let mut addresses = vec![self.identity.addresses.advertise.clone()];
         let others = self.site.nodes().into_iter().filter(|node| node.member.id != self.identity.node);
-        addresses.extend(others.filter(|node| node.role != Role::Down).map(|node| node.member.address));
+        let is_confined = site == *self.identity.credentials.site_name() && self.lacks_majority();
+        addresses.extend(
+            others.filter(|node| node.role != Role::Down && !is_confined).map(|node| node.member.address),
+        );
         let expires = Time(Time::from(SystemTime::now()).0 + lifetime.as_nanos() as i128);
-        self.credentials_to_invite(&site)?.invite(site, addresses, expires).map_err(|error| error.to_string())
+        let ours = self.credentials_to_invite(&site)?;
+        let (rows, theirs) = (self.site.view(), ours.for_site(&site).map_err(|error| error.to_string())?);
+        // A node that has just been given new keys may not have heard of the revocation yet.
+        let generation = key_generation(&rows, &theirs).max(theirs.generation());
+        let token = ours.invite(site, generation, addresses, expires).map_err(|error| error.to_string())?;
+        if !is_confined {
+            return Ok(token);
+        }
+        self.confined_tokens.lock().push(token.id());
+        Ok(ours.confine(token))
+    }
+
+    fn lacks_majority(&self) -> bool {
+        let voters = Vec::from_iter(self.site.nodes().into_iter().filter(|node| node.voter));
+        voters.len() > 1 && 2 * voters.iter().filter(|node| node.applying).count() <= voters.len()
+    }
+
+    async fn loss_of_majority(&self) {
+        tokio::time::sleep(MAJORITY_BACK_WITHIN).await;
+        while !self.lacks_majority() {
+            tokio::time::sleep(MAJORITY_BACK_WITHIN).await;
+        }
+    }
+
+    /// Uses a token up, and returns the rows to judge it by.
+    async fn spend(&self, token: &Token) -> Result<hawser_site::View, String> {
+        let refusal = if token.is_confined() {
+            if self.confined_tokens.lock().extract_if(.., |id| *id == token.id()).count() > 0 {
+                return Ok(self.site.view());
+            }
+            "the token has already been used, or the node that issued it has restarted"
+        } else {
+            tokio::select! {
+                is_unused = self.site.claim(token.id().0) => match is_unused {
+                    true => return Ok(self.site.fresh().await),
+                    false => "the token has already been used",
+                },
+                () = self.loss_of_majority() => "the inviting site has lost its majority since it issued the token",
+            }
+        };
+        Err(format!("{refusal}: ask for a new one with `hawser invite`"))
     }
 
     /// A site that was the primary keeps the fleet's secret, but may not know who has been revoked since.
     fn credentials_to_invite(&self, site: &SiteName) -> Result<Credentials, String> {
         let (rows, ours) = (self.site.view(), self.credentials());
-        if site == ours.site_name() || !hawser_replica::is_started(&rows) {
+        if ours.generation() < key_generation(&rows, &ours) {
+            return Err("this node's keys have been revoked\nhint: see `hawser rekey --help`".to_owned());
+        } else if site == ours.site_name() || !hawser_replica::is_started(&rows) {
             return Ok(ours);
         }
         let view = rows.tree();
@@ -69,7 +121,7 @@ impl Node {
 
     async fn judge(&self, Application { token, address, rebuild }: Application) -> Result<Grant, String> {
         let (ours, genesis) = (&self.credentials(), self.identity.genesis.clone());
-        let (id, credentials) = ours.honour(&token, SystemTime::now().into()).map_err(|e| e.to_string())?;
+        let (_, credentials) = ours.honour(&token, SystemTime::now().into()).map_err(|e| e.to_string())?;
         let (site, name) = (credentials.site(), credentials.site_name());
         if site == ours.site() && rebuild {
             return Err(format!(
@@ -79,13 +131,21 @@ impl Node {
         if address == self.identity.addresses.advertise {
             return Err(format!("{address} is the inviting node's own address: give the new node another"));
         }
-        if !self.site.claim(id.0).await {
-            return Err("the token has already been used: ask for a new one with `hawser invite`".to_owned());
-        }
-
-        let rows = self.site.fresh().await;
+        let rows = self.spend(&token).await?;
         self.credentials_to_invite(name)?;
+        // A node that has restarted has no rows to show until its site has a majority again.
+        if !hawser_replica::is_started(&rows) {
+            let Identity { tenure, primary_addresses, .. } = self.identity.clone();
+            let neighbour_addresses =
+                self.members().map(|node| node.address).filter(|it| *it != address).collect();
+            return Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses });
+        }
         let (tenure, generation) = (rows.tree().regime().tenure, rows.tree().key_generation(site));
+        if token.generation() < generation {
+            return Err(format!(
+                "the token was issued before the keys of `{name}` were revoked: ask for a new one with `hawser invite`"
+            ));
+        }
         let credentials = ours.for_generation(name, generation).map_err(|error| error.to_string())?;
         let addresses_of = |site| {
             if site == ours.site() {
@@ -115,4 +175,9 @@ impl Node {
         };
         Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses })
     }
+}
+
+/// The oldest generation of a site's keys that is not known to have been revoked.
+fn key_generation(rows: &hawser_site::View, of: &Credentials) -> u32 {
+    if hawser_replica::is_started(rows) { rows.tree().key_generation(of.site()) } else { 0 }
 }

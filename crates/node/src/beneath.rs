@@ -51,7 +51,13 @@ impl Climber<'_> {
 
 impl Node {
     /// `None` unless `dir` is a directory that the caller could list.
-    pub(crate) fn beneath(&self, caller: &Caller, rows: &hawser_site::View, dir: Ino) -> Option<Beneath> {
+    pub(crate) fn beneath(
+        &self,
+        caller: &Caller,
+        rows: &hawser_site::View,
+        unsaved: &HashSet<Ino>,
+        dir: Ino,
+    ) -> Option<Beneath> {
         let (view, log) = (rows.tree(), rows.log());
         view.stat(dir).ok().filter(|dir| dir.body.is_directory() && caller.may_browse(&dir.attrs))?;
         let top = view.members_of(dir).ok()?.into_iter().map(|(seen, _)| seen.object).collect();
@@ -66,10 +72,12 @@ impl Node {
         };
 
         let mut counted = HashSet::from([ObjectId::ROOT]);
-        let all_tentative = within_limit(log.tentative_objects().filter(|id| counted.insert(*id)), |id| {
-            let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
-            count(child, &|it| it.tentative += 1);
-        });
+        let written = unsaved.iter().filter_map(|ino| Some(view.stat(*ino).ok()?.seen.object));
+        let all_tentative =
+            within_limit(written.chain(log.tentative_objects()).filter(|id| counted.insert(*id)), |id| {
+                let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
+                count(child, &|it| it.tentative += 1);
+            });
         let all_incoming = view.totals().incoming_files == 0
             || within_limit(view.wants(None), |want| {
                 count(climber.child_above(want.place), &|it| {
@@ -77,6 +85,14 @@ impl Node {
                     it.incoming_bytes = it.incoming_bytes.saturating_add(want.content.size);
                 });
             });
+        for frozen in view.frozen() {
+            let child =
+                view.places_of(frozen.object).into_iter().find_map(|place| climber.child_above(place));
+            count(child, &|it| {
+                it.incoming_files += 1;
+                it.incoming_bytes = it.incoming_bytes.saturating_add(frozen.bytes);
+            });
+        }
         let mut conflicts = self.conflicts.by_directory(caller, &view);
         let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
         for (inner, conflicts) in conflicts {

@@ -185,6 +185,10 @@ fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
             "{person} moved it{to}, which another site had moved inside it. A directory cannot hold itself, so \
              the move was skipped."
         ),
+        ConflictKind::ChangeReplace => format!(
+            "{person} renamed it{to} and put a new file in its place, while another site moved it or changed its \
+             attributes. That change went to the new file. Check whether it was meant for the renamed one."
+        ),
         ConflictKind::Recovered => format!(
             "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."
         ),

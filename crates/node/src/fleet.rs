@@ -35,9 +35,9 @@ impl Node {
     pub(crate) async fn order_fleet(&self, order: FleetOrder, confirmed: bool) -> Result<String, String> {
         let (rows, contact) = (self.fresh().await?, self.wan.contact().await.unwrap_or_default());
         let (change, plan) = block_in_place(|| {
-            let mut reached = [contact.connected, contact.on_demand].concat();
-            reached.retain(|site| !contact.forked.contains(site));
-            Planner { view: rows.tree(), ours: self.credentials(), reached }.plan(order)
+            let reached = [contact.connected, contact.on_demand].concat();
+
+            Planner { view: rows.tree(), log: rows.log(), ours: self.credentials(), reached }.plan(order)
         })?;
         drop(rows);
         if confirmed {
@@ -91,6 +91,7 @@ pub(crate) fn name_of(view: &View, site: SiteId) -> String {
 
 struct Planner<'a> {
     view: View<'a>,
+    log: Log<'a>,
     ours: Credentials,
     reached: Vec<SiteId>,
 }
@@ -155,7 +156,7 @@ impl Planner<'_> {
              from a node of the primary site",
         )?;
         let primary = name_of(view, view.primary());
-        if self.reached.contains(&view.primary()) {
+        if self.reached.contains(&view.primary()) && !self.log.has_lost_authority() {
             return Err(format!(
                 "the primary, {primary}, is running\nhint: run `hawser primary hand-over {site}` there instead"
             ));
@@ -168,7 +169,7 @@ impl Planner<'_> {
         let away: Vec<_> = view.members().into_iter().filter(is_away).map(|it| it.name.to_string()).collect();
         let mut plan = format!(
             "{site} will become the primary by force, in place of {primary}.\n\
-             Commits that no site within reach has will be taken back where they turn up, and made again later; docs/fleet.md has the one exception.\n\
+             Commits that no site within reach has will be taken back where they turn up, and made again later.\n\
              {} committed file(s) have not arrived here, and will be tentative until some site supplies them.\n\
              Saves that only {primary} holds are lost unless it returns.",
             view.totals().owed_files
@@ -176,7 +177,7 @@ impl Planner<'_> {
         if !away.is_empty() {
             plan += &format!("\nNot within reach: {}.", away.join(", "));
         }
-        Ok((hawser_replica::take_over(view, &key, sealed), plan))
+        Ok((hawser_replica::take_over(&self.log, &key, sealed), plan))
     }
 
     fn retire(&self, Member { id, name, .. }: &Member) -> Plan {

@@ -63,7 +63,7 @@ impl Spot {
 
     pub fn new(caller: &Caller, view: &View, shown: Option<Item>, mut deleted: Vec<Remains>) -> Self {
         deleted.retain(|remains| may_have(caller, remains));
-        deleted.sort_by_key(|remains| Reverse((remains.by.seconds, remains.branch.head.lamport)));
+        deleted.sort_by_key(|remains| Reverse(remains.order()));
         let listable = shown.iter().filter(|item| item.body.is_directory() && caller.may_browse(&item.attrs));
         let members = listable.flat_map(|item| view.members_of(item.ino).unwrap_or_default());
         let gone = deleted.iter().filter(|remains| remains.branch.head.body.is_directory());
@@ -80,27 +80,23 @@ impl Spot {
 
     /// Those of the files here that the caller may know of, newest first.
     pub fn versions(&self, caller: &Caller, view: &View) -> Vec<PastVersion> {
-        let readable =
-            self.shown.iter().filter(|item| !item.body.is_directory() && caller.may_read(&item.attrs));
+        let files = self.shown.iter().filter(|item| !item.body.is_directory());
         let shown =
-            readable.flat_map(|item| view.members_of(item.ino).unwrap_or_default()).map(|(seen, _)| seen);
+            files.flat_map(|item| view.members_of(item.ino).unwrap_or_default()).map(|(seen, _)| seen);
         let deleted = self.deleted.iter().filter(|remains| !remains.branch.head.body.is_directory());
         let lines = shown.chain(deleted.map(|remains| remains.seen).take(MAX_HOLDERS));
         let mut listed = HashSet::new();
-        lines.flat_map(|seen| view.versions(seen)).filter(|past| listed.insert(past.version.id)).collect()
+        lines
+            .flat_map(|seen| view.versions(seen, caller.as_reader()))
+            .filter(|past| listed.insert(past.version.id))
+            .collect()
     }
 
     /// The version with this id, if the caller may have its bytes.
     pub fn version(&self, caller: &Caller, view: &View, id: &str) -> Result<PastVersion, String> {
         let past = self.versions(caller, view).into_iter().find(|past| short_id(&past.version.id) == id);
         let past = past.ok_or_else(|| format!("it has no version {id}\nhint: see `hawser history`"))?;
-        let author = past.version.by.uid;
-        let allowed = match past.standing {
-            Standing::Current | Standing::Incoming => true,
-            Standing::Superseded => caller.may_recover(&past.attrs, &[author]),
-            Standing::Deleted(by) => caller.may_recover(&past.attrs, &[author, by.uid]),
-        };
-        if allowed {
+        if past.is_readable {
             Ok(past)
         } else {
             Err("permission denied: old versions are for those who may change a file".into())
@@ -111,7 +107,7 @@ impl Spot {
 pub(crate) fn may_have(caller: &Caller, Remains { branch, by, .. }: &Remains) -> bool {
     match branch.head.body {
         Body::Directory => caller.may_browse(&branch.attrs),
-        _ => caller.may_recover(&branch.attrs, &[branch.head.by.uid, by.uid]),
+        _ => caller.as_reader().may_recover(&branch.attrs, &[branch.head.by.uid, by.uid]),
     }
 }
 
@@ -121,15 +117,15 @@ impl Node {
         let report = || {
             let (view, mut who) = (rows.tree(), Who::default());
             let spot = Spot::trail(caller, &view, path)?.pop().expect("a trail has the root");
+            let versions = spot.versions(caller, &view);
             let is_closed = |item: &Item| match item.body {
                 Body::Directory => !caller.may_browse(&item.attrs),
-                _ => !caller.may_read(&item.attrs),
+                _ => !caller.may_read(&item.attrs) && versions.is_empty(),
             };
             if spot.shown.as_ref().is_some_and(is_closed) {
                 return Err(PathError::Denied);
             }
-            let versions = spot.versions(caller, &view).into_iter();
-            let versions = versions.map(|past| self.version_report(&view, &past, &mut who)).collect();
+            let versions = versions.iter().map(|past| self.version_report(&view, past, &mut who)).collect();
             let (deleted, complete) = deleted_names(caller, &view, &spot, &mut who);
             Ok(HistoryReport { path: spell(path), versions, deleted, complete })
         };
@@ -161,21 +157,18 @@ impl Node {
     }
 
     /// A view whose log has what was saved or deleted at `path` a moment ago.
-    async fn with_recent_changes(&self, caller: &Caller, path: &[Name]) -> Result<hawser_site::View, String> {
+    pub(crate) async fn with_recent_changes(
+        &self,
+        caller: &Caller,
+        path: &[Name],
+    ) -> Result<hawser_site::View, String> {
         let rows = self.fresh().await?;
-        let is_settled = block_in_place(|| {
-            let view = rows.tree();
-            let Ok(trail) = Spot::trail(caller, &view, path) else { return false };
-            let is_logged = |item: &Item| {
-                view.object(item.seen.object).is_some_and(|it| view.find(&it, item.seen).is_some())
-            };
-            trail[path.len()].shown.iter().all(is_logged)
-                && !trail.iter().rev().take(2).flat_map(|spot| &spot.dirs).any(|dir| view.has_vacancies(*dir))
-        });
-        if is_settled {
+        let unlogged = block_in_place(|| unlogged_at(caller, &rows.tree(), path));
+        if unlogged.as_ref().is_some_and(HashSet::is_empty) {
             return Ok(rows);
         }
-        self.wan.await_logged().await;
+        drop(rows);
+        self.wan.await_logged(|object| unlogged.as_ref().is_none_or(|it| it.contains(object))).await;
         self.fresh().await
     }
 
@@ -200,6 +193,21 @@ impl Node {
     }
 }
 
+/// The objects whose drafts bear on the history of `path`: what is shown there, and what has just left its directory, or
+/// has left it if it is a directory. `None` if the way there is itself in doubt.
+fn unlogged_at(caller: &Caller, view: &View, path: &[Name]) -> Option<HashSet<ObjectId>> {
+    let way = &path[..path.len().saturating_sub(1)];
+    let trail = Spot::trail(caller, view, path).or_else(|_| Spot::trail(caller, view, way)).ok()?;
+    if trail.iter().zip(way).any(|(spot, name)| spot.dirs.iter().any(|dir| view.is_vacated(*dir, name))) {
+        return None;
+    }
+    let is_unlogged =
+        |item: &&Item| view.object(item.seen.object).is_none_or(|it| view.find(&it, item.seen).is_none());
+    let shown = trail.get(path.len()).into_iter().flat_map(|spot| &spot.shown).filter(is_unlogged);
+    let dirs = trail.iter().skip(way.len()).flat_map(|spot| &spot.dirs);
+    Some(dirs.flat_map(|dir| view.left_dir(*dir)).chain(shown.map(|item| item.seen.object)).collect())
+}
+
 /// The names in a directory that stand for nothing now, with their last holders, and whether that is all of them.
 fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (Vec<DeletedReport>, bool) {
     let is_free = |name: &Name| spot.shown_dir().is_none_or(|dir| view.lookup(dir.ino, name).is_err());
@@ -207,7 +215,7 @@ fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (V
     for remains in spot.dirs.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| may_have(caller, it))
     {
         let name = remains.name().clone();
-        if last.get(&name).map_or_else(|| is_free(&name), |other| other.by.seconds < remains.by.seconds) {
+        if last.get(&name).map_or_else(|| is_free(&name), |other| other.order() < remains.order()) {
             if last.len() == MAX_DELETED {
                 complete = false;
                 break;

@@ -21,6 +21,7 @@ use crate::setup::Addresses;
 
 const IDENTITY: &str = "identity";
 const CONTACTS: &str = "contacts";
+const DAMAGED: &str = "damaged";
 const NEIGHBOURS: &str = "neighbours";
 const SET_ASIDE: &str = "set-aside-";
 
@@ -117,6 +118,15 @@ impl Home {
 
     pub(crate) fn set_contacts(&self, contacts: &crate::peers::LastContacts) -> Result<(), Error> {
         self.write(CONTACTS, contacts)
+    }
+
+    /// The blobs that were known to be damaged. A scrub would find them again, so damage to this is no error.
+    pub(crate) fn damaged(&self) -> Vec<hawser_content::BlobId> {
+        read(self.dir.join(DAMAGED)).ok().flatten().unwrap_or_default()
+    }
+
+    pub(crate) fn set_damaged(&self, blobs: &[hawser_content::BlobId]) -> Result<(), Error> {
+        self.write(DAMAGED, blobs)
     }
 
     /// Moves all but the node's identity into a new directory, and returns that.

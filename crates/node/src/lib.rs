@@ -5,6 +5,7 @@
 
 mod access;
 mod admission;
+mod alarms;
 mod beneath;
 mod conflict_count;
 mod conflicts;
@@ -16,6 +17,7 @@ mod history;
 mod home;
 mod http;
 mod neighbours;
+mod open_files;
 mod peers;
 mod report;
 mod restore;
@@ -23,8 +25,11 @@ mod retention;
 mod serve;
 mod setup;
 mod status;
+mod unsent;
+mod unshown;
 mod who;
 
+pub use alarms::{Alarm, AlarmKind};
 pub use conflicts::Which;
 pub use control::{BundleWork, Client, Request, Response};
 pub use error::Error;
@@ -35,7 +40,7 @@ pub use hawser_site::Scrub;
 pub use hawser_tree::Resolution;
 pub use hawser_wan::Goal;
 pub use home::read_credentials;
-pub use http::console_address;
+pub use http::Console;
 pub use report::*;
 pub use restore::Restore;
 pub use serve::{ServeOptions, serve};

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hawser_model::{Member, SiteId, Time};
+use hawser_replica::Impasse;
 use hawser_tree::View;
 use hawser_wan::{Contact, Drain, PeerProgress};
 
 use crate::access::Caller;
 use crate::home::Home;
 use crate::serve::Node;
-use crate::{PeerReport, SiteReport};
+use crate::{AlarmKind, PeerReport, SiteReport};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -75,12 +76,20 @@ impl Node {
             report.obstacles.extend(obstacle.iter().map(|obstacle| format!("{}: {obstacle}", member.name)));
             ours.push(peer.progress.entries_in);
             ours.extend(peer.drains().into_iter().filter(|_| peer.is_primary));
+            report.alarms.extend(peer.impasse.iter().map(|impasse| {
+                let kind = match impasse {
+                    Impasse::Fork => AlarmKind::Forked,
+                    Impasse::Gap => AlarmKind::OlderThanLog,
+                    Impasse::RefusedHere(_) | Impasse::RefusedThere(_) => AlarmKind::Refused,
+                };
+                kind.because(format!("nothing is traded with {}: {impasse}", member.name))
+            }));
             let differing = contact.diverged.get(&member.id);
             report.peers.push(PeerReport {
                 site: member.name.to_string(),
                 connected: peer.is_connected,
                 on_demand: peer.is_on_demand,
-                forked: peer.has_forked,
+                forked: peer.impasse == Some(Impasse::Fork),
                 diverged: differing.is_some(),
                 differing_paths: differing.filter(|_| caller.is_administrator()).cloned().unwrap_or_default(),
                 last_contact: last_contact.map(|time| time.to_string()),
@@ -108,7 +117,7 @@ struct Peer {
     is_primary: bool,
     is_connected: bool,
     is_on_demand: bool,
-    has_forked: bool,
+    impasse: Option<Impasse>,
     /// The primary has no link either, so nothing can be relayed through it.
     is_only_source: bool,
     progress: PeerProgress,
@@ -130,7 +139,7 @@ impl Peer {
             is_primary,
             is_connected: contact.connected.contains(&member.id),
             is_on_demand: contact.on_demand.contains(&member.id),
-            has_forked: contact.forked.contains(&member.id),
+            impasse: contact.impasses.get(&member.id).cloned(),
             is_only_source: !contact.connected.contains(&primary),
             entries_out: known(progress.entries_out, site.tentative_entries),
             bytes_out: known(said, site.outgoing_bytes),
@@ -150,8 +159,8 @@ impl Peer {
 
     fn obstacle(&self, is_full_here: bool) -> Option<String> {
         let is_stalled = |drain: Drain| drain.left > 0 && drain.is_stalled;
-        let words = if self.has_forked {
-            "its commit log has forked from ours, so nothing is traded with it"
+        let words = if let Some(impasse) = &self.impasse {
+            return Some(impasse.to_string());
         } else if self.is_primary && !self.is_connected {
             "there is no link to the primary, so what is saved here stays tentative"
         } else if !self.answers()

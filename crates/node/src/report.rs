@@ -3,6 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Alarm;
+
 /// A site, as one of its nodes sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SiteReport {
@@ -12,7 +14,7 @@ pub struct SiteReport {
     pub primary: String,
     /// What a change of primary is waiting for, in words, while one is under way.
     pub succession: Option<String>,
-    /// An alarm: how many commits it has ever had to take back, because the primary was restored or replaced.
+    /// How many commits it has ever had to take back, because the primary was restored or replaced.
     pub commits_taken_back: u64,
     /// The sites that have left the fleet.
     pub retired: Vec<String>,
@@ -50,6 +52,12 @@ pub struct SiteReport {
     pub catch_up_seconds: Option<u64>,
     /// What keeps work from moving, in words.
     pub obstacles: Vec<String>,
+    /// Files with writes that are on no disk yet, on any of its nodes.
+    pub unsaved_files: u64,
+    /// Up to a hundred of the locks for which changes wait to be shown here, or to be sent.
+    pub locks: Vec<LockReport>,
+    /// What is wrong just now.
+    pub alarms: Vec<Alarm>,
 }
 
 /// One node of the site.
@@ -114,12 +122,46 @@ pub struct PathReport {
     pub path: String,
     /// How safe what is shown is.
     pub state: State,
+    /// False for a new file that has yet to arrive. The state is then that of what is coming.
+    pub shown: bool,
     /// Whether a newer version is on its way.
     pub incoming: bool,
+    /// A program on some node of this site has written to it, and those bytes are on no disk yet.
+    pub unsaved: bool,
+    /// Its program has yet to close it, here or at another site, or was cut off before it did.
+    pub unfinished: bool,
+    /// The programs at this site that hold a lock on it, or on its database, or have it mapped for writing.
+    pub locks: Vec<LockReport>,
     /// Whether an open conflict concerns it.
     pub conflict: bool,
+    /// Whether this node knows that it, or a file beneath it, cannot be read.
+    pub damaged: bool,
     /// For a directory that the caller could list.
     pub beneath: Option<Beneath>,
+}
+
+/// A program that holds a lock, or a mapping that is shared and writable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockReport {
+    /// The file, if the caller could list it.
+    pub path: Option<String>,
+    /// The address of the node that it runs on.
+    pub node: String,
+    /// Its user.
+    pub uid: u32,
+    /// That user's name, if this machine knows it.
+    pub user: Option<String>,
+    /// Its process id on that node.
+    pub pid: u32,
+}
+
+impl std::fmt::Display for LockReport {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { path, node, uid, user, pid } = self;
+        let (path, user) =
+            (path.as_deref().unwrap_or("a file"), user.clone().unwrap_or(format!("user {uid}")));
+        write!(f, "{path} is locked by {user} (process {pid} on {node})")
+    }
 }
 
 /// What is unfinished beneath a directory, as far as the caller could list it.

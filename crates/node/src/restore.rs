@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
-use hawser_model::{Body, Name, Special, Time};
+use hawser_model::{Attrs, Body, Name, Special, Time};
 use hawser_tree::{At, Call, Imported, Item, PastVersion, Plan, Remains, Stamp, View, attributed_name};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ use crate::who::site_name;
 const PAUSE_SECONDS: i64 = 60;
 
 /// Files that left one name within this of each other were a file and its conflict copies.
-const TOGETHER_SECONDS: i64 = 2;
+const TOGETHER_SECONDS: u64 = 2;
 
 /// Few enough that a save never queues long behind them.
 const FILES_AT_ONCE: usize = 64;
@@ -66,8 +66,13 @@ impl Node {
         what: &Restore,
         progress: &watch::Sender<Waiting>,
     ) -> Result<RestoreReport, String> {
-        self.fresh().await?;
-        self.wan.await_logged().await;
+        let rows = self.with_recent_changes(caller, path).await?;
+        let trail = block_in_place(|| Spot::trail(caller, &rows.tree(), path));
+        drop(rows);
+        // Anything may have just been deleted beneath a directory.
+        if trail.is_ok_and(|trail| !trail[path.len()].dirs.is_empty()) {
+            self.wan.await_logged(|_| true).await;
+        }
         let report = RestoreReport { path: spell(path), ..RestoreReport::default() };
         let mut restorer = Restorer { node: self, caller, progress, report };
         let outcome = restorer.run(path, what).await;
@@ -139,7 +144,9 @@ impl Restorer<'_> {
         // Programs that go by modification times must notice.
         let mtime = SystemTime::now().into();
         let mut plan = Plan { premises: vec![(at.clone(), shown.clone())], ..Plan::default() };
-        if let (Body::File(_), Body::File(content)) = (&shown.body, &version.body) {
+        // Saved in place, the old bytes would be open to whoever may read the present file.
+        let is_as_private = admits_no_more(&shown.attrs, &attrs);
+        if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, is_as_private) {
             let changes = self.caller.toll_for_writing(&shown.attrs);
             plan.calls.push(Call::overwrite(shown.ino, *content, mtime));
             plan.calls.extend((!changes.is_empty()).then_some(Call::SetAttrs {
@@ -320,15 +327,25 @@ fn contents(caller: &Caller, view: &View, dir: &Item, spot: &Spot, from: i64) ->
 
 /// The last file to have had a name, and then the conflict copies that went with it.
 fn holders(deleted: &[Remains]) -> Vec<&Remains> {
-    let last = deleted
-        .iter()
-        .take_while(|remains| remains.by.seconds >= deleted[0].by.seconds.saturating_sub(TOGETHER_SECONDS));
+    let last = deleted.iter().take_while(|remains| {
+        let was_beside =
+            remains.branch.removal().is_some_and(|it| it.lamport >= deleted[0].branch.arrival.lamport);
+        let was_beside = was_beside || remains.seen == deleted[0].seen;
+        was_beside && remains.by.seconds.abs_diff(deleted[0].by.seconds) <= TOGETHER_SECONDS
+    });
     let mut holders: Vec<_> = last.filter(|remains| !remains.branch.head.body.is_directory()).collect();
     holders.sort_by_key(|Remains { branch, .. }| {
         (branch.pinned_from.is_some(), Reverse(branch.head.claim), branch.arrival.rank())
     });
     holders.dedup_by_key(|remains| &remains.branch.head.body);
     holders
+}
+
+/// Whether all who may read a file with `new` could read one with `old`.
+fn admits_no_more(new: &Attrs, old: &Attrs) -> bool {
+    let is_for_all = old.mode & 0o444 == 0o444 && old.acl().is_none();
+    is_for_all
+        || new.mode & 0o044 & !old.mode == 0 && Attrs { mode: old.mode, ..new.clone() }.same_access(old)
 }
 
 fn goods(remains: &Remains) -> Imported {

@@ -7,17 +7,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
-use hawser_fs::{EarlyMount, Mount, MountOptions};
+use hawser_fs::{EarlyMount, FileSystem, Mount, MountOptions};
 use hawser_net::Net;
 use hawser_site::Site;
 use hawser_wan::Wan;
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::conflict_count::ConflictCount;
 use crate::home::{Home, Identity};
-use crate::{Error, control, http, neighbours};
+use crate::{Console, Error, control, neighbours};
 
 /// How long a step of stopping may wait for a majority. Nothing that was saved depends on any of them.
 const STOP_STEP_LIMIT: Duration = Duration::from_secs(5);
@@ -33,8 +32,8 @@ pub struct ServeOptions {
     pub mount: PathBuf,
     /// That mount, if it was made before root was given up.
     pub early_mount: Option<Arc<EarlyMount>>,
-    /// `HOST:PORT` for the console, health checks and metrics.
-    pub http: Option<String>,
+    /// The console, health checks and metrics.
+    pub console: Option<Arc<Console>>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
     pub max_rate: Option<NonZeroU64>,
     /// The bucket that file bytes move on to, and how long a pack that is not full waits for that.
@@ -46,9 +45,15 @@ pub(crate) struct Node {
     pub(crate) identity: Identity,
     pub(crate) site: Site,
     pub(crate) wan: Wan,
+    pub(crate) net: Net,
+    /// Set once it is mounted.
+    pub(crate) fs: OnceLock<FileSystem>,
     pub(crate) data: PathBuf,
+    pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
+    /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
+    pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -65,11 +70,9 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     let net = net.map_err(|error| Error::Listen(listen.clone(), error))?;
 
     let (starting, mut tasks) = (Starting::default(), JoinSet::new());
-    if let Some(address) = &options.http {
-        let failed = |error| Error::Listen(address.clone(), error);
-        let listener = TcpListener::bind(address).await.map_err(failed)?;
-        let credential = http::Credential::establish(home.dir(), listener.local_addr().map_err(failed)?);
-        tasks.spawn(http::serve(listener, credential, starting.clone()));
+    if let Some(console) = options.console.clone() {
+        let node = starting.clone();
+        tasks.spawn(async move { console.serve(node).await });
     }
     tasks.spawn(control::Socket::bind(home.dir())?.serve(starting.clone()));
     tracing::info!(site = %identity.credentials.site_name(), node = %identity.node, listen, "starting");
@@ -144,7 +147,11 @@ impl Node {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),
             site,
+            net: net.clone(),
+            fs: OnceLock::new(),
+            confined_tokens: Default::default(),
             data: home.dir().into(),
+            console: options.console.clone(),
             conflicts: ConflictCount::default(),
             last_contacts: Default::default(),
             serving: false.into(),
@@ -171,11 +178,13 @@ impl Node {
             Err(error) => return error.into(),
         };
         self.site.ready().await;
+        self.answer_neighbours(mount.file_system());
         let (node, home) = (self.clone(), home.clone());
         tasks.spawn(async move {
             tokio::join!(
                 node.remember_neighbours(&home),
                 node.remember_contacts(&home),
+                node.remember_damage(&home),
                 node.keep_authority(&home)
             );
         });
@@ -192,10 +201,13 @@ impl Node {
 
     async fn close(&self, mount: Option<Mount>) {
         if let Some(mount) = mount {
+            if self.is_serving() {
+                self.save_open_files(&mount).await;
+            }
             match timeout(STOP_STEP_LIMIT, mount.unmount()).await {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::warn!(%error, "cannot unmount"),
-                Err(_) => tracing::warn!("gave up on writes to files that are still open"),
+                Err(_) => tracing::warn!("gave up waiting for the mount to be detached"),
             }
         }
         self.site.shutdown().await;

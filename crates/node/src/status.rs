@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
+use hawser_fs::UNFINISHED_XATTR;
 use hawser_model::{Name, Seen};
 use hawser_site::Role;
-use hawser_tree::Ino;
+use hawser_tree::{CallError, Ino};
 use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
-use crate::fleet;
 use crate::report::{NodeReport, PathReport, SiteReport, State};
 use crate::serve::Node;
+use crate::{AlarmKind, fleet, unshown};
 
 /// Longer than an election. A call on the mount waits for a majority, but a report must not hang.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
@@ -21,10 +22,11 @@ const NO_MAJORITY: &str =
 
 impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
-        let (fresh, contact) = tokio::join!(self.fresh(), self.wan.contact());
+        let fresh = async { (self.unsaved().await, self.fresh().await) };
+        let ((unsaved, fresh), contact) = tokio::join!(fresh, self.wan.contact());
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (view, log) = (rows.tree(), rows.log());
-        let totals = view.totals();
+        let (totals, frozen) = (view.totals(), block_in_place(|| view.frozen()));
         let mut report = SiteReport {
             site: self.identity.credentials.site_name().to_string(),
             primary: fleet::name_of(&view, view.primary()),
@@ -33,8 +35,8 @@ impl Node {
             retired: view.retired().into_iter().map(|site| fleet::name_of(&view, site)).collect(),
             committed_csn: log.csn().0,
             tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
-            incoming_bytes: totals.incoming_bytes,
-            incoming_files: totals.incoming_files,
+            incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
+            incoming_files: totals.incoming_files + frozen.len() as u64,
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),
@@ -42,9 +44,18 @@ impl Node {
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),
             nodes: self.node_reports(),
             usable,
+            unsaved_files: unsaved.iter().filter(|ino| view.stat(**ino).is_ok()).count() as u64,
+            locks: block_in_place(|| self.locks_in_the_way(caller, &rows)),
             ..SiteReport::default()
         };
+        if log.has_lost_authority() {
+            let message = "the other sites take this one for the primary, but it has been restored from a backup that lacks the \
+               fleet's authority; run `hawser primary take-over --authority FILE` here";
+            report.alarms.push(AlarmKind::NoAuthority.because(message));
+        }
         self.report_peers(caller, &view, contact, &mut report);
+        let alarms = block_in_place(|| self.alarms(caller, &view, &report));
+        report.alarms.splice(..0, alarms);
         report
     }
 
@@ -61,16 +72,29 @@ impl Node {
     }
 
     pub(crate) async fn path_report(&self, caller: &Caller, path: &[Name]) -> Result<PathReport, String> {
-        let rows = self.fresh().await?;
+        let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
         let report = || {
             let view = rows.tree();
-            let ino = caller.resolve(&view, path)?;
+            let ino = match caller.resolve(&view, path) {
+                Err(error @ PathError::Tree(CallError::NotFound)) => {
+                    return unshown::report(caller, &rows, path).ok_or(error);
+                }
+                found => found?,
+            };
+            let (item, is_unsaved) = (view.stat(ino)?, unsaved.contains(&ino));
+            let is_committed = !is_unsaved && rows.log().is_committed(ino)?;
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
-                state: if rows.log().is_committed(ino)? { State::Committed } else { State::Tentative },
+                state: if is_committed { State::Committed } else { State::Tentative },
+                shown: true,
                 incoming: view.is_incoming(ino),
+                unsaved: is_unsaved,
+                unfinished: item.attrs.xattrs.contains_key(UNFINISHED_XATTR)
+                    || view.writing(ino).is_some_and(|writing| writing.is_unasked),
+                locks: self.locks_on(caller, &rows, view.locks_over(item.seen.object)),
                 conflict: view.has_conflict(ino),
-                beneath: self.beneath(caller, &rows, ino),
+                damaged: self.is_damaged(caller, &view, path),
+                beneath: self.beneath(caller, &rows, &unsaved, ino),
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))

@@ -5,7 +5,7 @@ use hawser_tree::rules::Inapplicable;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Statement;
-use crate::{Chain, Signature, Term};
+use crate::{Chain, Point, Signature, StateHash, Term};
 
 /// A sender stops adding to a batch at this many entries or notices. A batch is applied as one step,
 /// so this bounds how long a local save can queue behind it.
@@ -38,6 +38,8 @@ pub struct Commits {
     pub runs: Vec<CommitRun>,
     /// The primary's, on the commit chain after the last.
     pub signature: Signature,
+    /// See [`crate::Claim::state`].
+    pub state: Option<StateHash>,
     /// In which that was made.
     pub term: Term,
 }
@@ -75,6 +77,8 @@ pub struct Salvage {
     pub after: Vec<Chain>,
     /// The last of those commits.
     pub csn: Csn,
+    /// See [`crate::Claim::state`].
+    pub state: Option<StateHash>,
     /// In which it was signed.
     pub term: Term,
 }
@@ -84,7 +88,7 @@ impl Salvage {
     pub(crate) fn statement(&self, entry: Chain) -> Statement {
         let chain =
             self.after.iter().fold(self.before.with_commit(entry), |chain, next| chain.with_commit(*next));
-        Statement::Commits(self.csn, chain, self.term)
+        Statement::Commits(Point { csn: self.csn, chain }, self.state, self.term)
     }
 }
 

@@ -4,8 +4,10 @@
 //! all before it, so a relay can neither alter, drop nor reorder what it passes on.
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use hawser_model::{Csn, EntryId, FleetId, SiteId, SiteKey, Tenure, codec};
+use hawser_model::{Csn, EntryId, FleetId, Genesis, SiteId, SiteKey, Tenure, codec};
 use serde::{Deserialize, Serialize};
+
+use crate::StateHash;
 
 /// The hash of a sequence. The empty one is all zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +29,54 @@ impl Chain {
     }
 }
 
+/// A place in a commit order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// How many commits lead up to it.
+    pub csn: Csn,
+    /// Their hash.
+    pub chain: Chain,
+}
+
+/// A primary's word on the commit order up to some point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// That point.
+    pub point: Point,
+    /// The state that they give. The primary knows that only where one of its commands ended.
+    pub state: Option<StateHash>,
+    /// In which it was given.
+    pub term: Term,
+    /// With the key that signs commits.
+    pub signature: Signature,
+}
+
+impl Claim {
+    pub(crate) fn sign(
+        fleet: FleetId,
+        authority: &SigningKey,
+        point: Point,
+        state: Option<StateHash>,
+        term: Term,
+    ) -> Self {
+        Self { point, state, term, signature: Statement::Commits(point, state, term).sign(fleet, authority) }
+    }
+
+    pub(crate) fn is_signed(&self, genesis: &Genesis) -> bool {
+        Statement::Commits(self.point, self.state, self.term).is_signed(
+            genesis.fleet,
+            &genesis.primary.key,
+            self.signature,
+        )
+    }
+}
+
 /// An Ed25519 signature, in halves because serde stops at arrays of 32.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(pub [[u8; 32]; 2]);
 
 /// One unbroken spell of committing. All that is signed in one term is part of one order, so two
-/// commit logs that contradict each other end in different terms, and the greater prevails.
+/// commit logs that contradict each other end in different terms, which decide between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Term {
     /// Whose it is.
@@ -54,8 +98,8 @@ impl Default for Term {
 pub(crate) enum Statement {
     /// "These are my entries up to this one."
     Entries(EntryId, Chain),
-    /// "This is the commit order up to here."
-    Commits(Csn, Chain, Term),
+    /// "This is the commit order up to here, and the state that it gives."
+    Commits(Point, Option<StateHash>, Term),
     /// "This site is now the primary."
     TakeOver(Tenure),
 }

@@ -1,16 +1,16 @@
 //! Every way in which a replica changes.
 
 use hawser_model::{
-    Csn, FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Tenure, Time,
+    FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Tenure, Time,
 };
 use hawser_tree::storage::{Changes, Remembered, Rows};
-use hawser_tree::{Call, CallError, Event, Item, Plan, Shipment, Tree};
+use hawser_tree::{Call, CallError, DraftId, Event, Ino, Item, Plan, Shipment, Stopwatch, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::ingest::may_admit;
 use crate::log::{FIRST_RUN, OriginRow};
 use crate::writer::Writer;
-use crate::{Batch, BatchError, Term, office, reclaim, rehearsal, transfer};
+use crate::{Batch, BatchError, Claim, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -63,8 +63,14 @@ pub enum Command {
     },
     /// Seals every draft now, except for content that is held open.
     Seal,
+    /// Seals one draft now, likewise.
+    SealDraft(DraftId),
+    /// Sealing this draft meets a bug, so it is left as it is.
+    MarkStuck(DraftId),
     /// A node has died or restarted, and has no files open any more.
     NodeGone(NodeId),
+    /// A file has got its first lock at this site, or with `false`, has lost its last.
+    Locked(Ino, bool),
     /// A peer sent these. Repeat it while the reply is [`Reply::Again`], or with no batches until it is not.
     Ingest {
         /// In the order sent, and at most [`crate::MAX_BATCHES`]. All are taken in, or none.
@@ -101,18 +107,8 @@ pub enum Command {
     },
     /// Takes a change of primary a step further. Repeat it while [`crate::Log::needs_tending`].
     Tend,
-    /// A peer has proved that it has the commit log of a greater term, which differs from this site's.
-    GiveWay {
-        /// That term.
-        term: Term,
-        /// How many commits the two are known to share.
-        keep: Csn,
-    },
-    /// Takes back some of the commits that this site has given way on.
-    Retreat {
-        /// See [`EFFORT`].
-        effort: u64,
-    },
+    /// A peer has proof of a later primary than this site knows of.
+    Recognise(Claim),
 }
 
 /// What a command returns.
@@ -200,7 +196,8 @@ impl Executed {
         Self { reply: Ok(reply), changes, events, log_grew }
     }
 
-    pub(crate) fn unchanged(reply: Result<Reply, Refusal>) -> Self {
+    /// That of a command which changes nothing.
+    pub fn unchanged(reply: Result<Reply, Refusal>) -> Self {
         Self { reply, changes: Changes::default(), events: Vec::new(), log_grew: false }
     }
 }
@@ -212,6 +209,12 @@ pub fn is_started(rows: &dyn Rows) -> bool {
 
 /// Works out what `command` does to `rows`. `now` is only ever shown to people.
 pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
+    execute_for(None, rows, now, command)
+}
+
+/// Like [`execute`], for a command from a node that may stall. If it vacates a name, the draft waits for that
+/// node's stopwatch, which the node must go on reporting with ticks of its own.
+pub fn execute_for(caller: Option<Stopwatch>, rows: &dyn Rows, now: Time, command: &Command) -> Executed {
     let remembered = &Remembered::new(rows);
     let mut tree = match (command, is_started(remembered)) {
         (Command::Start { genesis, site, nonce, .. }, false) => {
@@ -219,10 +222,7 @@ pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
         }
         (Command::Start { .. }, true) => return Executed::unchanged(Ok(Reply::Done)),
         (_, false) => return Executed::unchanged(Err(Refusal::NotStarted)),
-        (
-            Command::Ingest { effort, .. } | Command::OpenEpoch { effort } | Command::Retreat { effort },
-            true,
-        ) => {
+        (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
         (Command::Transfer { .. }, true) if rehearsal::is_in_the_way(rows) => {
@@ -230,6 +230,7 @@ pub fn execute(rows: &dyn Rows, now: Time, command: &Command) -> Executed {
         }
         (_, true) => Tree::open(remembered, now),
     };
+    tree.set_caller(caller);
     let mut writer = Writer::open(&tree);
     match run(&mut tree, &mut writer, command) {
         Ok(reply) => {
@@ -244,6 +245,9 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
     match command {
         Command::Start { site, tenure, .. } => {
             tree.put_member(site);
+            writer.tail.sum = transfer::sum_of_objects(tree.rows(), false);
+            let first = tree.view().regime().tenure;
+            (writer.head.term.tenure, writer.head.opened_in) = (first, Some(first));
             tenure.iter().for_each(|tenure| tree.learn_of(*tenure));
             writer.head.committing = tree.view().is_primary();
             (writer.head.first_run, writer.head.next_run) = (FIRST_RUN, FIRST_RUN);
@@ -255,16 +259,15 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 *origin != tree.view().origin() && OriginRow::load(tree.rows(), *origin).held == 0
             };
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
-            let interrupted = tree.view().origin();
             tree.change_origin(origin);
             writer.head.committing &= !cold;
             if *cold {
-                tree.start_cold(interrupted);
+                tree.start_cold();
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
         }
-        Command::OpenEpoch { .. } | Command::Ingest { .. } | Command::Retreat { .. } => {
+        Command::OpenEpoch { .. } | Command::Ingest { .. } => {
             unreachable!("these may need a rehearsal")
         }
         Command::Call { uid, call } => {
@@ -278,11 +281,13 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::CarryOut { uid, plan } => tree.carry_out(*uid, plan, writer)?,
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),
+        Command::SealDraft(draft) => tree.seal(*draft, writer),
+        Command::MarkStuck(draft) => tree.mark_stuck(*draft),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
+        Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => {
             tree.read_ahead_of_landing(versions);
             writer.land(tree, versions);
-            writer.withdraw_outdone(tree);
         }
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
@@ -298,7 +303,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
         Command::Tend => writer.tend(tree),
-        Command::GiveWay { term, keep } => writer.give_way(tree, *term, *keep),
+        Command::Recognise(claim) if claim.is_signed(tree.view().genesis()) => writer.recognise(tree, *claim),
+        Command::Recognise(_) => return Err(FleetError::NoAuthority.into()),
     }
     Ok(Reply::Done)
 }
@@ -307,7 +313,7 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
     let view = tree.view();
     let done = match change {
         _ if !change.is_valid() => return Err(FleetError::Invalid),
-        FleetChange::OpenEpoch(_) | FleetChange::Acknowledge { .. } | FleetChange::Truncate(_) => {
+        FleetChange::OpenEpoch(..) | FleetChange::Acknowledge { .. } | FleetChange::Truncate { .. } => {
             return Err(FleetError::Invalid);
         }
         FleetChange::Retain { .. } if !writer.is_primary => return Err(FleetError::NotPrimary),
@@ -318,7 +324,7 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
         }
         FleetChange::Admit(new) => view.member(new.id).is_some(),
         FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
-        _ => office::check_request(&view, change).map(|()| false)?,
+        _ => office::check_request(&view, change).map(|()| office::is_under_way(&view, change))?,
     };
     if !done {
         writer.write(tree, 0, Vec::new(), Some(change.clone()));

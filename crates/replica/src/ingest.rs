@@ -14,9 +14,9 @@ use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRI
 use crate::chain::Statement;
 use crate::log::RunRow;
 use crate::log::segment::Reader;
-use crate::office;
 use crate::replay::Expect;
 use crate::writer::Writer;
+use crate::{Claim, office};
 
 /// Adds batches to the logs. What they name is checked, and they are shown, from the writer's agenda.
 pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) -> Result<Arrived, BatchError> {
@@ -41,8 +41,6 @@ pub(crate) struct Arrived {
     made: HashMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
-    /// This site's own operations, which it can have lacked only by being restored or rebuilt.
-    pub returned: Vec<Op>,
 }
 
 impl Arrived {
@@ -107,23 +105,24 @@ impl Intake<'_, '_> {
                     self.writer.commit(self.tree, &held.entry(), &held)?;
                 }
                 Some(entry) if entry.id == id => {
-                    self.admit(entry)?;
+                    self.admit(entry, true)?;
                     self.writer.add_committed(self.tree, entry)?;
                 }
                 _ => return Err(BatchError::OutOfOrder(id)),
             }
         }
-        let (head, signature) = (self.writer.head, commits.signature);
-        if !Statement::Commits(head.csn, head.chain, commits.term).is_signed(
-            self.genesis.fleet,
-            &self.genesis.primary.key,
-            signature,
-        ) {
+        let claim = Claim {
+            point: self.writer.head.end(),
+            state: commits.state,
+            term: commits.term,
+            signature: commits.signature,
+        };
+        if !claim.is_signed(&self.genesis) {
             return Err(BatchError::ForgedCommits);
         }
-        self.writer.tail.sign(signature, commits.term);
-        self.writer.head.term = commits.term;
-        self.tree.learn_of(commits.term.tenure);
+        self.writer.tail.sign(claim);
+        self.writer.head.term = claim.term;
+        self.writer.recognise(self.tree, claim);
         Ok(())
     }
 
@@ -139,15 +138,15 @@ impl Intake<'_, '_> {
         let new = || run.entries.iter().skip_while(|entry| (1..=origin.held).contains(&entry.id.seq));
         let number = self.writer.head.next_run;
         for entry in new() {
-            self.admit(entry)?;
+            self.admit(entry, false)?;
             if self.writer.head.committing {
-                self.writer.add_committed(self.tree, entry)?;
+                self.writer.commit_arrival(self.tree, entry)?;
             } else {
                 self.writer.add_tentative(self.tree, entry, number);
             }
         }
         let author = self.tree.view().member(last.origin.site).ok_or(BatchError::Stranger(last))?;
-        let chain = self.writer.tail.origin(self.tree.rows(), last.origin).chain;
+        let chain = self.writer.tail.origin(self.tree.rows(), last.origin).tip.chain;
         let (statement, key) = match &run.salvage {
             None => (Statement::Entries(last, chain), author.key),
             Some(salvage) if salvage.after.len() as u64 > MAX_ENTRIES => return Err(BatchError::Size),
@@ -164,7 +163,8 @@ impl Intake<'_, '_> {
     }
 
     /// Checks that an entry is well formed, is its author's to make, and follows from what is held.
-    fn admit(&mut self, entry: &Entry) -> Result<(), BatchError> {
+    /// If it `is_committed`, the primary answers for what its author may say.
+    fn admit(&mut self, entry: &Entry, is_committed: bool) -> Result<(), BatchError> {
         let (id, view) = (entry.id, self.tree.view());
         entry.check().map_err(|error| BatchError::Malformed(id, error))?;
         if self.members.insert(id.origin.site) {
@@ -172,7 +172,7 @@ impl Intake<'_, '_> {
         }
         let origin = self.writer.tail.origin(self.tree.rows(), id.origin);
         // Its author had nothing that is not here too, so its timestamp is at most one ahead.
-        let timely = origin.lamport < entry.lamport && entry.lamport.0 <= self.writer.head.lamport.0 + 1;
+        let timely = origin.tip.lamport < entry.lamport && entry.lamport.0 <= self.writer.head.lamport.0 + 1;
         if id.seq != origin.held + 1 || !timely {
             return Err(BatchError::OutOfOrder(id));
         }
@@ -182,22 +182,20 @@ impl Intake<'_, '_> {
                 .ops
                 .iter()
                 .any(|op| matches!(op.action, Action::Stored | Action::Missing | Action::Forget));
-        if for_primary && author != self.genesis.primary.id && !view.has_authority(author)
-            || entry.fleet.as_ref().is_some_and(|change| !office::is_entitled(&view, author, change))
-        {
+        let is_entitled = (!for_primary || view.has_authority(author))
+            && entry.fleet.as_ref().is_none_or(|change| office::is_entitled(&view, author, change));
+        if !is_entitled && !is_committed {
             return Err(BatchError::NotPrimary(id));
         }
         if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if !may_admit(&view, member)) {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
-            self.follows(entry, op, origin.serial).map_err(|error| BatchError::Inapplicable(id, error))?;
+            self.follows(entry, op, origin.tip.serial)
+                .map_err(|error| BatchError::Inapplicable(id, error))?;
             let gives_up_bytes =
                 matches!(op.action, Action::Write { .. } | Action::Delete { .. } | Action::Absorb);
             self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
-        }
-        if id.origin.site == self.tree.view().site() {
-            self.arrived.returned.extend_from_slice(&entry.ops);
         }
         Ok(())
     }
@@ -206,6 +204,7 @@ impl Intake<'_, '_> {
     /// new. Neither depends on the order in which entries arrive, so every site decides this alike.
     /// No earlier entry of its origin has made a version with a greater `serial`.
     fn follows(&mut self, entry: &Entry, op: &Op, serial: u64) -> Result<(), Inapplicable> {
+        let makes_directory = matches!(&op.action, Action::Create { body, .. } if body.is_directory());
         let mut check = |seen: Seen, expect: Expect| {
             if let Some(made) = self.arrived.made.get(&seen) {
                 let lamport = if made.entry == entry.id { Lamport(0) } else { made.lamport };
@@ -215,11 +214,16 @@ impl Intake<'_, '_> {
             } else {
                 // Forgetting any version of a file also marks the file's own id.
                 let is_old = |version: VersionId| {
-                    version.serial <= self.writer.tail.origin(self.tree.rows(), version.origin).forgotten
+                    (1..=self.writer.tail.origin(self.tree.rows(), version.origin).forgotten)
+                        .contains(&version.serial)
                 };
                 let may_be_forgotten = !matches!(expect, Expect::New | Expect::Before(_, Some(true)))
                     && is_old(seen.version)
                     && is_old(seen.object.0);
+                // A save may have made a file of this id. Only a file can be sealed so late, and so meet that.
+                if matches!(expect, Expect::New) && is_old(seen.version) && makes_directory {
+                    return Err(Inapplicable::Duplicate);
+                }
                 self.writer.agenda.check(entry.id, seen, expect, may_be_forgotten);
                 Ok(())
             }
@@ -235,11 +239,11 @@ impl Intake<'_, '_> {
                 check(op.seen, earlier(Some(false)))?;
                 (Seen { version: *version, ..op.seen }, body)
             }
-            Action::Move { to, .. } => {
+            Action::Move { to, .. } | Action::Guard { place: to, .. } => {
                 check(op.seen, earlier(None))?;
                 return check(first_of(to.parent), earlier(Some(true)));
             }
-            Action::Absorb => return check(op.seen, earlier(Some(false))),
+            Action::Absorb | Action::SetAside { .. } => return check(op.seen, earlier(Some(false))),
             _ => return check(op.seen, earlier(None)),
         };
         check(made, Expect::New)?;

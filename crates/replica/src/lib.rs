@@ -7,6 +7,7 @@
 
 mod batch;
 mod chain;
+mod charter;
 mod command;
 mod exchange;
 mod ingest;
@@ -15,19 +16,21 @@ mod office;
 mod reclaim;
 mod rehearsal;
 mod replay;
-mod retreat;
+
 pub mod seed;
 mod status;
+mod sum;
 pub mod transfer;
 mod vector;
 mod writer;
 
 pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage};
-pub use chain::{Chain, Signature, Term};
-pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, is_started};
+pub use chain::{Chain, Claim, Point, Signature, Term};
+pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, execute_for, is_started};
 pub use exchange::{
-    Arrears, Claim, Exchange, ExchangeError, Keys, Lacking, MAX_MESSAGE_BYTES, Message, Status,
+    Arrears, Exchange, ExchangeError, Impasse, Keys, Lacking, MAX_MESSAGE_BYTES, Message, Stance, Status,
 };
 pub use log::Log;
 pub use office::take_over;
+pub use sum::{StateHash, Sum};
 pub use vector::Vector;

@@ -5,19 +5,22 @@
 //! The primary then *hands over* in its last commit, and the heir opens an epoch on the same chain.
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Entry, FleetChange, SealedAuthority, SiteId, Succession, Tenure};
+use hawser_model::{FleetChange, Lamport, Member, SealedAuthority, SiteId, Succession, Tenure};
+use hawser_tree::storage::{Table, load};
 use hawser_tree::{Tree, View};
 
 use crate::chain::Statement;
 use crate::writer::Writer;
-use crate::{FleetError, Log, Signature};
+use crate::{Claim, FleetError, Log, Signature};
 
 /// How many objects one command looks at.
 const SURVEY_OBJECTS: usize = 64;
 
-/// What makes the site of `view` the primary. `authority` is the key that signs commits.
-pub fn take_over(view: &View, authority: &SigningKey, sealed: SealedAuthority) -> FleetChange {
-    let tenure = view.regime().tenure.taken_by(view.site());
+const PROOF_KEY: &[u8] = b"tenure";
+
+/// What makes the site of `log` the primary. `authority` is the key that signs commits.
+pub fn take_over(log: &Log, authority: &SigningKey, sealed: SealedAuthority) -> FleetChange {
+    let (view, tenure) = (&log.view, log.latest_tenure().taken_by(log.view.site()));
     let Signature(signature) = Statement::TakeOver(tenure).sign(view.genesis().fleet, authority);
     FleetChange::Succession(Succession::TakeOver { tenure, authority: sealed, signature })
 }
@@ -63,14 +66,23 @@ pub(crate) fn check_request(view: &View, change: &FleetChange) -> Result<(), Fle
     require(is_member && *other != view.site(), FleetError::NotAnotherMember)
 }
 
-/// Takes note of what an entry that is now held says of the primary or the members.
-pub(crate) fn note(tree: &mut Tree, entry: &Entry) {
-    match &entry.fleet {
-        Some(FleetChange::Succession(step)) => {
-            tree.follow_succession(entry.id.origin.site, entry.lamport, step)
+/// Whether `change` names the heir again. That would void an acceptance that is on its way.
+pub(crate) fn is_under_way(view: &View, change: &FleetChange) -> bool {
+    matches!(change, FleetChange::Succession(Succession::Nominate { heir: Some((site, _)), .. }) if view.regime().heir == Some(*site))
+}
+
+/// Takes note of what an entry that is now held says of the primary or the members. None of that depends
+/// on the order of entries, so it need not wait for a commit.
+pub(crate) fn note(tree: &mut Tree, author: SiteId, lamport: Lamport, change: &FleetChange) {
+    match change {
+        FleetChange::Admit(member) if tree.view().member(member.id).is_none() => tree.put_member(member),
+        FleetChange::Addresses(addresses) => {
+            let member = tree.view().member(author).map(|old| Member { addresses: addresses.clone(), ..old });
+            member.iter().for_each(|member| tree.put_member(member));
         }
-        Some(FleetChange::Retire(site)) => tree.retire(*site),
-        Some(FleetChange::Rekey(site, generation)) => tree.rekey(*site, *generation),
+        FleetChange::Succession(step) => tree.follow_succession(author, lamport, step),
+        FleetChange::Retire(site) => tree.retire(*site),
+        FleetChange::Rekey(site, generation) => tree.rekey(*site, *generation),
         _ => {}
     }
 }
@@ -79,7 +91,7 @@ pub(crate) fn note(tree: &mut Tree, entry: &Entry) {
 pub(crate) enum Task {
     /// To log this.
     Succeed(Succession),
-    /// To take back what an earlier primary said of bytes that this one lacks.
+    /// To take back what an earlier primary said of bytes that this one lacks. That comes before its epoch opens.
     Disown,
     /// To announce bytes that arrived while it could not.
     Announce,
@@ -94,8 +106,8 @@ impl Task {
                 let is_ready = !nomination.accepted && totals.owed_files == 0;
                 is_ready.then_some(Self::Succeed(Succession::Accept(nomination.at)))
             }
+            _ if view.is_primary() && totals.owed_files > 0 => Some(Self::Disown),
             _ if !committing => None,
-            _ if totals.owed_files > 0 => Some(Self::Disown),
             Some((heir, nomination)) => nomination
                 .accepted
                 .then(|| Self::Succeed(Succession::HandOver(regime.tenure.handed_to(heir)))),
@@ -105,10 +117,32 @@ impl Task {
 }
 
 impl Log<'_> {
+    /// The greatest tenure that this site has heard of. That is the one in force, unless it is this site's
+    /// own, and the site has lost the fleet's authority by being restored from a backup.
+    pub fn latest_tenure(&self) -> Tenure {
+        let proven = self.proof_of_tenure().map(|proof| proof.term.tenure);
+        proven.into_iter().fold(self.view.regime().tenure, Tenure::max)
+    }
+
+    /// Whether that is so. An administrator must then take over again.
+    pub fn has_lost_authority(&self) -> bool {
+        self.latest_tenure() > self.view.regime().tenure
+    }
+
+    /// What has shown this site a tenure before the entry that began it, which may never come.
+    pub(crate) fn proof_of_tenure(&self) -> Option<Claim> {
+        load(self.rows, Table::Meta, PROOF_KEY)
+    }
+
+    /// That proof, if it is of this site's own tenure, and the authority has come back since it was shown.
+    pub(crate) fn proof_to_resume(&self) -> Option<Claim> {
+        self.proof_of_tenure()
+            .filter(|_| self.has_lost_authority() && self.view.has_authority(self.view.site()))
+    }
+
     /// Whether a commit of the present primary has arrived, or the fleet has never had another.
     pub fn has_heard_from_primary(&self) -> bool {
-        let tenure = self.view.regime().tenure;
-        self.head.term.tenure == tenure || tenure == Tenure::first(tenure.site)
+        self.head.term.tenure == self.view.regime().tenure
     }
 
     /// Whether [`crate::Command::Tend`] would do anything.
@@ -118,6 +152,17 @@ impl Log<'_> {
 }
 
 impl Writer {
+    /// Takes note of the term of `claim`, whose signature has been checked.
+    pub fn recognise(&mut self, tree: &mut Tree, claim: Claim) {
+        let tenure = claim.term.tenure;
+        if tenure > tree.view().regime().tenure && tenure >= Log::new(tree.rows()).latest_tenure() {
+            tree.txn().put(Table::Meta, PROOF_KEY, &claim);
+            tree.learn_of(tenure);
+            self.head.committing = false;
+        }
+        self.head.fence = self.head.fence.max(claim.term);
+    }
+
     /// Does one slice of the [`Task`] that is due.
     pub fn tend(&mut self, tree: &mut Tree) {
         let (view, after) = (tree.view(), self.head.surveyed);

@@ -118,33 +118,18 @@ fn attempt(
     let horizon = rehearsing.then_some(writer.head.lamport);
     let arrived = match command {
         Command::Ingest { batches, .. } => Some(ingest(tree, &mut writer, batches)?),
-        Command::OpenEpoch { effort } if writer.is_primary && writer.head.retreat.is_none() => {
+        Command::OpenEpoch { effort } if writer.is_primary => {
             writer.open_epoch(tree, *effort).map(|()| None)?
-        }
-        Command::Retreat { .. } => {
-            writer.retreat(tree);
-            None
         }
         _ => return Err(FleetError::NotPrimary.into()),
     };
-    if let Err(unfinished) =
-        std::mem::take(&mut writer.agenda).show(rows, tree, Effort { operations, horizon })?
-    {
-        return Ok(Err(unfinished));
+    match std::mem::take(&mut writer.agenda).show(rows, tree, Effort { operations, horizon })? {
+        Ok(change) => writer.tail.sum.absorb(change),
+        Err(unfinished) => return Ok(Err(unfinished)),
     }
     if let Some(arrived) = arrived {
         let here = arrived.already_here(&tree.view());
         writer.land(tree, &here);
-        for returned in &arrived.returned {
-            let withdrawal = tree.withdraw(returned, &mut writer);
-            writer.write_all(tree, &withdrawal);
-        }
-        // What has landed in its twin's place may have handed its bytes on in turn.
-        if !arrived.returned.is_empty() {
-            let here = arrived.already_here(&tree.view());
-            writer.land(tree, &here);
-        }
-        writer.withdraw_outdone(tree);
     }
     Ok(Ok(writer.finish(tree)))
 }

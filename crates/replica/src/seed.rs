@@ -7,11 +7,11 @@ use hawser_model::{Csn, Member, Origin, Time};
 use hawser_tree::Tree;
 use hawser_tree::storage::{Changes, Rows, Table, Txn};
 
-use crate::Log;
 use crate::batch::Load;
 use crate::chain::Statement;
 use crate::log::segment::{Commits, Reader};
 use crate::log::{HEAD_KEY, Head};
+use crate::{Log, Point};
 
 /// Signs the primary's commits wherever a batch would have ended, one at a time. The primary keeps no
 /// signatures, and another site can pass on only what it has one for.
@@ -26,17 +26,21 @@ pub fn sign_commits<'a>(rows: &'a dyn Rows, key: &'a SigningKey) -> impl Iterato
             return None;
         }
         load = Load::default();
-        segment.signature = Some((Statement::Commits(csn, segment.chain, term).sign(fleet, key), term));
+        segment.signature = Some((
+            Statement::Commits(Point { csn, chain: segment.chain }, segment.state, term).sign(fleet, key),
+            term,
+        ));
         let mut txn = Txn::new(rows);
         segment.store(&mut txn, csn);
         Some(txn.into_changes())
     })
 }
 
-/// Drops the drafts, which only their own site may seal.
+/// Drops the drafts, which only their own site may seal, and the locks.
 pub fn forget_drafts(rows: &dyn Rows, now: Time) -> Changes {
     let mut tree = Tree::open(rows, now);
     tree.forget_drafts();
+    tree.forget_locks();
     tree.finish().0
 }
 

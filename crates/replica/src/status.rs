@@ -1,20 +1,35 @@
 //! Whether a file is safe ashore.
 
-use hawser_model::{ObjectId, Place, Seen};
-use hawser_tree::storage::{Key, Table};
-use hawser_tree::{CallError, Ino};
+use std::collections::BTreeSet;
 
-use crate::Log;
+use hawser_model::{Action, Csn, Name, ObjectId, Place, Seen};
+use hawser_tree::storage::{Key, Table};
+use hawser_tree::{Ascent, CallError, Ino, Item};
+
+use crate::log::segment::Commits;
 use crate::replay::committed_state;
+use crate::{Log, transfer};
 
 impl Log<'_> {
     /// Whether the version shown, its name and those of all its ancestors have CSNs, and the primary
     /// holds its bytes. Anything less is tentative. Of things that have merged, one is enough.
     pub fn is_committed(&self, ino: Ino) -> Result<bool, CallError> {
         let members = self.view.members_of(ino)?;
-        Ok(members
-            .iter()
-            .any(|(seen, place)| self.is_ashore(*seen, place) && self.ancestors_are_ashore(place.parent)))
+        Ok(!self.may_give_way()
+            && members
+                .iter()
+                .any(|(seen, place)| self.is_ashore(*seen, place) && self.ancestors_are_ashore(place.parent)))
+    }
+
+    /// Whether this site has heard that its commits may not stand, or is replacing them. It cannot tell which will.
+    /// After a takeover that lasts until the new primary opens an epoch, having said which bytes it lacks.
+    pub fn may_give_way(&self) -> bool {
+        let (latest, own) = (self.latest_tenure(), self.head.opened_in.unwrap_or(self.head.term.tenure));
+        let is_heir = (latest.takeovers, latest.taker) == (own.takeovers, own.taker)
+            && latest.handovers > own.handovers;
+        latest > own && !is_heir
+            || self.is_adopting()
+            || transfer::may_take_back(self.rows, self.is_primary())
     }
 
     /// The objects with a change that is not safe at the primary yet. Some come more than once.
@@ -30,26 +45,41 @@ impl Log<'_> {
         drafted.chain(rows.map(|(key, _)| Key::split_object(&key).0))
     }
 
+    /// The paths of what has a change that is not safe at the primary, or that was committed after `safe`.
+    /// A directory is among them only if it is empty. The list is in order.
+    pub fn unsent(&self, safe: Csn) -> Vec<Vec<Name>> {
+        let after = safe.max(self.floor()).next();
+        let commits = Commits::scan(self.rows, after).flat_map(|(before, segment)| {
+            Vec::from_iter(segment.entries().skip(after.0.saturating_sub(before.0 + 1) as usize))
+        });
+        let ops = commits.filter_map(|id| self.entry(id)).flat_map(|entry| entry.ops);
+        let doubted = ops.filter(|op| op.action != Action::Forget).map(|op| op.seen.object);
+        let inodes = |objects: BTreeSet<ObjectId>| objects.into_iter().flat_map(|id| self.view.inodes_of(id));
+        let tentative =
+            inodes(self.tentative_objects().collect()).filter(|ino| self.is_tentative_itself(*ino));
+        let is_leaf = |ino: &Ino| !self.view.list(*ino, None, 1).is_ok_and(|page| !page.names.is_empty());
+        let paths =
+            tentative.chain(inodes(doubted.collect())).filter(is_leaf).filter_map(|ino| self.view.path(ino));
+        BTreeSet::from_iter(paths.filter(|path| !path.is_empty())).into_iter().collect()
+    }
+
+    /// An object has a tentative change, which is one to `ino` unless that is an older version or another fork.
+    fn is_tentative_itself(&self, ino: Ino) -> bool {
+        let has_other_attrs = |item: Item| {
+            let committed = committed_state(&self.view, self.rows, item.seen.object);
+            committed.is_none_or(|object| object.branches.iter().all(|branch| branch.attrs != item.attrs))
+        };
+        self.is_committed(ino) != Ok(true) || self.view.stat(ino).is_ok_and(has_other_attrs)
+    }
+
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
         let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
         let Some(found) = self.view.find(&object, seen) else { return false };
         let branch = &object.branches[found.branch];
-        // A fork is born with its sibling's pin, and never had the name from before that.
-        let is_own_pin = || {
-            let first =
-                branch.fork.and_then(|(version, _)| self.view.find(&object, Seen { version, ..seen }));
-            branch.fork.is_none()
-                || first.is_some_and(|first| first.version.lamport != branch.arrival.lamport)
-        };
-        // A committed move may have taken it from where it is still shown, until a fork lands there.
+        // A committed move may have taken it from where it is still shown, until a fork lands there or a lock ends.
         let has_yet_to_leave = || {
-            let was_there =
-                branch.pinned_from.as_ref() == Some(&shown.name) && branch.place.parent == shown.parent;
-            self.view.was_committed_at(seen, shown)
-                || was_there
-                    && is_own_pin()
-                    && self.view.is_held_back(seen.object)
-                    && self.is_unmoved(seen, &branch.place)
+            let is_held_back = || self.view.is_held_back(seen.object) && self.is_unmoved(seen, &branch.place);
+            branch.has_left(&found.version, shown) && (self.view.is_frozen(seen.object) || is_held_back())
         };
         found.version.stored && (branch.place == *shown || has_yet_to_leave())
     }
@@ -65,6 +95,7 @@ impl Log<'_> {
     }
 
     fn ancestors_are_ashore(&self, mut directory: ObjectId) -> bool {
+        let mut ascent = Ascent::default();
         while directory != ObjectId::ROOT {
             let shown =
                 self.view.object(directory).expect("a shown directory is in the log").trunk().place.clone();
@@ -73,7 +104,7 @@ impl Log<'_> {
             {
                 return false;
             }
-            directory = shown.parent;
+            directory = ascent.pass(shown.parent);
         }
         true
     }

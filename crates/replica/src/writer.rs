@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, Member, ObjectId, Op, Seen, codec};
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Seen, codec};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 
 use crate::batch::{BatchError, TARGET_ENTRIES};
-use crate::log::segment::{Held, Reader};
+use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow};
 use crate::replay::{Agenda, committed_state};
-use crate::{Term, office};
+use crate::{Sum, Term, office};
 
 /// An entry ends with the operation that takes it past this.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
@@ -49,7 +49,8 @@ impl Writer {
     pub fn finish(mut self, tree: &mut Tree) -> bool {
         if self.opens_epoch && tree.view().is_primary() {
             self.head.committing = true;
-            self.write(tree, 0, Vec::new(), Some(FleetChange::OpenEpoch(self.head.epoch + 1)));
+            let opening = FleetChange::OpenEpoch(self.head.epoch + 1, tree.view().regime().tenure);
+            self.write(tree, 0, Vec::new(), Some(opening));
         }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
         for id in std::mem::take(&mut self.perhaps_lost) {
@@ -63,6 +64,9 @@ impl Writer {
             tree.index_doubts_anew();
         }
         self.tail.flush(tree.txn());
+        if self.tail.sum != Sum::default() {
+            self.close_sum(tree);
+        }
         let changed = self.head != self.loaded;
         if changed {
             tree.txn().put(Table::Meta, HEAD_KEY, &self.head);
@@ -70,15 +74,27 @@ impl Writer {
         changed
     }
 
-    /// Logs this site's next entry.
-    pub fn write(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) {
+    /// Notes the state that this command's commits have left: for signing if they were made here, and otherwise
+    /// by comparing it with what was signed.
+    fn close_sum(&mut self, tree: &mut Tree) {
+        let mut sum = Sum::load(tree.rows());
+        sum.absorb(std::mem::take(&mut self.tail.sum));
+        sum.store(tree.txn());
+        let Some(mut last) = Commits::ending_at(tree.rows(), self.head.csn) else { return };
+        if last.signature.is_none() {
+            (last.state, self.head.has_diverged) = (Some(sum.hash()), false);
+            last.store(tree.txn(), self.head.csn);
+        } else if let Some(signed) = last.state {
+            self.head.has_diverged = signed != sum.hash();
+        }
+    }
+
+    fn next_entry(&self, tree: &Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) -> Entry {
         let origin = tree.view().origin();
-        let id = EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 };
-        let lamport = Lamport(self.head.lamport.0 + 1);
         let makes_version = ops.iter().any(|op| op.made().is_some());
         let entry = Entry {
-            id,
-            lamport,
+            id: EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 },
+            lamport: Lamport(self.head.lamport.0 + 1),
             wall_seconds: tree.now().parts().0,
             uid,
             ashore: if makes_version { Self::may_store(tree) } else { tree.view().is_primary() },
@@ -86,9 +102,18 @@ impl Writer {
             fleet,
         };
         debug_assert_eq!(entry.check(), Ok(()), "{entry:?}");
+        entry
+    }
 
+    /// Logs this site's next entry.
+    pub fn write(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) {
+        let entry = self.next_entry(tree, uid, ops, fleet);
+        let origin = entry.id.origin;
+        let mut corrections = Vec::new();
         if self.head.committing {
             self.add_committed(tree, &entry).expect("it is the next of its origin");
+            // A move that waited in a draft may revive a version which only an earlier primary held.
+            corrections.extend(entry.ops.iter().flat_map(|op| tree.view().missing_of_revived(op)));
         } else {
             // Entries made here with nothing arriving between them are one run.
             let newest = self.head.next_run.checked_sub(1);
@@ -96,9 +121,13 @@ impl Writer {
                 |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
             let run = newest.filter(own).unwrap_or(self.head.next_run);
             self.add_tentative(tree, &entry, run);
-            self.end_run(tree, run, &RunRow { last: id, signature: None, salvage: None });
+            self.end_run(tree, run, &RunRow { last: entry.id, signature: None, salvage: None });
         }
-        std::mem::take(&mut self.agenda).show_own(tree);
+        self.tail.sum.absorb(std::mem::take(&mut self.agenda).show_own(tree));
+        if !corrections.is_empty() {
+            self.tail.keep_with_next();
+            self.write(tree, 0, corrections, None);
+        }
     }
 
     /// Logs operations that no user asked for, and that do not depend on each other.
@@ -110,12 +139,6 @@ impl Writer {
     pub fn write_from_here(&mut self, tree: &mut Tree, ops: &[Op]) {
         self.write_all(tree, ops);
         ops.iter().filter_map(Op::made).for_each(|version| tree.land_again(version));
-    }
-
-    /// See [`Tree::withdraw_outdone`].
-    pub fn withdraw_outdone(&mut self, tree: &mut Tree) {
-        let deletes = tree.withdraw_outdone();
-        self.write_all(tree, &deletes);
     }
 
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
@@ -151,19 +174,37 @@ impl Writer {
         self.commit(tree, entry, &held)
     }
 
+    /// For a primary: commits an entry that a peer has sent.
+    ///
+    /// An earlier primary may say in it which bytes it held or lacked. Where this one differs it says so in the very
+    /// next commit, and no batch ends between the two. Otherwise a site could call a file committed too early,
+    /// or take the word back.
+    pub fn commit_arrival(&mut self, tree: &mut Tree, entry: &Entry) -> Result<(), BatchError> {
+        self.add_committed(tree, entry)?;
+        let mut corrections =
+            Vec::from_iter(entry.ops.iter().filter_map(|op| tree.view().correction(op, entry.ashore)));
+        corrections.extend(tree.view().fallbacks_after(&corrections));
+        corrections.extend(entry.ops.iter().flat_map(|op| tree.view().missing_of_revived(op)));
+        if corrections.is_empty() {
+            return Ok(());
+        }
+        self.tail.keep_with_next();
+        self.add_committed(tree, &self.next_entry(tree, 0, corrections, None))
+    }
+
     /// Gives the next CSN to an entry that is held.
     pub fn commit(&mut self, tree: &mut Tree, entry: &Entry, held: &Held) -> Result<(), BatchError> {
         let id = entry.id;
         if id.seq != self.tail.origin(tree.rows(), id.origin).committed + 1 {
             return Err(BatchError::OutOfOrder(id));
         }
+        crate::reclaim::note_commit(tree, self, entry);
         (self.head.csn, self.head.chain) = (self.head.csn.next(), self.head.chain.with_commit(held.chain));
-        let now = tree.now();
-        self.tail.commit(tree.txn(), held, self.head.csn, self.head.chain, now);
-        if let Some(FleetChange::OpenEpoch(epoch)) = entry.fleet {
+        self.tail.commit(tree.txn(), entry, held, self.head.end());
+        if let Some(FleetChange::OpenEpoch(epoch, tenure)) = entry.fleet {
+            self.head.opened_in = self.head.opened_in.max(Some(tenure));
             self.head.epoch = epoch.max(self.head.epoch);
         }
-        crate::reclaim::note_commit(tree, self, entry);
         let site = tree.view().site();
         let may_lose = |op: &&Op| match op.action {
             Action::Move { .. } => id.origin.site == site,
@@ -199,19 +240,8 @@ impl Writer {
     }
 
     fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
-        let (id, lamport) = (entry.id, entry.lamport);
-        self.head.lamport = self.head.lamport.max(lamport);
-        // Each of these has one possible author, so it need not wait for its place in the order.
-        match &entry.fleet {
-            Some(FleetChange::Admit(member)) if tree.view().member(member.id).is_none() => {
-                tree.put_member(member)
-            }
-            Some(FleetChange::Addresses(addresses)) => {
-                let member = tree.view().member(id.origin.site).expect("entries come from members");
-                tree.put_member(&Member { addresses: addresses.clone(), ..member });
-            }
-            _ => office::note(tree, entry),
-        }
+        self.head.lamport = self.head.lamport.max(entry.lamport);
+        entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
         self.tail.hold(tree.txn(), entry, run)
     }
 

@@ -54,6 +54,44 @@ const REARRANGING: [(u32, Draw<Vec<Act>>); 4] = [
     (12, |g, w, s| vec![Act::Rename(g.directory(w, s), g.place(w, s))]),
 ];
 
+/// What users do in the seeds that are all about a few drawings, and go on working in their conflicts.
+const EDITING: [(u32, Draw<Vec<Act>>); 9] = [
+    (6, |g, w, s| vec![Act::Write(g.contested(w, s), g.text())]),
+    (6, |g, w, s| g.program().save(&g.contested(w, s), &g.text())),
+    (6, |g, w, s| {
+        let file = g.contested(w, s);
+        vec![Act::Load(file.clone()), Act::Write(file, g.text())]
+    }),
+    (6, |g, w, s| vec![Act::Open(g.contested(w, s)), Act::Close(g.text())]),
+    (1, |g, _, _| vec![Act::Fsync(g.text())]),
+    (1, |g, w, s| vec![g.attribute(w, s)]),
+    (1, |g, w, s| vec![Act::Unlink(g.contested(w, s))]),
+    (1, |g, w, s| vec![Act::Rename(g.contested(w, s), g.contested(w, s))]),
+    (2, |g, w, s| g.renumbering(w, s)),
+];
+
+/// What users also do in the seeds in which permissions count.
+const HIDING: [(u32, Draw<Vec<Act>>); 7] = [
+    (6, |g, w, s| vec![Act::Chmod(g.anything(w, s), 0o700)]),
+    (2, |g, w, s| vec![Act::Chmod(g.anything(w, s), *[0o770, 0o777].choose(&mut g.rng).expect("not empty"))]),
+    (1, |g, w, s| vec![Act::Chgrp(g.anything(w, s), 10 * g.rng.random_range(1..=3))]),
+    (1, |g, w, s| vec![Act::Share(g.anything(w, s), g.rng.random_range(1..=USERS))]),
+    (8, |g, w, s| {
+        let file = g.place(w, s);
+        vec![Act::Open(file.clone()), Act::Chmod(file, 0o600), Act::Close(g.text()), Act::Release]
+    }),
+    (12, |g, w, s| {
+        let (thing, hidden) = (g.anything(w, s), join(g.hideout(), &g.names[0].clone()));
+        let inside = join(&hidden, &g.names[1].clone());
+        vec![Act::Rename(thing, hidden.clone()), Act::Write(hidden, g.text()), Act::Write(inside, g.text())]
+    }),
+    (8, |g, w, s| vec![Act::Write(g.file(w, s), g.text())]),
+];
+
+/// The directories with which those seeds begin: a name, an owner and a mode. The owner's number is also the group's.
+const HIDEOUTS: [(&str, u32, u16); 5] =
+    [("h1", 1, 0o700), ("h2", 2, 0o700), ("h3", 3, 0o700), ("g10", 10, 0o770), ("g20", 20, 0o770)];
+
 /// What else happens, and how often in an even mix.
 const WEATHER: [(u32, Draw<Step>); 23] = [
     (16, |g, _, s| Step::Wait(s, *[50, 700, 2_500, 2_500].choose(&mut g.rng).expect("not empty"))),
@@ -81,10 +119,14 @@ const WEATHER: [(u32, Draw<Step>); 23] = [
     (1, |_, _, _| Step::Settle),
 ];
 
+/// What also happens in the seeds in which programs lock files.
+const LOCKING: [(u32, Draw<Step>); 2] =
+    [(30, |g, w, s| Step::Lock(s, g.file(w, s))), (10, |_, _, s| Step::Unlock(s))];
+
 /// What also happens in the seeds in which the fleet keeps nothing that it need not.
 const FORGETTING: [(u32, Draw<Step>); 6] = [
     (10, |g, _, s| Step::Tidy(s, g.rng.random_range(1..6))),
-    (8, |g, _, _| g.plan_reclaiming()),
+    (8, |g, w, _| g.plan_reclaiming(w)),
     (8, |g, w, s| g.plan_old_backup(w, s)),
     (2, |_, _, _| Step::Settle),
     (4, |_, _, s| Step::Backup(s)),
@@ -125,6 +167,10 @@ pub struct Generator {
     running: Vec<(SiteIndex, User, VecDeque<Act>)>,
     /// The rest of an exchange that has begun, last step first.
     exchange: Vec<Step>,
+    /// Steps that come before all others, last step first.
+    opening: Vec<Step>,
+    /// 1 if permissions count, so that nobody is root.
+    first_user: User,
     /// Steps that build a tree for the sites to share before they part.
     prologue: usize,
     /// The fleet is about to be told to keep nothing.
@@ -146,12 +192,18 @@ impl Generator {
         if rng.random_ratio(1, 8) {
             names.extend(["x.dwg", "y.dwg"].map(|end| "\u{f8}".repeat(125) + end));
         }
-        let has_upheavals = rng.random_ratio(1, 3) && seed % 3 != 2;
-        Self {
+        let has_upheavals = rng.random_ratio(2, 5);
+        let mut generator = Self {
+            opening: Vec::new(),
+            first_user: 0,
             has_upheavals,
             setup: Setup { sites, names: if folded { NameRules::Folded } else { NameRules::Exact } },
             names,
-            work: if rng.random_ratio(1, 6) { REARRANGING.to_vec() } else { tilt(&mut rng, &WORK) },
+            work: match rng.random_range(0..6) {
+                0 => REARRANGING.to_vec(),
+                1 => tilt(&mut rng, &EDITING),
+                _ => tilt(&mut rng, &WORK),
+            },
             weather: [
                 tilt(&mut rng, &WEATHER),
                 if has_upheavals { tilt(&mut rng, &UPHEAVALS) } else { Vec::new() },
@@ -166,12 +218,45 @@ impl Generator {
             throttled: if rng.random() { (0..sites.min(5)).collect() } else { Vec::new() },
             running: Vec::new(),
             exchange: Vec::new(),
-            forgetful: seed % 3 == 2,
+            forgetful: rng.random_ratio(1, 3),
             prologue: rng.random_range(1..12),
             left: rng.random_range(40..200),
             saves: 0,
             rng,
+        };
+        if seed % 5 == 4 {
+            generator.plan_permissions();
         }
+        if seed % 4 == 3 {
+            generator.names.push("a-wal".into());
+            generator.weather.extend(LOCKING);
+        }
+        generator
+    }
+
+    /// Root makes homes and shared directories, and leaves the rest to users, most of whom are discreet.
+    fn plan_permissions(&mut self) {
+        let mut acts = vec![Act::Chmod(Path::new(), 0o777)];
+        for (name, owner, mode) in HIDEOUTS {
+            acts.extend([
+                Act::Mkdir(name.into()),
+                Act::Chown(name.into(), owner),
+                Act::Chmod(name.into(), mode),
+            ]);
+        }
+        let discreet = (1..=USERS).filter(|_| self.rng.random_ratio(3, 4)).collect();
+        let steps = acts.into_iter().map(|act| Step::Do(PRIMARY, 0, act));
+        self.opening = [Step::Permissions(discreet)].into_iter().chain(steps).rev().collect();
+        self.work.extend(HIDING);
+        (self.first_user, self.left) = (1, self.left + 100);
+    }
+
+    fn user(&mut self) -> User {
+        self.first_user + self.rng.random_range(0..USERS)
+    }
+
+    fn hideout(&mut self) -> &'static str {
+        HIDEOUTS.choose(&mut self.rng).expect("not empty").0
     }
 
     /// The fleet of this seed.
@@ -181,6 +266,9 @@ impl Generator {
 
     /// What happens next in `world`.
     pub fn next(&mut self, world: &World) -> Option<Step> {
+        if let Some(step) = self.opening.pop() {
+            return Some(step);
+        }
         if let Some(site) = self.throttled.pop() {
             return Some(Step::Throttle(site, self.rng.random_range(1..4)));
         }
@@ -195,12 +283,20 @@ impl Generator {
             let path = self.place(world, PRIMARY);
             let act =
                 if self.rng.random_bool(0.6) { Act::Mkdir(path) } else { Act::Write(path, self.text()) };
-            return Some(if left == 0 { Step::Settle } else { Step::Do(PRIMARY, 0, act) });
+            // Where permissions count, what is made now is for all to work on.
+            let (Act::Mkdir(made) | Act::Write(made, _)) = act.clone() else { unreachable!("one of these") };
+            let user = if self.first_user > 0 { self.user() } else { 0 };
+            self.opening.extend((user > 0 && left > 0).then_some(Step::Do(
+                PRIMARY,
+                0,
+                Act::Chmod(made, 0o777),
+            )));
+            return Some(if left == 0 { Step::Settle } else { Step::Do(PRIMARY, user, act) });
         }
         loop {
             let site = self.site();
             if let Some(act) = self.resolution(world, site) {
-                return Some(Step::Do(site, self.rng.random_range(0..USERS), act));
+                return Some(Step::Do(site, self.user(), act));
             }
             // A replay that is under way goes on slowly, while people at its site work on.
             let replaying = world.replaying().filter(|_| self.rng.random_bool(0.7));
@@ -217,7 +313,7 @@ impl Generator {
                     None => drop(self.running.remove(index)),
                 }
             } else if self.rng.random_bool(self.busy) {
-                let (site, user) = (self.writer.unwrap_or(site), self.rng.random_range(0..USERS));
+                let (site, user) = (self.writer.unwrap_or(site), self.user());
                 if !self.running.iter().any(|running| (running.0, running.1) == (site, user)) {
                     let acts = weighted(&mut self.rng, &self.work)(self, world, site);
                     self.running.push((site, user, acts.into()));
@@ -254,26 +350,31 @@ impl Generator {
     }
 
     /// Every site acknowledges, and the primary truncates.
-    fn plan_reclaiming(&mut self) -> Step {
+    fn plan_reclaiming(&mut self, world: &World) -> Step {
+        let primary = world.primary().unwrap_or(PRIMARY);
         if !self.primary_away && self.setup.sites <= 5 {
-            self.exchange.push(Step::Tidy(PRIMARY, self.rng.random_range(1..100)));
-            for site in 1..self.setup.sites {
+            self.exchange.push(Step::Tidy(primary, self.rng.random_range(1..100)));
+            for site in (0..self.setup.sites).filter(|site| *site != primary) {
                 self.exchange.extend([
-                    Step::Meet(site, PRIMARY),
+                    Step::Meet(site, primary),
                     Step::Tidy(site, 100),
-                    Step::Meet(site, PRIMARY),
+                    Step::Meet(site, primary),
                 ]);
             }
         }
-        Step::Tidy(PRIMARY, 1)
+        Step::Tidy(primary, 1)
     }
 
     /// A site is restored from a backup with files that have since been forgotten, and works on those.
     fn plan_old_backup(&mut self, world: &World, site: SiteIndex) -> Step {
-        if site == PRIMARY || self.primary_away || self.writer.is_some() || !self.exchange.is_empty() {
+        if site == PRIMARY && !self.has_upheavals
+            || self.primary_away
+            || self.writer.is_some()
+            || !self.exchange.is_empty()
+        {
             return Step::Seal(site);
         }
-        let files = [(); 3].map(|()| self.file(world, site));
+        let (peer, files) = (self.peer(site), [(); 3].map(|()| self.file(world, site)));
         let mut work = |site| {
             let act = |file: &Path| match self.rng.random_range(0..5) {
                 0 | 1 => Act::Write(file.clone(), self.text()),
@@ -282,14 +383,17 @@ impl Generator {
             };
             Vec::from_iter(files.iter().map(act).map(|act| Step::Do(site, 0, act)))
         };
-        let (ashore, aboard) = (work(PRIMARY), work(site));
+        let (ashore, aboard) = (work(peer), work(site));
         // The rest of the transfer goes slowly, like any long replay.
         for _ in 0..3 {
-            self.exchange.extend([Step::Deliver(PRIMARY, site, 2), Step::Deliver(site, PRIMARY, 2)]);
+            self.exchange.extend([Step::Deliver(peer, site, 2), Step::Deliver(site, peer, 2)]);
         }
-        self.exchange.push(Step::Connect(site, PRIMARY));
-        self.exchange.extend(aboard.into_iter().chain([Step::Restore(site)]));
-        self.plan_reclaiming();
+        self.exchange.extend([Step::Wait(site, 3_000), Step::Connect(site, peer)]);
+        // Out of everybody's reach, it may take over, or resume as the primary.
+        let alone = [Step::Wait(site, 7_000), Step::TakeOver(site)];
+        let alone = alone.into_iter().take(if self.has_upheavals { self.rng.random_range(0..=2) } else { 0 });
+        self.exchange.extend(aboard.into_iter().chain(alone).chain([Step::Restore(site)]));
+        self.plan_reclaiming(world);
         self.exchange.extend([Step::Settle].into_iter().chain(ashore));
         Step::Backup(site)
     }
@@ -362,6 +466,18 @@ impl Generator {
             .concat()
     }
 
+    /// One file makes way for another, whose name is then left empty, or taken by the first or by a new file.
+    fn renumbering(&mut self, world: &World, site: SiteIndex) -> Vec<Act> {
+        let (one, two, spare) = (self.file(world, site), self.file(world, site), self.place(world, site));
+        let last = match self.rng.random_range(0..4) {
+            0 => Act::Rename(spare.clone(), one.clone()),
+            1 => Act::Write(one.clone(), self.text()),
+            2 => Act::Swap(spare.clone(), two.clone()),
+            _ => Act::Release,
+        };
+        vec![Act::Rename(two.clone(), spare), Act::Rename(one, two), last]
+    }
+
     fn attribute(&mut self, world: &World, site: SiteIndex) -> Act {
         let path = if self.rng.random_ratio(1, 20) { Path::new() } else { self.anything(world, site) };
         let value = self.rng.random::<bool>().then(|| self.rng.random_range(0..2).to_string());
@@ -390,6 +506,13 @@ impl Generator {
     fn file(&mut self, world: &World, site: SiteIndex) -> Path {
         let file = self.pick(world.shown(site), |node| node.item.body.kind() == Kind::File);
         file.unwrap_or_else(|| self.place(world, site))
+    }
+
+    /// A file that is a conflict copy or has one, if there is any.
+    fn contested(&mut self, world: &World, site: SiteIndex) -> Path {
+        let view = world.view(site);
+        let is_it = |node: &Node| node.item.body.kind() == Kind::File && view.has_conflict(node.item.ino);
+        self.pick(world.shown(site), is_it).unwrap_or_else(|| self.file(world, site))
     }
 
     fn directory(&mut self, world: &World, site: SiteIndex) -> Path {

@@ -39,8 +39,15 @@ pub struct Setup {
 pub enum Step {
     /// A user acts.
     Do(SiteIndex, User, Act),
+    /// From now on users own what they make, and can do only what permissions allow. User 0 is root. Those
+    /// listed never open anything up.
+    Permissions(Vec<User>),
     /// So many milliseconds pass at a site, and its drafts age.
     Wait(SiteIndex, u64),
+    /// A program at a site locks a file.
+    Lock(SiteIndex, Path),
+    /// The file that was locked first at a site, of those that still are, is unlocked.
+    Unlock(SiteIndex),
     /// A site is asked to seal its drafts now.
     Seal(SiteIndex),
     /// A site's wall clock is set so many seconds wrong.
@@ -130,6 +137,10 @@ pub enum Act {
     Chmod(Path, u16),
     /// Sets the owner and the group.
     Chown(Path, u32),
+    /// Sets the group alone.
+    Chgrp(Path, u32),
+    /// Sets an access list that admits only the owner and this user.
+    Share(Path, User),
     /// Sets the modification time, in seconds.
     Touch(Path, i64),
     /// Sets or removes an extended attribute.
@@ -169,6 +180,7 @@ impl Step {
             Connect(a, b) | Cut(a, b) | Mute(a, b) | Deliver(a, b, _) | Repeat(a, b) => vec![a, b],
             Talk(a, b) | Meet(a, b) | Fetch(a, b, _) => vec![a, b],
             Do(site, ..) | Wait(site, _) | Seal(site) | Reingest(site, _) | NodeDies(site, _) => vec![site],
+            Lock(site, _) | Unlock(site) => vec![site],
             Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {
                 vec![site]
             }

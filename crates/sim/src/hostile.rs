@@ -87,10 +87,9 @@ impl Replica {
 
     /// Trades logs with an honest peer, and returns what that peer said.
     pub fn trade(&mut self, peer: &mut Self) -> Vec<Message> {
-        let mut ends =
-            [(self.exchange_with(peer), self), (Exchange::new(signing_key(peer.site), Duration::ZERO), peer)];
+        let (ours, theirs) = (self.exchange_with(peer), peer.exchange_with(self));
+        let mut ends = [(ours, self), (theirs, peer)];
         let ids = ends.each_ref().map(|(_, end)| View::new(&end.rows).site());
-        ends[1].0.handle_connected(Duration::ZERO, ids[0]);
         let mut said = Vec::new();
         for round in 1..=8 {
             for (from, to) in [(0, 1), (1, 0)] {
@@ -111,7 +110,9 @@ impl Replica {
     }
 
     fn exchange_with(&self, peer: &Self) -> Exchange {
-        let mut exchange = Exchange::new(signing_key(self.site), Duration::ZERO);
+        let authority = View::new(&self.rows).sealed_authority().map(|_| signing_key(PRIMARY));
+        let mut exchange =
+            Exchange::for_log(&Log::new(&self.rows), signing_key(self.site), authority, Duration::ZERO);
         exchange.handle_connected(Duration::ZERO, View::new(&peer.rows).site());
         exchange
     }
@@ -299,7 +300,10 @@ impl Dice<'_> {
             }
             3..=6 => {
                 let to = if self.roll(8) == 7 { from.clone() } else { self.place() };
-                Op { seen, action: Action::Move { from, to, pin: self.roll(4) == 3 } }
+                Op {
+                    seen,
+                    action: Action::Move { from, to, pin: self.roll(4) == 3, passage: Default::default() },
+                }
             }
             7 if !directory && self.roll(2) == 1 => Op { seen, action: Action::Absorb },
             7 => Op { seen, action: Action::Delete { from } },

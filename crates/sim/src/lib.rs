@@ -70,7 +70,8 @@ pub struct Report {
 /// Runs the history of one seed.
 pub fn run_seed(seed: u64) -> Result<Tally, Box<Failure>> {
     let mut generator = Generator::new(seed);
-    let (history, outcome) = live(generator.setup(), TIME_LIMIT, move |world| generator.next(world));
+    let (history, outcome) =
+        live(format!("seed {seed}"), generator.setup(), TIME_LIMIT, move |world| generator.next(world));
     outcome.map(World::into_tally).map_err(|violation| Box::new(Failure { seed, history, violation }))
 }
 
@@ -104,5 +105,5 @@ pub fn run_seeds(seeds: Range<u64>, patience: usize) -> Report {
 /// Runs a history, and returns the fleet once it has settled.
 pub fn replay(history: &History) -> Checked<World> {
     let mut steps = history.steps.clone().into_iter();
-    live(history.setup, TIME_LIMIT, move |_| steps.next()).1
+    live("a replay".into(), history.setup, TIME_LIMIT, move |_| steps.next()).1
 }

@@ -13,14 +13,16 @@ pub const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Takes steps from `next` until it has none, and settles. Returns the steps begun, and the outcome.
 ///
 /// A thread cannot be stopped, so one that passes `limit` is left to spin until the process ends.
+/// One that overflows its stack ends the process, whose last words then give its `name`.
 pub fn live(
+    name: String,
     setup: Setup,
     limit: Duration,
     mut next: impl FnMut(&World) -> Option<Step> + Send + 'static,
 ) -> (History, Checked<World>) {
     // The steps pile up unread. `ended` is dropped when the thread returns or panics.
     let ((begin, begun), (ended, end)) = (mpsc::channel(), mpsc::channel::<()>());
-    let life = thread::spawn(move || {
+    let life = thread::Builder::new().name(name).spawn(move || {
         let _ended = ended;
         let mut world = World::new(setup)?;
         while let Some(step) = next(&world) {
@@ -30,6 +32,7 @@ pub fn live(
         world.step(&Step::Settle)?;
         Ok(world)
     });
+    let life = life.expect("a thread can be started");
     let outcome = match end.recv_timeout(limit) {
         Err(RecvTimeoutError::Timeout) => {
             Err(Promise::Terminates.broken(format!("it is still running after {limit:?}")))
@@ -53,7 +56,8 @@ mod tests {
     fn a_history_that_hangs_fails() {
         let (_release, blocked) = mpsc::channel::<Step>();
         let setup = Setup { sites: 2, names: NameRules::Exact };
-        let (_, outcome) = live(setup, Duration::from_millis(100), move |_| blocked.recv().ok());
+        let (_, outcome) =
+            live("a test".into(), setup, Duration::from_millis(100), move |_| blocked.recv().ok());
         assert_eq!(outcome.err().map(|violation| violation.promise), Some(Promise::Terminates));
     }
 }

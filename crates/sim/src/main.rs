@@ -1,11 +1,19 @@
 //! Runs the simulator by hand.
 
+mod workers;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
-use hawser_sim::history::{History, PRIMARY};
+use hawser_sim::World;
+use hawser_sim::history::{History, PRIMARY, Step};
+use hawser_sim::shown::{Node, describe};
+use workers::Totals;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Checks Hawser's promises in simulated fleets.
 #[derive(Parser)]
@@ -22,10 +30,16 @@ enum Arguments {
         #[arg(long, default_value_t = 1)]
         failures: usize,
     },
+    /// One core's share of `run`.
+    #[command(hide = true)]
+    Work { from: u64, until: u64, stride: usize },
     /// Runs a history from a file, and prints the tree that the fleet settles on, or the shrunk failure.
     Replay {
         /// A failure as `run` printed it.
         file: PathBuf,
+        /// First prints each step, and what it changes at any site.
+        #[arg(long)]
+        trace: bool,
     },
     /// Writes real messages and entries as files, for a fuzzer to start from.
     Corpus {
@@ -37,25 +51,16 @@ enum Arguments {
 fn main() -> anyhow::Result<ExitCode> {
     match Arguments::parse() {
         Arguments::Run { from, seeds, failures } => {
-            let report = hawser_sim::run_seeds(from..from.saturating_add(seeds), failures);
-            let (passed, failed) = (report.tally.seeds(), report.failures.len());
-            // A panic has been printed once, and shrinking would repeat it hundreds of times.
-            std::panic::set_hook(Box::new(|_| {}));
-            std::thread::scope(|scope| {
-                let shrinking = report
-                    .failures
-                    .into_iter()
-                    .take(failures)
-                    .map(|failure| scope.spawn(|| failure.shrunk()));
-                for failure in shrinking.collect::<Vec<_>>() {
-                    println!("{}", failure.join().expect("panics are caught"));
-                }
-            });
+            let Totals { tally, failures: failed } =
+                workers::supervise(from..from.saturating_add(seeds), failures)?;
             if failed == 0 {
-                print!("{}", report.tally);
+                print!("{}", tally);
             }
-            println!("{passed} passed, {failed} failed");
+            println!("{} passed, {failed} failed", tally.seeds());
             Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
+        Arguments::Work { from, until, stride } => {
+            workers::work(from..until, stride).map(|()| ExitCode::SUCCESS)
         }
         Arguments::Corpus { directory } => {
             std::fs::create_dir_all(&directory)?;
@@ -64,10 +69,13 @@ fn main() -> anyhow::Result<ExitCode> {
             }
             Ok(ExitCode::SUCCESS)
         }
-        Arguments::Replay { file } => {
+        Arguments::Replay { file, trace } => {
             let text =
                 std::fs::read_to_string(&file).with_context(|| format!("reading {}", file.display()))?;
             let history: History = text.parse()?;
+            if trace {
+                print_steps(&history)?;
+            }
             match hawser_sim::replay(&history) {
                 Ok(world) => println!("{}", world.shown(PRIMARY)),
                 Err(violation) => {
@@ -80,4 +88,26 @@ fn main() -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
     }
+}
+
+/// Stops after the step that breaks a promise.
+fn print_steps(history: &History) -> anyhow::Result<()> {
+    let (mut world, mut last) = (World::new(history.setup)?, vec![Vec::new(); history.setup.sites]);
+    for step in history.steps.iter().chain([&Step::Settle]) {
+        println!("{step:?}");
+        let outcome = world.step(step);
+        for (site, last) in last.iter_mut().enumerate() {
+            let line = |it: &Node| {
+                format!("{}{} {} {:?}", it.path, describe(&it.item.body), it.item.ino.0, it.members)
+            };
+            let now: Vec<String> = world.shown(site).nodes().skip(1).map(line).collect();
+            last.iter().filter(|it| !now.contains(it)).for_each(|it| println!("    site {site}: - {it}"));
+            now.iter().filter(|it| !last.contains(it)).for_each(|it| println!("    site {site}: + {it}"));
+            *last = now;
+        }
+        if outcome.is_err() {
+            break;
+        }
+    }
+    Ok(())
 }

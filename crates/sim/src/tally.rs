@@ -1,13 +1,16 @@
 //! How often each rule fired and each fault struck. A check that nothing reaches proves nothing.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
+
+use serde::{Deserialize, Serialize};
 
 use crate::reference::Rule;
 
 /// Counts, by name.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(BTreeMap<&'static str, u64>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally(BTreeMap<Cow<'static, str>, u64>);
 
 impl Tally {
     /// All that must happen in a few thousand seeds, besides the rules.
@@ -43,16 +46,19 @@ impl Tally {
         "office: commits taken back",
         "replay: a local entry between two slices",
         "replay: switched after a rehearsal",
+        "shown: a file as it was, until it is unlocked",
         "shown: a name as it was, until its fork lands",
         "shown: an older version, until bytes land",
         "seeds without concurrency",
         "transfer: a local entry between two slices",
         "transfer: a state is adopted",
+        "transfer: from a site that was never the primary",
+        "transfer: the greater term gives way",
         "transfer: with tentative entries",
     ];
 
     pub(crate) fn of_one_seed() -> Self {
-        Self([("seeds", 1)].into())
+        Self([("seeds".into(), 1)].into())
     }
 
     pub(crate) fn count(&mut self, name: &'static str) {
@@ -60,11 +66,12 @@ impl Tally {
     }
 
     pub(crate) fn count_if(&mut self, happened: bool, name: &'static str) {
-        *self.0.entry(name).or_default() += u64::from(happened);
+        *self.0.entry(name.into()).or_default() += u64::from(happened);
     }
 
-    pub(crate) fn add(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, count)| *self.0.entry(name).or_default() += count);
+    /// Counts all of `other` too.
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, count)| *self.0.entry(name.clone()).or_default() += count);
     }
 
     /// How many seeds are counted.

@@ -57,7 +57,7 @@ impl Site {
     async fn tick_drafts(&self) {
         loop {
             let rest = TICK.saturating_sub(self.0.published.time_passed_at.lock().elapsed());
-            if rest.is_zero() && self.view().tree().totals().timed_drafts > 0 {
+            if rest.is_zero() && self.view().tree().needs_ticks() {
                 self.submit_as(Order::Nothing, Cargo::default(), Handling::Background).await;
             }
             sleep(if rest.is_zero() { TICK } else { rest }).await;

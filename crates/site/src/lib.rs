@@ -14,10 +14,12 @@ mod leases;
 mod locks;
 mod machine;
 mod order;
+mod poison;
 mod reclaim;
 mod remote;
 mod seed;
 mod start;
+mod stopwatch;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod view;
@@ -36,11 +38,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, RoomSearch, Scrub, blocking};
+pub use bytes::{BytesError, Cargo, Damage, RoomSearch, Scrub, blocking};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
-pub use locks::{Family, Lock, LockLost, Mode};
+pub use locks::{Family, Holder, Lock, LockLost, Mode};
 use order::{Answer, Order, Stamped};
+pub use poison::{POISON_DIR, Poison, Sort};
 pub use seed::{disown, found_on_seed};
 pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
 pub use view::View;
@@ -57,8 +60,12 @@ struct Shared {
     holdings: locks::Holdings,
     leases: leases::Leases,
     keeper: bytes::Keeper,
+    jury: Arc<poison::Jury>,
     /// Each call that is waiting for the site holds a clone.
     waiting: Arc<()>,
+    stopwatch: stopwatch::Stopwatch,
+    /// Its reading when a call from this node last took a name from a file.
+    vacated_at: watch::Sender<Duration>,
     remote_turn: remote::Turn,
     ready: watch::Sender<bool>,
     leading: watch::Sender<bool>,
@@ -141,6 +148,11 @@ impl Site {
         self.0.log.group().borrow().nodes.clone()
     }
 
+    /// How long this node has run, less the time for which it kept its programs waiting.
+    pub fn stopwatch(&self) -> Duration {
+        self.0.stopwatch.read()
+    }
+
     /// The site log, for changing its members and for recovery.
     pub fn log(&self) -> &SiteLog {
         &self.0.log
@@ -148,11 +160,15 @@ impl Site {
 
     async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
         let term = || self.0.log.group().borrow().term;
-        let _waiting = self.0.waiting.clone();
+        let _waiting = (self.0.waiting.clone(), self.0.stopwatch.time_request());
         let (began, first_term) = (Instant::now(), term());
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(_) = order { Handling::Unsynced } else { Handling::Ordinary };
+        let vacates = matches!(order.call(), Some(Call::Unlink(_) | Call::Rename { .. }));
         let answer = self.submit_as(order, cargo, handling).await;
+        if vacates {
+            self.0.vacated_at.send_replace(self.stopwatch());
+        }
         // An election says nothing of how busy the site is.
         self.wait_for_tenants(if term() == first_term { began.elapsed() } else { Duration::ZERO }).await;
         answer
@@ -172,8 +188,10 @@ impl Site {
     }
 
     async fn submit_as(&self, order: Order, cargo: Cargo, handling: Handling) -> Answer {
-        let naming = order.content().map(|content| self.naming(content));
-        let stamped = Stamped { by: self.0.node, at: SystemTime::now().into(), order, cargo };
+        let (at, stopwatch_ms) = (SystemTime::now().into(), self.stopwatch().as_millis() as u64);
+        let stamped = Stamped { by: self.0.node, at, stopwatch_ms, order, cargo };
+        let Some(stamped) = self.try_out(stamped).await else { return Answer::POISON };
+        let naming = stamped.order.content().map(|content| self.naming(content));
         let submitted = self.0.log.submit(codec::encode(&stamped).into(), handling).await;
         if let Some(naming) = naming {
             naming.settle();

@@ -6,15 +6,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_contain::Worker;
 use hawser_content::{Pin, Purpose};
 use hawser_model::{Body, codec};
+use hawser_replica::Command;
 use hawser_sitelog::{Chore, Era, Index, Notes, Pieces, StateMachine};
 use hawser_store::Store;
 use hawser_tree::Call;
-use hawser_tree::storage::{Changes, Txn};
+use hawser_tree::storage::{Changed, Changes, Rows, Txn};
 
 use crate::changes::Published;
-use crate::order::{Effects, Executor, Stamped};
+use crate::order::{self, Answer, Effects, Stamped, Step};
+use crate::poison::{self, Attempt, Evidence, Jury, Outcome, PATIENCE, StepId, Verdict};
 use crate::{Applied, Change, View};
 
 pub(crate) struct Machine {
@@ -22,7 +25,7 @@ pub(crate) struct Machine {
     content: hawser_content::Store,
     published: Arc<Published>,
     /// What has been executed since the last commit.
-    changes: Changes,
+    changes: Arc<Changes>,
     effects: Effects,
     /// On the bytes that came with it.
     pins: Vec<Pin>,
@@ -31,25 +34,150 @@ pub(crate) struct Machine {
     replaced: bool,
     /// Where the latest commit, made or tried, ends.
     position: Index,
+    /// The entry that is being executed, and how many of its steps have been.
+    steps: (Index, u32),
+    worker: Worker,
+    jury: Arc<Jury>,
+    evidence: Evidence,
+    /// The rows differ from those of the other nodes, and are to be replaced.
+    is_astray: bool,
+    /// While they are being made again, readers keep their view until the rows have come this far.
+    hidden_to: Option<Index>,
 }
 
 impl Machine {
-    pub fn new(store: Store, content: hawser_content::Store, published: Arc<Published>) -> Self {
-        let (changes, effects, pins, position) = Default::default();
-        Self { store, content, published, changes, effects, pins, replaced: true, position }
+    pub fn new(
+        store: Store,
+        content: hawser_content::Store,
+        published: Arc<Published>,
+        jury: Arc<Jury>,
+    ) -> Self {
+        let (changes, effects, pins, position, steps, worker) = Default::default();
+        let (evidence, replaced, is_astray) = (Evidence::open(&jury.dir), true, false);
+        Self {
+            store,
+            content,
+            published,
+            changes,
+            effects,
+            pins,
+            replaced,
+            position,
+            steps,
+            worker,
+            jury,
+            evidence,
+            is_astray,
+            hidden_to: None,
+        }
     }
 
-    fn with_executor<T>(&mut self, work: impl FnOnce(&mut Executor) -> T) -> T {
-        let txn = Txn::resume(self.store.snapshot(), take(&mut self.changes));
-        let mut executor = Executor { txn, effects: &mut self.effects };
-        let result = work(&mut executor);
-        self.changes = executor.txn.into_changes();
-        result
+    fn rows(&self) -> impl Rows {
+        Changed::resume(self.store.snapshot(), &*self.changes)
+    }
+
+    /// Executes a step, or skips it if it is poison. `logged` is the command as the log has it, if it does.
+    fn take_step(&mut self, index: Index, step: Step, logged: &[u8]) -> io::Result<Answer> {
+        let step = Arc::new(step);
+        if let Some(answer) = self.attempt(index, (&step, false), logged)? {
+            return Ok(answer);
+        }
+        // One draft that cannot be sealed must not hold the others up.
+        match step.command() {
+            Some(Command::Tick { .. } | Command::Seal) => {
+                let drafts = hawser_tree::View::new(&self.rows()).drafts();
+                for draft in drafts.into_iter().filter(|draft| draft.timed) {
+                    self.take_step(index, Step::Own(Command::SealDraft(draft.id)), &[])?;
+                }
+            }
+            Some(Command::SealDraft(draft)) => {
+                _ = self.take_step(index, Step::Own(Command::MarkStuck(*draft)), &[])?
+            }
+            _ => {}
+        }
+        Ok(self.attempt(index, (&step, true), logged)?.unwrap_or(Answer::POISON))
+    }
+
+    /// Returns `None`, and changes only the list of poison commands, if the step fails on a majority of the nodes.
+    fn attempt(
+        &mut self,
+        index: Index,
+        (step, skips_replica): (&Arc<Step>, bool),
+        logged: &[u8],
+    ) -> io::Result<Option<Answer>> {
+        self.steps = (index, if self.steps.0 == index { self.steps.1 + 1 } else { 0 });
+        let id = StepId { index: index.0, ordinal: self.steps.1, era: order::era(&self.rows()) };
+        // A node that is merely slower than another gets a second chance.
+        for patience in [PATIENCE, 30 * PATIENCE] {
+            if self.evidence.has(id) {
+                break;
+            }
+            let (snapshot, changes) = (self.store.snapshot().clone(), self.changes.clone());
+            let attempt = Attempt {
+                snapshot,
+                changes,
+                step: step.clone(),
+                skips_replica,
+                is_trial: false,
+                jury: self.jury.clone(),
+            };
+            let fault = match attempt.run(&mut self.worker, patience) {
+                Ok(outcome) => return self.absorb(outcome).map(Some),
+                Err(fault) => fault,
+            };
+            match self.jury.deliberate(id) {
+                Some(Verdict::Poison) => {
+                    tracing::error!(%id, "ALARM: a command meets a bug in Hawser, and is skipped: {fault}");
+                    self.evidence.keep(
+                        id,
+                        &format!("Skipped, because {fault}\n\n{}\n", step.describe()),
+                        logged,
+                    );
+                }
+                Some(Verdict::OwnFault) => {
+                    tracing::error!(%id, "a command fails on this node alone: {fault}")
+                }
+                None => {
+                    return Err(io::Error::other(format!(
+                        "a command fails, and too few nodes say whether it does on theirs: {fault}"
+                    )));
+                }
+            }
+        }
+        if !self.evidence.has(id) {
+            return Err(self.go_astray());
+        }
+        let rows = self.rows();
+        let mut txn = Txn::new(&rows);
+        poison::record(&mut txn, id, step);
+        let changes = txn.into_changes();
+        drop(rows);
+        Arc::make_mut(&mut self.changes).absorb(changes);
+        self.effects.has_skipped = true;
+        Ok(None)
+    }
+
+    fn absorb(&mut self, Outcome { answer, changes, effects }: Outcome) -> io::Result<Answer> {
+        if let Some(id) = effects.misstep.filter(|_| self.jury.has_neighbours()) {
+            self.evidence.keep(id, "Skipped, because it failed on the other nodes.\n", &[]);
+            return Err(self.go_astray());
+        }
+        Arc::make_mut(&mut self.changes).absorb(changes);
+        self.effects.absorb(effects);
+        Ok(answer)
+    }
+
+    fn go_astray(&mut self) -> io::Error {
+        (self.is_astray, self.hidden_to) = (true, self.hidden_to.max(Some(self.steps.0)));
+        io::Error::other("its metadata differs from that of the other nodes, and will be made again")
     }
 
     fn publish(&mut self) {
         let position = self.position;
-        let (Effects { events, locks_changed, called }, replaced) =
+        if Some(position) < self.hidden_to {
+            return self.effects = Effects::default();
+        }
+        let (Effects { events, locks_changed, called, has_skipped, .. }, replaced) =
             (take(&mut self.effects), take(&mut self.replaced));
         let change = match replaced {
             true => Some(Change::Missed),
@@ -57,6 +185,9 @@ impl Machine {
         };
         self.published.publish(View { rows: self.store.snapshot().clone(), position }, change);
         self.pins.clear();
+        if has_skipped {
+            self.jury.skipped.notify_one();
+        }
         if called {
             *self.published.called_at.lock() = Some(Instant::now());
         }
@@ -66,13 +197,18 @@ impl Machine {
     }
 
     fn discard(&mut self) {
-        (self.changes, self.effects) = Default::default();
+        (self.changes, self.effects, self.steps) = Default::default();
     }
 }
 
 impl StateMachine for Machine {
     fn open(&mut self) -> io::Result<Notes> {
         self.discard();
+        if self.is_astray {
+            self.clear()?;
+            self.is_astray = false;
+            return Ok(Notes::new());
+        }
         let before = self.store.notes();
         self.store.recover()?;
         let notes = self.store.notes();
@@ -84,15 +220,17 @@ impl StateMachine for Machine {
         Ok(notes)
     }
 
-    fn begin(&mut self, era: Era) -> io::Result<()> {
-        self.with_executor(|executor| executor.begin(era));
-        Ok(())
+    fn begin(&mut self, index: Index, era: Era) -> io::Result<()> {
+        self.take_step(index, Step::Begin(era), &[]).map(drop)
     }
 
-    fn pass_time(&mut self, elapsed_ms: u64) {
-        self.with_executor(|executor| executor.pass_time(elapsed_ms));
+    fn pass_time(&mut self, index: Index, elapsed_ms: u64) -> io::Result<()> {
+        if hawser_replica::is_started(&self.rows()) && hawser_tree::View::new(&self.rows()).needs_ticks() {
+            self.take_step(index, Step::Own(Command::Tick { elapsed_ms }), &[])?;
+        }
         *self.published.time_passed_at.lock() = Instant::now();
         *self.published.time_passed.lock() += Duration::from_millis(elapsed_ms);
+        Ok(())
     }
 
     fn recall(&mut self, command: &[u8]) -> io::Result<()> {
@@ -116,12 +254,15 @@ impl StateMachine for Machine {
     fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes> {
         let order = decode(command)?;
         self.pins.extend(order.cargo.unload(&self.content, Purpose::Logged).map_err(io::Error::other)?);
-        Ok(codec::encode(&self.with_executor(|executor| executor.execute(index.0, order))).into())
+        Ok(codec::encode(&self.take_step(index, Step::Order(index.0, order), command)?).into())
     }
 
     fn commit(&mut self, position: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         self.position = position;
-        self.store.commit(take(&mut self.changes), notes)?;
+        self.store.commit(Arc::unwrap_or_clone(take(&mut self.changes)), notes)?;
+        if self.effects.has_skipped {
+            self.store.sync()?;
+        }
         self.publish();
         Ok(())
     }

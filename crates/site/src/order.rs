@@ -1,15 +1,16 @@
 //! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
 
-use hawser_model::{Content, NodeId, Time};
+use hawser_model::{Content, NodeId, Place, Time};
 use hawser_replica::{Command, Executed, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
-use hawser_tree::{Call, CallError, Event, Ino};
+use hawser_tree::{Call, CallError, Event, Ino, Stopwatch};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::Cargo;
 use crate::leases;
 use crate::locks::{self, Holding, Lock};
+use crate::poison::{self, StepId};
 
 /// An order as the log holds it.
 #[derive(Serialize, Deserialize)]
@@ -17,12 +18,14 @@ pub(crate) struct Stamped {
     pub by: NodeId,
     /// That node's wall clock, for display only.
     pub at: Time,
+    /// And its [stopwatch](crate::stopwatch).
+    pub stopwatch_ms: u64,
     pub order: Order,
     /// The bytes of a small file that the order names.
     pub cargo: Cargo,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// For the replica.
     Replica(Command),
@@ -31,7 +34,7 @@ pub(crate) enum Order {
     /// For the replica, unless it would log something: other sites must hear only of what is durable.
     Unsynced(Command),
     /// Replaces what one owner holds of a file, unless another's lock is in the way.
-    Hold(Ino, Holding),
+    Hold(Ino, Option<Place>, Holding),
     /// The node has started or is stopping, so nothing is open or locked there.
     LetGo,
     /// The leader gives a node up for dead. Void in any era but the one in which it looked.
@@ -40,19 +43,26 @@ pub(crate) enum Order {
     Lease(leases::Step),
     /// Succeeds only the first time.
     Claim([u8; 16]),
+    /// The site has skipped this step. A node that has executed it must not go on.
+    ConfirmPoison(StepId),
+    /// An administrator has seen the steps that were skipped.
+    ClearPoison,
     /// Changes nothing itself, but like any order it makes a new leader's era begin, and time pass.
     Nothing,
 }
 
 impl Order {
-    /// The program's call that this is.
-    pub fn call(&self) -> Option<&Call> {
+    /// What it asks of the replica.
+    pub fn command(&self) -> Option<&Command> {
         match self {
-            Self::Replica(Command::Call { call, .. })
-            | Self::Fenced(_, Command::Call { call, .. })
-            | Self::Unsynced(Command::Call { call, .. }) => Some(call),
+            Self::Replica(command) | Self::Fenced(_, command) | Self::Unsynced(command) => Some(command),
             _ => None,
         }
+    }
+
+    /// The program's call that this is.
+    pub fn call(&self) -> Option<&Call> {
+        if let Command::Call { call, .. } = self.command()? { Some(call) } else { None }
     }
 
     /// The bytes that this would bring into the tree from this node.
@@ -61,6 +71,35 @@ impl Order {
             Call::Create { body, .. } => body.bytes_apart(),
             Call::Save(save) => Some(save.content),
             _ => None,
+        }
+    }
+}
+
+/// What an [`Executor`] does at a time.
+pub(crate) enum Step {
+    /// A leadership starts.
+    Begin(Era),
+    /// An order, and its index in the log.
+    Order(u64, Stamped),
+    /// A command that no node has submitted, because it follows from the log.
+    Own(Command),
+}
+
+impl Step {
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Self::Begin(_) => None,
+            Self::Order(_, stamped) => stamped.order.command(),
+            Self::Own(command) => Some(command),
+        }
+    }
+
+    /// For people, without the bytes of any file.
+    pub fn describe(&self) -> String {
+        match self {
+            Self::Begin(era) => format!("{era:#?}"),
+            Self::Order(_, Stamped { by, at, order, .. }) => format!("from node {by} at {at}: {order:#?}"),
+            Self::Own(command) => format!("{command:#?}"),
         }
     }
 }
@@ -79,6 +118,8 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
+    pub const POISON: Self = Self::Replica(Err(Refusal::Call(CallError::Poison)));
+
     pub fn into_reply(self) -> Result<Reply, Refusal> {
         match self {
             Self::Replica(reply) => reply,
@@ -107,6 +148,8 @@ pub(crate) enum Row {
     Claimed = 4,
     /// The nodes that may hold a lease.
     Tenants = 5,
+    /// The steps that have been skipped.
+    Poison = 6,
 }
 
 impl Row {
@@ -138,42 +181,66 @@ pub(crate) struct Effects {
     pub locks_changed: bool,
     /// A program made a call.
     pub called: bool,
+    /// A step was poison.
+    pub has_skipped: bool,
+    /// The site has skipped this step, and these rows come from executing it.
+    pub misstep: Option<StepId>,
+}
+
+impl Effects {
+    pub fn absorb(&mut self, later: Self) {
+        self.events.extend(later.events);
+        self.locks_changed |= later.locks_changed;
+        self.called |= later.called;
+    }
 }
 
 /// Carries out orders.
 pub(crate) struct Executor<'a> {
     pub txn: Txn<'a>,
     pub effects: &'a mut Effects,
+    /// The step is poison, so only what it does outside the replica is done, such as releasing locks.
+    pub skips_replica: bool,
 }
 
 impl Executor<'_> {
-    /// Starts a leadership. Each has an origin of its own, so that no disk, however old, can make the
-    /// site give two entries one name.
-    pub fn begin(&mut self, era: Era) {
-        self.txn.put(Table::Host, Row::Era.key(), &era.nonce);
-        if let Some(at) = load(&self.txn, Table::Host, Row::Clock.key()) {
-            let _ = self.run(at, &Command::Restart { nonce: era.nonce as u32, cold: era.cold });
+    pub fn step(&mut self, step: &Step) -> Answer {
+        match step {
+            Step::Order(index, stamped) => return self.execute(*index, stamped),
+            Step::Begin(era) => self.begin(*era),
+            Step::Own(command) => self.run_now(command),
         }
+        Answer::Done
     }
 
-    pub fn execute(&mut self, index: u64, Stamped { by, at, order, .. }: Stamped) -> Answer {
-        match order {
+    /// Starts a leadership. Each has an origin of its own, so that no disk, however old, can make the
+    /// site give two entries one name.
+    fn begin(&mut self, era: Era) {
+        self.txn.put(Table::Host, Row::Era.key(), &era.nonce);
+        self.run_now(&Command::Restart { nonce: era.nonce as u32, cold: era.cold });
+    }
+
+    fn execute(&mut self, index: u64, &Stamped { by, at, stopwatch_ms, ref order, .. }: &Stamped) -> Answer {
+        let stopwatch = Stopwatch { node: by, ms: stopwatch_ms };
+        match *order {
             Order::Fenced(since, _) if life(&self.txn, by) != Some(since) => Answer::Refused,
-            Order::Replica(command) | Order::Fenced(_, command) => {
-                self.carry_out(index, by, at, &command, true)
+            Order::Replica(ref command) | Order::Fenced(_, ref command) => {
+                self.carry_out(index, stopwatch, at, command, true)
             }
-            Order::Unsynced(command) => self.carry_out(index, by, at, &command, false),
-            Order::Hold(file, holding) => match locks::replace(&mut self.txn, file, holding) {
-                Ok(()) => {
-                    self.effects.locks_changed = true;
-                    Answer::Granted(self.live(index, by))
+            Order::Unsynced(ref command) => self.carry_out(index, stopwatch, at, command, false),
+            Order::Hold(file, ref place, ref holding) => {
+                match locks::replace(&mut self.txn, file, place.as_ref(), holding.clone()) {
+                    Ok(files) => {
+                        self.note_locks(at, files);
+                        Answer::Granted(self.live(index, by))
+                    }
+                    Err(lock) => Answer::InTheWay(lock),
                 }
-                Err(lock) => Answer::InTheWay(lock),
-            },
+            }
             Order::LetGo => self.release(by, at),
             Order::GiveUp { node, era: seen } if seen == era(&self.txn) => self.release(node, at),
-            Order::Lease(step) => {
-                leases::apply(&mut self.txn, index, by, step);
+            Order::Lease(ref step) => {
+                leases::apply(&mut self.txn, index, by, step.clone());
                 Answer::Done
             }
             Order::Claim(key) => {
@@ -182,28 +249,40 @@ impl Executor<'_> {
                 self.txn.put(Table::Host, key, &());
                 if first { Answer::Claimed } else { Answer::Refused }
             }
+            Order::ConfirmPoison(id) => {
+                self.effects.misstep = (!poison::confirm(&mut self.txn, id)).then_some(id);
+                Answer::Done
+            }
+            Order::ClearPoison => {
+                poison::clear(&mut self.txn);
+                Answer::Done
+            }
             Order::GiveUp { .. } | Order::Nothing => Answer::Done,
         }
     }
 
-    /// Seals the drafts that fall due.
-    pub fn pass_time(&mut self, elapsed_ms: u64) {
-        if let Some(at) = load(&self.txn, Table::Host, Row::Clock.key())
-            && hawser_replica::is_started(&self.txn)
-            && hawser_tree::View::new(&self.txn).totals().timed_drafts > 0
-        {
-            let _ = self.run(at, &Command::Tick { elapsed_ms });
+    /// Runs a command at the time of the latest order.
+    fn run_now(&mut self, command: &Command) {
+        if let Some(at) = load(&self.txn, Table::Host, Row::Clock.key()) {
+            let _ = self.run(at, command);
         }
     }
 
-    fn carry_out(&mut self, index: u64, by: NodeId, at: Time, command: &Command, synced: bool) -> Answer {
-        let executed = hawser_replica::execute(&self.txn, at, command);
+    fn ask_replica(&self, by: Option<Stopwatch>, at: Time, command: &Command) -> Executed {
+        match self.skips_replica {
+            true => Executed::unchanged(Err(CallError::Poison.into())),
+            false => hawser_replica::execute_for(by, &self.txn, at, command),
+        }
+    }
+
+    fn carry_out(&mut self, index: u64, by: Stopwatch, at: Time, command: &Command, synced: bool) -> Answer {
+        let executed = self.ask_replica(Some(by), at, command);
         if executed.log_grew && !synced {
             return Answer::Refused;
         }
-        let caller = matches!(command, Command::Call { .. }).then_some(by);
+        let caller = matches!(command, Command::Call { .. }).then_some(by.node);
         if caller.is_some() {
-            self.live(index, by);
+            self.live(index, by.node);
             self.effects.called = true;
         }
         self.txn.put(Table::Host, Row::Clock.key(), &at);
@@ -211,7 +290,7 @@ impl Executor<'_> {
     }
 
     fn run(&mut self, at: Time, command: &Command) -> Result<Reply, Refusal> {
-        self.absorb(None, hawser_replica::execute(&self.txn, at, command))
+        self.absorb(None, self.ask_replica(None, at, command))
     }
 
     fn absorb(&mut self, caller: Option<NodeId>, executed: Executed) -> Result<Reply, Refusal> {
@@ -228,12 +307,22 @@ impl Executor<'_> {
         })
     }
 
+    /// Tells the tree which of `files` are locked, so that it keeps other sites' changes from those.
+    fn note_locks(&mut self, at: Time, files: Vec<(Ino, bool)>) {
+        self.effects.locks_changed = true;
+        for (file, is_locked) in files {
+            if hawser_tree::View::new(&self.txn).is_locked(file) != is_locked {
+                let _ = self.run(at, &Command::Locked(file, is_locked));
+            }
+        }
+    }
+
     fn release(&mut self, node: NodeId, at: Time) -> Answer {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
-            locks::release_all(&mut self.txn, node);
-            self.effects.locks_changed = true;
             let _ = self.run(at, &Command::NodeGone(node));
+            let files = locks::release_all(&mut self.txn, node);
+            self.note_locks(at, files);
         }
         Answer::Done
     }

@@ -18,8 +18,10 @@ impl Site {
             if let Some(chore) = chore
                 && self.execute_remote(chore).await.is_ok()
             {
-                // Nobody is waiting for it, so it leaves the site log free half of the time.
-                sleep(began.elapsed()).await;
+                // Nobody is waiting for it, so it leaves the site log free half of the time. Other sites' work does wait for an adoption.
+                if !self.view().log().is_adopting() {
+                    sleep(began.elapsed()).await;
+                }
             } else {
                 sleep(LOOK_EVERY).await;
             }

@@ -12,7 +12,7 @@ use hawser_sitelog::Handling;
 use tokio::sync::Mutex;
 
 use crate::order::Order;
-use crate::{Cargo, Site};
+use crate::{Cargo, Site, Sort};
 
 /// People count as at work for this long after a call. The first after a longer pause may meet a large slice.
 const AT_WORK_FOR: Duration = Duration::from_secs(10);
@@ -118,13 +118,16 @@ impl Site {
     }
 
     /// Shows versions whose bytes are durable at this site, in slices.
+    /// One that is refused does not hold the others up.
     pub async fn land(&self, mut versions: &[Seen]) -> Result<(), Refusal> {
+        let mut outcome = Ok(());
         while !versions.is_empty() {
+            let most = if self.suspects(Sort::Landing) { 1 } else { self.slice().versions };
             let now;
-            (now, versions) = versions.split_at(versions.len().min(self.slice().versions));
-            self.execute_remote(Command::Land(now.to_vec())).await?;
+            (now, versions) = versions.split_at(versions.len().min(most));
+            outcome = outcome.and(self.execute_remote(Command::Land(now.to_vec())).await.map(drop));
         }
-        Ok(())
+        outcome
     }
 
     fn slice(&self) -> Slice {

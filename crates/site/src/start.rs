@@ -18,6 +18,7 @@ use crate::bytes::Keeper;
 use crate::changes::Published;
 use crate::machine::Machine;
 use crate::order::Order;
+use crate::poison::Jury;
 use crate::{Shared, Site, or_wait};
 
 /// Where a data directory has the metadata.
@@ -90,6 +91,7 @@ impl Site {
         let (store, damage, content) = crate::bytes::blocking(move || open_stores(&dir, remote)).await?;
 
         let published = Arc::new(Published::new());
+        let jury = Arc::new(Jury::new(config.dir.clone()));
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.into_iter().map(member).collect();
         let ballast = content.ballast().clone();
@@ -98,7 +100,7 @@ impl Site {
             sitelog::Config { ballast, ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds) };
         let opened = SiteLog::open(
             log_config,
-            Machine::new(store, content.clone(), published.clone()),
+            Machine::new(store, content.clone(), published.clone(), jury.clone()),
             Calls(net.clone()),
         )
         .await;
@@ -115,7 +117,10 @@ impl Site {
             holdings: Default::default(),
             leases: Default::default(),
             keeper: Keeper::new(content),
+            jury,
             waiting: Arc::default(),
+            stopwatch: crate::stopwatch::Stopwatch::new(),
+            vacated_at: Default::default(),
             remote_turn: Default::default(),
             ready: watch::Sender::new(false),
             leading: watch::Sender::new(false),
@@ -123,6 +128,7 @@ impl Site {
         }));
         site.serve_log();
         site.serve_leases();
+        site.serve_testimony();
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
@@ -151,7 +157,9 @@ impl Site {
         or_wait(self.0.log.group().wait_for(listed).await.map(drop)).await;
         self.0.ready.send_replace(true);
         self.spawn(self.clone().keep_lease());
+        self.spawn(self.clone().report_stopwatch());
         self.spawn(self.clone().keep_bytes());
+        self.spawn(self.clone().confirm_poison());
         self.do_duties().await;
     }
 

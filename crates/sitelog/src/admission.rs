@@ -57,6 +57,23 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// What a node with an empty disk would say.
+    fn blank(run: u64) -> Self {
+        Self {
+            run,
+            standing: Standing::Asking,
+            incomplete: true,
+            ready: false,
+            serves: false,
+            leading: false,
+            vote: None,
+            last: None,
+            roster: Roster::default(),
+            applied_roster: Roster::default(),
+            cold_from: None,
+        }
+    }
+
     pub fn promise(&self) -> Option<LeaderId> {
         self.vote.map(|vote| vote.leader_id)
     }
@@ -73,10 +90,34 @@ pub(crate) struct Floors {
 /// The sets of voters that may still decide anything: the last that is known to be committed, and
 /// any that may replace it.
 pub(crate) fn electorates(reports: &BTreeMap<u64, Report>) -> Vec<&BTreeSet<u64>> {
+    deciding_rosters(reports).flat_map(Roster::get_joint_config).collect()
+}
+
+fn deciding_rosters(reports: &BTreeMap<u64, Report>) -> impl Iterator<Item = &Roster> {
     let committed =
         reports.values().map(|report| &report.applied_roster).max_by_key(|roster| *roster.log_id());
     let newest = reports.values().max_by_key(|report| report.last).map(|report| &report.roster);
-    committed.into_iter().chain(newest).flat_map(Roster::get_joint_config).collect()
+    committed.into_iter().chain(newest)
+}
+
+/// Adds a report for each voter whose address is now a newer node's. That is the same machine with a new disk,
+/// so the voter will never answer, and counts as having said that it has lost everything.
+pub(crate) fn speak_for_replaced(
+    reports: &mut BTreeMap<u64, Report>,
+    address_of: impl Fn(u64) -> Option<String>,
+) {
+    let mut replaced = BTreeMap::new();
+    for roster in deciding_rosters(reports) {
+        for voters in roster.get_joint_config() {
+            let newcomers = || reports.iter().filter(|(id, _)| !voters.contains(id));
+            for &voter in voters.iter().filter(|voter| !reports.contains_key(voter)) {
+                let address = roster.get_node(&voter).map(|node| node.addr.clone());
+                let successor = newcomers().find(|(id, _)| address.is_some() && address_of(**id) == address);
+                replaced.extend(successor.map(|(_, report)| (voter, Report::blank(report.run))));
+            }
+        }
+    }
+    reports.extend(replaced);
 }
 
 /// Decides on `reports`, which include the asking node's own, and were all given after it started.

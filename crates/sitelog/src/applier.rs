@@ -155,16 +155,16 @@ impl Applier {
         if session.as_ref().is_some_and(|session| batch.serial <= session.serial) {
             return Ok(());
         }
+        let index = Index(log_id.index);
         let cold = batch.cold_from > position.cold_at;
         if cold || position.leader != Some(log_id.leader_id) {
-            self.machine.begin(Era { nonce: batch.nonce, cold })?;
+            self.machine.begin(index, Era { nonce: batch.nonce, cold })?;
             position.leader = Some(log_id.leader_id);
             position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
         }
         if batch.elapsed_ms > 0 {
-            self.machine.pass_time(batch.elapsed_ms);
+            self.machine.pass_time(index, batch.elapsed_ms)?;
         }
-        let index = Index(log_id.index);
         let replies = batch.commands.iter().map(|command| self.machine.execute(index, command));
         let replies = replies.collect::<io::Result<_>>()?;
         *session = Some(Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));

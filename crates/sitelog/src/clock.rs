@@ -4,10 +4,13 @@
 
 use std::time::{Duration, Instant};
 
-/// While the site stalls, so do its programs. No one round counts for more than this against them.
-const LONGEST_ROUND: Duration = Duration::from_millis(250);
+/// While the site stalls, so do its programs. No one gap between batches counts for more than this against them.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
 
-/// How far this node has counted. Locked until the batch that carries the count has been applied.
+/// Less than this is left for a later batch, since passing time is work for every node.
+const LEAST_STEP: Duration = Duration::from_millis(5);
+
+/// How far this node has counted.
 pub(crate) struct Clock(Instant);
 
 impl Clock {
@@ -17,8 +20,11 @@ impl Clock {
 
     /// The whole milliseconds that have not been counted yet.
     pub fn take_elapsed_ms(&mut self) -> u64 {
-        let elapsed_ms = self.0.elapsed().as_millis() as u64;
-        self.0 += Duration::from_millis(elapsed_ms);
-        elapsed_ms.min(LONGEST_ROUND.as_millis() as u64)
+        let elapsed = Duration::from_millis(self.0.elapsed().as_millis() as u64);
+        if elapsed < LEAST_STEP {
+            return 0;
+        }
+        self.0 += elapsed;
+        elapsed.min(LONGEST_GAP).as_millis() as u64
     }
 }

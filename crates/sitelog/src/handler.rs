@@ -101,8 +101,8 @@ impl Node {
                 batch.nonce = rand::random();
                 batch.cold_from = batch.cold_from.max(self.link.peers.lock().cold_from);
                 // What falls due may be sent to other sites, so it must not be forgotten.
-                let mut clock = self.clock.try_lock().ok().filter(|_| batch.handling != Handling::Unsynced);
-                batch.elapsed_ms = clock.as_mut().map_or(0, |clock| clock.take_elapsed_ms());
+                let is_synced = batch.handling != Handling::Unsynced;
+                batch.elapsed_ms = if is_synced { self.clock.lock().take_elapsed_ms() } else { 0 };
                 timeout(SLOW, raft.client_write(batch)).await.ok()?.ok().map(|_| Response::Done)
             }
             // A majority confirms the leadership anew. No lease is involved, so no clock or pause matters.

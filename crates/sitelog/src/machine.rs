@@ -41,11 +41,13 @@ pub trait StateMachine: Send + 'static {
     fn open(&mut self) -> io::Result<Notes>;
 
     /// Comes before the first command of each era, and counts as a command.
-    fn begin(&mut self, era: Era) -> io::Result<()>;
+    fn begin(&mut self, index: Index, era: Era) -> io::Result<()>;
 
     /// Says that time has passed, by the leader's monotonic clock, and counts as a command. Time
     /// passes only with batches, so whoever waits for it must submit something now and then.
-    fn pass_time(&mut self, _elapsed_ms: u64) {}
+    fn pass_time(&mut self, _index: Index, _elapsed_ms: u64) -> io::Result<()> {
+        Ok(())
+    }
 
     /// At start, shows the machine each command in the log that its notes already cover, in case a
     /// crash kept the notes and lost what only [`finish_sync`](Self::finish_sync) makes durable.

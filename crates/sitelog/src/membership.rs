@@ -68,6 +68,9 @@ impl Node {
                 if roster.get_node(&from) == Some(&node) || members.removed.contains(&from) {
                     return Some(Response::Done);
                 }
+                if roster.get_node(&from).is_none() {
+                    self.spare_newcomer_the_log(&raft).await;
+                }
                 ChangeMembers::SetNodes(BTreeMap::from([(from, node)]))
             }
             Change::Promote if voters.contains(&from) => return Some(Response::Done),

@@ -52,7 +52,7 @@ pub(crate) struct Node {
     pub stopped: watch::Sender<Option<Stopped>>,
 
     pub ticket: tokio::sync::RwLock<Ticket>,
-    pub clock: tokio::sync::Mutex<Clock>,
+    pub clock: parking_lot::Mutex<Clock>,
     pub spool: Arc<tokio::sync::Mutex<Spool>>,
     /// Held by the leader for the length of a change of membership.
     pub changing: tokio::sync::Mutex<()>,

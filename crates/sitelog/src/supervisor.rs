@@ -150,6 +150,10 @@ impl Node {
     fn floors(&self) -> Option<Floors> {
         let mut reports = self.link.peers.lock().settled_reports();
         reports.insert(self.id(), self.report());
+        admission::speak_for_replaced(&mut reports, |id| match id == self.id() {
+            true => Some(self.config.me.address.clone()),
+            false => self.link.peers.lock().address(id),
+        });
         admission::floors(self.id(), &reports)
     }
 

@@ -32,6 +32,10 @@ const FOR_SNAPSHOT: u64 = 64;
 /// Covers the gaps in a transfer, and the time until the receiver's reports show its new position.
 const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
 
+/// A newcomer is sent a snapshot rather than more entries than this.
+const MOST_FOR_NEWCOMER: usize = 500;
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+
 /// After a power cut, a node executes again what it applied in about this long.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 
@@ -176,6 +180,20 @@ impl Node {
         match fit.max_by_key(|(_, report)| report.last) {
             Some((heir, _)) if self.is_leading() => raft.trigger().transfer_leader(heir).await.is_ok(),
             _ => false,
+        }
+    }
+
+    /// Raft sends a newcomer the whole log if it still has the first entry. Executing that takes about as long
+    /// as it first did, while the site adds more. Without that entry, it sends a snapshot.
+    pub async fn spare_newcomer_the_log(&self, raft: &Raft) {
+        let is_whole_and_long = {
+            let log = self.store.log();
+            log.head.purged.is_none() && log.entries.len() > MOST_FOR_NEWCOMER
+        };
+        if is_whole_and_long && raft.trigger().snapshot().await.is_ok() {
+            let wait = raft.wait(Some(SYNC_PATIENCE));
+            wait.metrics(|metrics| metrics.snapshot.index() >= Some(1), "a snapshot").await.ok();
+            raft.trigger().purge_log(1).await.ok();
         }
     }
 

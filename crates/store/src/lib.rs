@@ -26,6 +26,7 @@ use hawser_reserve::{Ballast, Runway};
 use hawser_tree::storage::Changes;
 
 use generation::Generation;
+pub use readers::replace_readers;
 pub use snapshot::{Export, Snapshot};
 use snapshot::{Resident, Writes};
 

@@ -11,7 +11,7 @@
 
 use hawser_model::{Action, Content, Op, Seen};
 
-use crate::object::{Branch, Doubt, Version};
+use crate::object::{Branch, Doubt, OldVersion};
 use crate::record::Record;
 use crate::storage::{Key, Table};
 use crate::{Tree, View};
@@ -21,7 +21,7 @@ enum Duty {
     /// To say that it lacks them, and the depth of what it has instead.
     Speak(Option<u64>),
     /// To put this version back, or to delete the file if no site has any.
-    PutBack(Option<Version>),
+    PutBack(Option<OldVersion>),
 }
 
 impl View<'_> {
@@ -40,7 +40,7 @@ impl View<'_> {
     fn duty(&self, record: &Record, branch: &Branch) -> Option<Duty> {
         let site = self.site();
         let earlier = record.earlier_version(branch);
-        let has = earlier.as_ref().map(|version| version.depth);
+        let has = earlier.as_ref().map(|found| found.version.depth);
         if !branch.doubts.contains(&Doubt { site, has }) {
             return Some(Duty::Speak(has));
         }
@@ -66,14 +66,11 @@ impl Record {
     }
 
     /// What is here of a branch. One that was deleted before the lost save revived it does not count.
-    fn earlier_version(&self, branch: &Branch) -> Option<Version> {
+    fn earlier_version(&self, branch: &Branch) -> Option<OldVersion> {
         let branches = &self.object.as_ref()?.branches;
         let mut here = self.landed_versions().map(|(found, _)| found);
         let found = here.find(|found| branches[found.branch].head.id == branch.head.id)?;
-        branch
-            .dismissed
-            .is_none_or(|dismissal| dismissal.depth < found.version.depth)
-            .then_some(found.version)
+        branch.dismissed.is_none_or(|dismissal| dismissal.depth < found.version.depth).then_some(found)
     }
 }
 
@@ -99,14 +96,17 @@ impl Tree<'_> {
         let Some(branch) = record.doubted(&view).find(|branch| branch.head.id == seen.version) else {
             return Vec::new();
         };
-        let actions = match view.duty(&record, branch) {
+        let op = |action| Op { seen, action };
+        match view.duty(&record, branch) {
             None => Vec::new(),
-            Some(Duty::Speak(has)) => vec![Action::Lack { has }],
-            Some(Duty::PutBack(None)) => vec![Action::Abandon, Action::Delete { from: branch.place.clone() }],
-            Some(Duty::PutBack(Some(Version { body, mtime, .. }))) => {
-                vec![Action::Abandon, Action::Write { version: self.header.next_version(), body, mtime }]
+            Some(Duty::Speak(has)) => vec![op(Action::Lack { has })],
+            Some(Duty::PutBack(None)) => {
+                vec![op(Action::Abandon), op(Action::Delete { from: branch.place.clone() })]
             }
-        };
-        actions.into_iter().map(|action| Op { seen, action }).collect()
+            Some(Duty::PutBack(Some(earlier))) => {
+                let object = record.object.as_ref().expect("it has a branch");
+                [op(Action::Abandon)].into_iter().chain(self.put_back(object, seen, earlier)).collect()
+            }
+        }
     }
 }

@@ -58,6 +58,13 @@ pub enum Call {
         /// The node.
         node: NodeId,
     },
+    /// Like a release, where the last writes could not be saved: see [`Fate`].
+    Break {
+        /// The file.
+        ino: Ino,
+        /// The node.
+        node: NodeId,
+    },
     /// Removes anything but a directory.
     Unlink(At),
     /// Removes an empty directory.
@@ -72,6 +79,9 @@ pub enum Call {
         mode: RenameMode,
         /// The basis for `to`.
         basis: Option<Seen>,
+        /// The caller's node has written the file, and has it open still or has only just closed it.
+        /// The tree hears of no close that follows an `fsync`.
+        just_closed: bool,
     },
     /// Changes attributes.
     SetAttrs {
@@ -115,7 +125,48 @@ pub struct Save {
     pub reclaim: bool,
     /// What the handle knows of the file, in case `ino` is no longer shown.
     pub last_shown: Option<Box<LastShown>>,
+    /// Matters only if it is held.
+    pub writing: Writing,
+    /// If it is held: what other sites are to see meanwhile, in place of what they see now.
+    /// These bytes too are durable at this site.
+    pub public: Option<Content>,
+    /// It keeps its name against versions saved earlier at other sites, even those yet to arrive.
+    pub claim: bool,
 }
+
+impl Save {
+    /// See [`Call::overwrite`].
+    pub fn new(ino: Ino, content: Content, mtime: Time) -> Self {
+        let (built_on, basis, held_by, reclaim, last_shown, writing, public, claim) = Default::default();
+        Self { ino, content, mtime, built_on, basis, held_by, reclaim, last_shown, writing, public, claim }
+    }
+}
+
+/// What is known of content that is held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writing {
+    /// The node made it durable of its own accord, so nobody is to wait for it as for a save.
+    pub is_unasked: bool,
+    /// What becomes of it if its node dies.
+    pub fate: Fate,
+}
+
+/// What becomes of held content when no program is left to finish it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It is the file's next version.
+    #[default]
+    Sealed,
+    /// It is half of a rewrite. The last whole version keeps the name, and this becomes a conflict copy.
+    SetAside,
+    /// It is of no use without its programs, and the file goes.
+    Dropped,
+    /// It is a part of a database. It stays held, by [`NO_NODE`], until some node has cleared that up.
+    Kept,
+}
+
+/// See [`Fate::Kept`].
+pub const NO_NODE: NodeId = NodeId(u64::MAX);
 
 /// A file as its handles last saw it. That may have been a draft, of which the log knows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +214,12 @@ pub enum CallError {
     /// `ENOSPC`, as on ext4: one file's extended attributes would pass their bound.
     #[error("the file has too many extended attributes")]
     AttrsTooLarge,
+    /// `ENAMETOOLONG`: see [`crate::MAX_DEPTH`].
+    #[error("directories may be nested at most {} deep", crate::MAX_DEPTH)]
+    TooDeep,
+    /// `EIO`: whoever runs the tree has skipped the command, because it panicked or did not end.
+    #[error("it meets a bug in Hawser, and was skipped; see `hawser poison`")]
+    Poison,
     /// See [`Save::built_on`].
     #[error("the file was saved by someone else at this site meanwhile")]
     Changed,
@@ -172,6 +229,9 @@ pub enum CallError {
     /// The site knows neither the file nor its directory. The caller must keep the content elsewhere.
     #[error("the file is no longer known")]
     Forgotten,
+    /// Only from an import: see [`crate::Shipment::protections`].
+    #[error("a directory above it is missing from the tree, or has another owner or mode there")]
+    OtherDirectory,
 }
 
 /// Something that a command changed, for whoever caches the tree or waits on it.

@@ -9,6 +9,9 @@ use hawser_model::{MAX_NAME_BYTES, Name, NameRules, Time, VersionId, codec};
 const MARKER: &[u8] = b" (conflict from ";
 const MAX_EXTENSION_BYTES: usize = 16;
 const TAG_DIGITS: usize = 4;
+
+/// Stands for [`codec::VERSION`] in what a tag is made from, so that a new format renames no copy.
+const TAG_FORMAT: u8 = 4;
 const HASH_DIGITS: usize = 13;
 const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
 
@@ -24,7 +27,9 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     let wanted = wanted.as_bytes();
     let (stem, extension) = split_extension(wanted);
 
-    let tag = digits(&codec::encode(&(label.line, attempt)), TAG_DIGITS);
+    let mut source = codec::encode(&(label.line, attempt));
+    source[0] = TAG_FORMAT;
+    let tag = digits(&source, TAG_DIGITS);
     let label = format!("{} {} ", label.site, label.time.date());
     let tail = [MARKER, label.as_bytes(), &tag, b")", extension].concat();
 
@@ -56,7 +61,7 @@ pub fn attributed_name(name: &Name, site: &str, time: Time) -> Name {
     Name::new([&stem[..cut.unwrap_or(0)], &tail].concat()).expect("it was cut to fit")
 }
 
-fn split_extension(name: &[u8]) -> (&[u8], &[u8]) {
+pub(crate) fn split_extension(name: &[u8]) -> (&[u8], &[u8]) {
     let dot = name.iter().rposition(|&byte| byte == b'.');
     name.split_at(dot.filter(|&dot| dot > 0 && name.len() - dot <= MAX_EXTENSION_BYTES).unwrap_or(name.len()))
 }

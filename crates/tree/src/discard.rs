@@ -6,7 +6,7 @@
 
 use hawser_model::{Action, ObjectId, Op, Seen};
 
-use crate::object::{OldVersion, Position};
+use crate::object::{OldVersion, Position, Version};
 use crate::{Object, Tree};
 
 impl Tree<'_> {
@@ -15,7 +15,9 @@ impl Tree<'_> {
     pub fn discard(&mut self, id: ObjectId) -> Vec<Op> {
         let view = self.view();
         let mut record = view.record(id);
-        let Some(object) = record.object.as_ref().filter(|_| record.sketch.is_none()) else {
+        let Some(object) =
+            record.object.as_ref().filter(|_| record.sketch.is_none() && record.frozen.is_none())
+        else {
             return Vec::new();
         };
         let (site, is_primary) = (view.site(), view.is_primary());
@@ -46,16 +48,23 @@ impl Tree<'_> {
             if !lost || branch.arrival.by.site != site || object.branches[index].head.id != branch.head.id {
                 continue;
             }
-            let action = match record.landed_versions().find(|(had, _)| object.descends(head, had.position()))
-            {
-                Some((OldVersion { version: had, .. }, _)) => {
-                    Action::Write { version: self.header.next_version(), body: had.body, mtime: had.mtime }
-                }
+            let seen = Seen { object: id, version: branch.head.id };
+            match record.landed_versions().find(|(had, _)| object.descends(head, had.position())) {
+                Some((had, _)) => ops.extend(self.put_back(object, seen, had)),
                 // What it moved has lived on in a fork, so there is nothing to put back.
-                None => Action::Delete { from: branch.place.clone() },
-            };
-            ops.push(Op { seen: Seen { object: id, version: branch.head.id }, action });
+                None => ops.push(Op { seen, action: Action::Delete { from: branch.place.clone() } }),
+            }
         }
         ops
+    }
+
+    /// Saves an earlier version again on top of `head`, with the attributes that it had.
+    pub(crate) fn put_back(&mut self, object: &Object, head: Seen, earlier: OldVersion) -> [Op; 2] {
+        let (version, attrs) = (self.header.next_version(), object.attrs_of(&earlier));
+        let Version { body, mtime, .. } = earlier.version;
+        [
+            Op { seen: head, action: Action::Write { version, body, mtime } },
+            Op { seen: Seen { version, ..head }, action: Action::ReplaceAttrs(attrs) },
+        ]
     }
 }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::Ino;
 use crate::object::{Arrival, Note, Object, OldVersion, Stamp};
 
+/// The timestamp of whatever is still a draft: later than any entry, until it is sealed.
+pub(crate) const DRAFT: Lamport = Lamport(u64::MAX);
+
 /// A version together with the place and attributes of its branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Face {
@@ -31,6 +34,17 @@ pub(crate) struct Face {
     /// Who removed this directory, which is shown only because something is in it.
     pub removed_by: Option<Stamp>,
     pub notes: Vec<Note>,
+    /// What it keeps [for a lock's sake](crate::locked_names), and would lose by the log alone.
+    pub kept: Option<Kept>,
+}
+
+/// See [`Face::kept`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kept {
+    /// Its inode number: it merges with no file that is not kept likewise.
+    Number,
+    /// That, and its name, even against a directory.
+    Name,
 }
 
 impl Face {
@@ -49,10 +63,11 @@ impl Face {
             pinned_from: branch.pinned_from.clone(),
             body: version.body.clone(),
             mtime: touched.map_or(version.mtime, |(_, mtime)| mtime),
-            attrs: branch.attrs.clone(),
+            attrs: object.attrs_of(found),
             author: version.by,
             removed_by: branch.removal().map(|removal| removal.by),
             notes: branch.notes.clone(),
+            kept: None,
         }
     }
 
@@ -67,12 +82,32 @@ impl Face {
 
     /// Sorts the faces that want one place, the best entitled first.
     pub fn precedence(&self) -> impl Ord + use<> {
-        (!self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
+        let is_kept = self.kept == Some(Kept::Name);
+        (!is_kept, !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
+    }
+
+    /// Whether the two would get the same name wherever they met a rival: the real one, or a conflict name.
+    pub fn ranks_like(&self, other: &Self) -> bool {
+        (self.kept, self.claim, self.arrival, self.line)
+            == (other.kept, other.claim, other.arrival, other.line)
+    }
+
+    /// Takes the timestamps that sealing has given to a draft.
+    pub fn date_as(&mut self, sealed: &Self) {
+        if self.seen == sealed.seen && self.saved_at == DRAFT {
+            self.saved_at = sealed.saved_at;
+            self.claim = self.claim.min(sealed.saved_at);
+        }
+        if (self.seen, &self.place) == (sealed.seen, &sealed.place) && self.arrival.lamport == DRAFT {
+            self.arrival = sealed.arrival;
+        }
     }
 
     /// Whether the two, wanting one place, show as one thing.
     pub fn merges_with(&self, other: &Self) -> bool {
-        self.body == other.body && self.attrs.same_access(&other.attrs) && self.company() == other.company()
+        self.body == other.body
+            && self.attrs.same_access(&other.attrs)
+            && (self.company(), self.kept) == (other.company(), other.kept)
     }
 
     /// The save whose versions alone it merges with, if it is kept apart.

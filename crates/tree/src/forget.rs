@@ -4,53 +4,45 @@
 //! may then be restored from an older backup, so the rules must have an answer all the same. Forgetting
 //! is an operation in the commit order, which makes that answer the same everywhere:
 //!
-//! - a forgotten version of a file that is still known counts as its first, so a save on it forks;
+//! - a forgotten version of a file that is still known counts as its first, so a save on it forks. A move of it revives nothing;
 //! - a save on a file that is forgotten altogether makes it again, under `Recovered/`;
 //! - anything else that is done to such a file holds no bytes, and does nothing.
 //!
 //! Directories are never forgotten, so every place stays valid.
 
-use hawser_model::{Action, Attrs, Genesis, Name, ObjectId, Op, Place, Seen, VersionId};
+use hawser_model::{Action, Attrs, Name, ObjectId, Op, Place, Seen, VersionId};
 
 use crate::View;
 use crate::object::{Branch, Dismissal, NoteKind, Object, OldVersion, Version};
 use crate::rules::{Context, Outcome, Surroundings, version};
 
-/// Anybody may take a file of their own out of it.
-const DIRECTORY_MODE: u16 = 0o1777;
-
 /// Who else could read the file has been forgotten with it.
 const FILE_MODE: u16 = 0o600;
 
 impl Object {
-    /// `Recovered/`, before any entry. It counts as deleted, and so shows only while something is in it.
-    pub(crate) fn recovered(genesis: &Genesis) -> Self {
-        let mut object = Self::root(genesis);
-        let branch = &mut object.branches[0];
-        branch.place.name = Name::new("Recovered").expect("a valid name");
-        (branch.head.id, branch.attrs.mode) = (ObjectId::RECOVERED.0, DIRECTORY_MODE);
-        branch.dismissed = Some(Dismissal::new(0, branch.head.by));
-        object
-    }
-
     /// What stands for a version that has been forgotten. Every other version descends from it.
     pub(crate) fn stand_in(&self, id: VersionId, context: &Context) -> OldVersion {
         let head = &self.trunk().head;
         let first = version(id, &head.body, head.mtime, None, context);
-        OldVersion { branch: 0, version: first }
+        let attrs = Attrs::new(FILE_MODE, context.arrival.by.uid, 0);
+        OldVersion { branch: 0, version: first, attrs, parent: self.trunk().place.parent }
     }
 }
 
 impl View<'_> {
-    /// The place and attributes that a save on `basis` would begin with. No call can give the owner that it
-    /// has if the file is forgotten, so a save that wants any will say so.
-    pub(crate) fn beginning_of_save(&self, basis: Seen) -> (Place, Attrs) {
-        let Some(mut object) = self.object(basis.object) else {
-            return (recovered_place(basis.object), Attrs::new(FILE_MODE, u32::MAX, 0));
-        };
+    /// Whether a version may come of another user's save on a forgotten one, which would make the file theirs. Only its
+    /// commit will tell. So an owner who changes who may read the file meanwhile also says whose it is.
+    pub(crate) fn may_change_owner(&self, seen: Seen) -> bool {
+        let is_at_risk =
+            |it: Branch| it.head.by.uid != it.attrs.uid || it.fork.is_some() || !it.notes.is_empty();
+        self.object_and_status(seen.object).1 && self.branch_of(seen).is_some_and(is_at_risk)
+    }
+
+    /// The place that a save on `basis` would begin at.
+    pub(crate) fn beginning_of_save(&self, basis: Seen) -> Place {
+        let Some(mut object) = self.object(basis.object) else { return recovered_place(basis.object) };
         let branch = self.find(&object, basis).map_or(0, |found| found.branch);
-        let sibling = object.branches.swap_remove(branch);
-        (sibling.place, sibling.attrs)
+        object.branches.swap_remove(branch).place
     }
 }
 
@@ -84,6 +76,12 @@ pub(crate) fn forget(
     let Some(found) = object.find(seen.version, || around.old_version(seen)) else { return };
     let branch = &mut object.branches[found.branch];
     if branch.head.id != seen.version {
+        branch.late_changes.retain(|late| late.depths != (found.version.depth..found.version.depth + 1));
+        let begins_here =
+            branch.late_changes.iter_mut().filter(|late| late.depths.start == found.version.depth);
+        begins_here.for_each(|late| late.depths.start += 1);
+        // Nobody keeps its bytes any more, so no primary can be asked to hold them.
+        branch.fallback.take_if(|(_, version)| *version == seen.version);
         return around.forget_old_version(seen);
     }
     branch.dismissed =

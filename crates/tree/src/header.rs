@@ -20,6 +20,8 @@ pub(crate) struct Header {
     pub last_ino: Ino,
     /// Advanced by ticks only, so wall clocks cannot hurry or stall a draft.
     pub clock_ms: u64,
+    /// The latest [`crate::record::Maker::new_until_ms`].
+    pub new_until_ms: u64,
     /// Places that several directories want. While there are none, no directory is merged.
     pub shared_places: u64,
     pub totals: Totals,
@@ -48,6 +50,12 @@ pub struct Totals {
     pub timed_drafts: u64,
     /// Objects whose draft hides bytes that another site has given them.
     pub hiding: u64,
+    /// Files that programs at this site have locked.
+    pub locked_files: u64,
+    /// Databases whose last lock has ended, and that have yet to be cleared up.
+    pub left_databases: u64,
+    /// Locks, and incoming databases, for which other sites' changes are [waiting](crate::View::frozen).
+    pub frozen: u64,
     /// Grows with each command that may have opened, closed or moved a conflict.
     pub conflict_changes: u64,
 }

@@ -10,19 +10,48 @@ use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
 use crate::index::name_key;
 use crate::object::{Branch, Position, Stamp, Version};
 use crate::record::Record;
-use crate::storage::{Key, Table};
+use crate::storage::{Key, Table, decode_row};
 use crate::{Tree, View};
 
 /// The most versions of one file that are listed. The oldest are left out.
 const MAX_VERSIONS: usize = 10_000;
+
+const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
+const SEARCH: u16 = 0o1;
+
+/// Somebody who asks about the past.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader<'a> {
+    /// The user. Nothing is kept from 0.
+    pub uid: u32,
+    /// All of their groups.
+    pub groups: &'a [u32],
+}
+
+impl Reader<'_> {
+    /// Whether they may have the bytes that a file with `attrs` used to hold. Being able to read it is not
+    /// enough, since what was taken out of a file before it was shared was not meant for its readers.
+    /// `involved` are the users who saved or deleted those bytes.
+    pub fn may_recover(&self, attrs: &Attrs, involved: &[u32]) -> bool {
+        self.uid == attrs.uid
+            || self.may(attrs, READ) && (self.may(attrs, WRITE) || involved.contains(&self.uid))
+    }
+
+    fn may(&self, attrs: &Attrs, rights: u16) -> bool {
+        self.uid == 0 || attrs.grants(self.uid, self.groups, rights)
+    }
+}
 
 /// One version of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PastVersion {
     /// The version.
     pub version: Version,
-    /// The file's attributes now, or when it was deleted. Earlier ones are not kept.
+    /// The last attributes that it had.
     pub attrs: Attrs,
+    /// Whoever asked may have its bytes.
+    pub is_readable: bool,
     /// What has become of it.
     pub standing: Standing,
 }
@@ -52,6 +81,11 @@ pub struct Remains {
 }
 
 impl Remains {
+    /// Sorts what was deleted later after what was deleted earlier, whatever the clocks said.
+    pub fn order(&self) -> impl Ord + use<> {
+        (self.branch.removal().map(|removal| removal.lamport), self.branch.head.lamport)
+    }
+
     /// The name that it had, or was a conflict copy of.
     pub fn name(&self) -> &Name {
         self.branch.pinned_from.as_ref().unwrap_or(&self.branch.place.name)
@@ -60,34 +94,53 @@ impl Remains {
 
 impl View<'_> {
     /// The newest version on the branch of `seen`, and all that it was made from, newest first.
-    pub fn versions(&self, seen: Seen) -> Vec<PastVersion> {
+    ///
+    /// A reader is told only of versions that they own, or could read
+    /// in the directory that they were in. What was closed to them later hides all that came before it too.
+    pub fn versions(&self, seen: Seen, reader: Reader) -> Vec<PastVersion> {
         let record = self.record(seen.object);
         let Some(object) = &record.object else { return Vec::new() };
         let Some(found) = self.find(object, seen) else { return Vec::new() };
         let branch = &object.branches[found.branch];
         let head = Position { branch: found.branch, depth: branch.head.depth };
 
-        let mut line = BTreeMap::from([(head.depth, branch.head.clone())]);
+        let mut line = BTreeMap::from([(head.depth, object.head(found.branch))]);
         for old in self.superseded(seen.object).filter_map(|old| self.find(object, old)) {
             if object.descends(head, old.position()) {
-                line.insert(old.version.depth, old.version);
+                line.insert(old.version.depth, old);
             }
             if line.len() > MAX_VERSIONS {
                 line.pop_first();
             }
         }
         let faces = record.faces(seen.object);
-        let describe = |version: Version| PastVersion {
-            standing: match branch.removal() {
-                Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
-                None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
-                None if version.depth == head.depth && !record.has_reached(head) => Standing::Incoming,
-                _ => Standing::Superseded,
-            },
-            attrs: branch.attrs.clone(),
-            version,
+        let standing = |version: &Version| match branch.removal() {
+            Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
+            None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
+            None if version.depth == head.depth && !record.has_reached(head) => Standing::Incoming,
+            _ => Standing::Superseded,
         };
-        line.into_values().rev().map(describe).collect()
+        let mut reachable = BTreeMap::new();
+        let (mut versions, mut read_all_since, mut wrote_all_since) = (Vec::new(), true, true);
+        for old in line.into_values().rev() {
+            let (attrs, standing) = (object.attrs_of(&old), standing(&old.version));
+            read_all_since &= reader.may(&attrs, READ) || reader.uid == attrs.uid;
+            wrote_all_since &= reader.may_recover(&attrs, &[]);
+            let is_reachable = *reachable
+                .entry(old.parent)
+                .or_insert_with(|| self.attrs_above(old.parent).all(|dir| reader.may(&dir, SEARCH)));
+            let is_involved = old.version.by.uid == reader.uid
+                || matches!(standing, Standing::Deleted(by) if by.uid == reader.uid);
+            let is_owner = reader.uid == attrs.uid;
+            let is_readable = is_owner
+                || wrote_all_since
+                || is_involved
+                || matches!(standing, Standing::Current | Standing::Incoming);
+            if is_reachable && (is_owner || read_all_since) {
+                versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
+            }
+        }
+        versions
     }
 
     /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy
@@ -99,8 +152,8 @@ impl View<'_> {
             let name_and_object = Key::split_object(&key).1;
             let end = name_and_object.iter().position(|byte| *byte == 0).expect("a name is terminated");
             let object = Key::split_object(&name_and_object[end + 1..]).0;
-            // That directory only begins as a deleted one.
-            let real = self.object(object).filter(|_| object != ObjectId::RECOVERED);
+            // Those directories only begin as deleted ones.
+            let real = self.object(object).filter(|_| !object.is_shown_on_demand());
             let branches = real.into_iter().flat_map(|object| object.branches);
             branches.filter_map(move |branch| {
                 let by = branch.removal()?.by;
@@ -110,10 +163,16 @@ impl View<'_> {
         })
     }
 
-    /// Whether a draft has taken a name out of a directory object.
-    pub fn has_vacancies(&self, dir: ObjectId) -> bool {
+    /// The objects whose drafts have taken a name out of a directory object.
+    pub fn left_dir(&self, dir: ObjectId) -> impl Iterator<Item = ObjectId> {
         let prefix = Key::of(dir);
-        self.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref()).next().is_some()
+        let rows = self.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref());
+        rows.flat_map(|(_, row)| decode_row::<Vec<ObjectId>>(Table::Vacancies, &row))
+    }
+
+    /// Whether a draft has taken this name out of a directory object.
+    pub fn is_vacated(&self, dir: ObjectId, name: &Name) -> bool {
+        self.rows.get(Table::Vacancies, name_key(dir, &self.key(name)).as_ref()).is_some()
     }
 
     /// Where an object is shown, is to be, or was deleted.
@@ -127,7 +186,7 @@ impl View<'_> {
 impl Tree<'_> {
     pub(crate) fn index_remains(&mut self, id: ObjectId, old: &Record, new: &Record) {
         // It only counts as deleted, and there is nothing to restore.
-        if id == ObjectId::RECOVERED {
+        if id.is_shown_on_demand() {
             return;
         }
         let rules = self.header.names;

@@ -7,6 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 use hawser_model::{Kind, Name, ObjectId, Place};
 use serde::{Deserialize, Serialize};
 
+use crate::depth::parent_of;
 use crate::face::Face;
 use crate::object::Branch;
 use crate::record::{Landed, Record};
@@ -47,6 +48,8 @@ impl Tree<'_> {
         if old == new {
             return Vec::new();
         }
+        // A draft shows what it has, and the object is frozen anew when that is sealed.
+        new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
         let (was, is) = (old.faces(id), new.faces(id));
         let differs =
             |face: &Face, others: &[Face]| !others.iter().any(|o| o.ino == face.ino && o.looks_like(face));
@@ -94,16 +97,20 @@ impl Tree<'_> {
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));
         }
-        if new.draft().is_some() || new.object.is_none() {
+        if new.draft().is_some() {
             self.touched.files.remove(&id);
         } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
-            self.touched.files.entry(id).or_insert(was);
+            self.touched.files.entry(id).or_insert_with(|| was.clone());
         }
 
-        if new.object.is_none() && new.sketch.is_none() && !new.tentative {
+        if new.object.is_none() && new.sketch.is_none() && new.frozen.is_none() && !new.tentative {
             self.txn.delete(Table::Objects, Key::of(id));
         } else {
             self.txn.put(Table::Objects, Key::of(id), &new);
+        }
+        if parent_of(&was) != parent_of(&is) {
+            self.count_height(id, &was, false);
+            self.count_height(id, &is, true);
         }
         parents
     }
@@ -213,6 +220,9 @@ fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
         outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
         owed_files: record.owed().count() as u64,
         timed_drafts: 0,
+        locked_files: 0,
+        left_databases: 0,
+        frozen: 0,
         conflict_changes: 0,
         hiding: u64::from(!record.hidden_bodies(id).is_empty()),
     }
@@ -229,6 +239,10 @@ pub(crate) struct Touched {
     pub awaited: crate::awaited::Difference,
     /// It may have changed the open conflicts.
     conflicts: bool,
+    /// The last draft that it sealed was under a lock.
+    pub sealed_under_lock: bool,
+    /// It has made a call, or dealt with what a dead node had open.
+    pub has_local_change: bool,
     /// Files that the log has changed, with the faces that they had.
     pub files: BTreeMap<ObjectId, Vec<Face>>,
 }
@@ -251,6 +265,15 @@ impl PlaceChange {
 impl Touched {
     pub fn add(&mut self, event: Event) {
         self.events.push(event);
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter()
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        let places = self.places.iter();
+        places.flat_map(|(&parent, names)| names.keys().map(move |name| Place { parent, name: name.clone() }))
     }
 
     /// Adds what a [`crate::Part`] has touched, which is no place and no face.

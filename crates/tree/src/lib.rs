@@ -10,20 +10,27 @@
 //! All state is in [`storage`], and the work for a call or an operation does not grow with the tree.
 
 mod abandon;
+mod ascent;
 mod awaited;
 mod call;
+mod companion;
 mod conflict_name;
+mod depth;
 mod discard;
 mod face;
 mod forget;
+mod frozen;
+mod guard;
 mod header;
 mod history;
 mod index;
 mod local;
+mod locked_names;
 mod object;
 mod office;
 mod part;
 mod record;
+mod rescue;
 mod resolution;
 mod retention;
 pub mod rules;
@@ -33,16 +40,21 @@ mod tree;
 mod versions;
 mod view;
 
-pub use call::{At, Call, CallError, Event, Ino, LastShown, RenameMode, Save};
+pub use ascent::Ascent;
+pub use call::{At, Call, CallError, Event, Fate, Ino, LastShown, NO_NODE, RenameMode, Save, Writing};
+pub use companion::Companion;
 pub use conflict_name::attributed_name;
+pub use depth::MAX_DEPTH;
+pub use frozen::Frozen;
 pub use header::{Digest, Totals};
-pub use history::{PastVersion, Remains, Standing};
-pub use local::{Imported, Journal, Plan, Shipment};
+pub use history::{PastVersion, Reader, Remains, Standing};
+pub use local::{Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Shipment, Stopwatch};
 pub use object::{
-    Arrival, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
+    Arrival, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,
 };
-pub use office::{Nomination, Office, Regime};
+pub use office::{Nomination, Regime};
 pub use part::Part;
+pub use rescue::Rescued;
 pub use resolution::{Resolution, Unfit};
 pub use sketch::DraftId;
 pub use tree::Tree;

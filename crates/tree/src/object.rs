@@ -6,11 +6,17 @@
 //! small however often it is saved.
 
 use std::mem::discriminant;
+use std::ops::Range;
 
 use hawser_model::{
-    Attrs, Body, Csn, Genesis, Lamport, Name, ObjectId, Origin, Place, SiteId, Time, VersionId,
+    AttrChange, Attrs, Body, Csn, Genesis, Lamport, Name, ObjectId, Origin, Place, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::guard::Guarding;
+
+/// How many former places a branch remembers.
+const MAX_FORMER_PLACES: usize = 4;
 
 /// One file with its forks, or one directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +36,14 @@ pub struct Branch {
     pub arrival: Arrival,
     /// If it is a pinned conflict copy, the name that it wanted before.
     pub pinned_from: Option<Name>,
-    /// Its attributes.
+    /// The last few places that a file has left. A site may go on showing it at one, until a fork has landed there.
+    pub former_places: Vec<FormerPlace>,
+    /// The attributes of its newest version.
     pub attrs: Attrs,
+    /// The changes of attributes that came for its older versions after they were superseded, in order.
+    pub late_changes: Vec<LateChange>,
+    /// The barriers that keep its work private.
+    pub guarding: Guarding,
     /// Its newest version.
     pub head: Version,
     /// While the head is not stored, the depth and id of the newest version before it that is.
@@ -41,10 +53,45 @@ pub struct Branch {
     pub dismissed: Option<Dismissal>,
     /// A modification time set on a superseded version, by a site that still showed it.
     pub late_touch: Option<(VersionId, Time)>,
+    /// The last [`hawser_model::Action::SetAside`].
+    pub aside: Option<Box<Aside>>,
     /// What was not applied to it as asked.
     pub notes: Vec<Note>,
     /// The sites that have said that they lack the head's bytes.
     pub doubts: Vec<Doubt>,
+}
+
+/// A version that was renamed to make way for its successor, and goes on as a file of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aside {
+    /// See [`Version::depth`].
+    pub depth: u64,
+    /// Where that file was put.
+    pub to: Place,
+    /// Who did it.
+    pub by: Stamp,
+}
+
+/// A place that a branch has been moved from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerPlace {
+    place: Place,
+    /// The depth of the branch's newest version then, and the timestamp of the entry that moved it.
+    depth: u64,
+    left_at: Lamport,
+}
+
+/// A change of attributes by a site that still showed a version which had been superseded elsewhere.
+///
+/// It is kept with the branch, because the rows of old versions are not rolled back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateChange {
+    /// The depths of the versions that it is for.
+    pub depths: Range<u64>,
+    /// It is only for those of them that have this owner.
+    pub owner: u32,
+    /// What changed.
+    pub changes: Vec<AttrChange>,
 }
 
 /// One site's word that it lacks a version whose author has lost it.
@@ -88,6 +135,10 @@ pub struct OldVersion {
     pub branch: usize,
     /// The version.
     pub version: Version,
+    /// Its attributes when it was superseded. [`Object::attrs_of`] has what they are now.
+    pub attrs: Attrs,
+    /// The directory that it was in then.
+    pub parent: ObjectId,
 }
 
 /// Where a version lies among its object's versions.
@@ -132,6 +183,8 @@ pub struct Dismissal {
     pub depth: u64,
     /// Who deleted it.
     pub by: Stamp,
+    /// The timestamp of their entry. Unlike the time in `by`, it never goes back.
+    pub lamport: Lamport,
     /// The branch is to go, as soon as all later ones have.
     pub forgotten: bool,
     /// Nobody asked for a delete: see [`hawser_model::Action::Absorb`].
@@ -164,6 +217,8 @@ pub enum NoteKind {
     Lost,
     /// A save named a file that had been forgotten.
     Recovered,
+    /// A move or change of attributes may have been meant for the version that was set aside to this place.
+    ChangeMetReplace(Place),
 }
 
 impl Object {
@@ -187,6 +242,16 @@ impl Object {
             dropped: false,
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
+    }
+
+    /// A directory under the root that no entry creates. It counts as deleted, and so shows only while something is in it.
+    pub(crate) fn on_demand(genesis: &Genesis, id: ObjectId, name: &str, mode: u16) -> Self {
+        let mut object = Self::root(genesis);
+        let branch = &mut object.branches[0];
+        branch.place.name = Name::new(name).expect("a valid name");
+        (branch.head.id, branch.attrs.mode) = (id.0, mode);
+        branch.dismissed = Some(Dismissal::new(0, &branch.arrival));
+        object
     }
 
     /// The branch that the object began with.
@@ -214,9 +279,26 @@ impl Object {
         look_up: impl FnOnce() -> Option<OldVersion>,
     ) -> Option<OldVersion> {
         match self.branches.iter().position(|branch| branch.head.id == version) {
-            Some(branch) => Some(OldVersion { branch, version: self.branches[branch].head.clone() }),
+            Some(branch) => Some(self.head(branch)),
             None => look_up().filter(|old| self.has_superseded(old)),
         }
+    }
+
+    /// The newest version of a branch.
+    pub fn head(&self, index: usize) -> OldVersion {
+        let Branch { head, attrs, place, .. } = &self.branches[index];
+        OldVersion { branch: index, version: head.clone(), attrs: attrs.clone(), parent: place.parent }
+    }
+
+    /// The attributes of a version. Each has its own, so that saving over a file gives no right to its past.
+    pub fn attrs_of(&self, found: &OldVersion) -> Attrs {
+        let mut attrs = found.attrs.clone();
+        for late in &self.branches[found.branch].late_changes {
+            if late.depths.contains(&found.version.depth) && late.owner == attrs.uid {
+                attrs.apply_all(&late.changes);
+            }
+        }
+        attrs
     }
 
     /// Whether a row of that table counts for this state.
@@ -228,8 +310,9 @@ impl Object {
     pub fn descends(&self, mut later: Position, earlier: Position) -> bool {
         while later.branch != earlier.branch {
             match self.branches[later.branch].fork {
-                Some((_, from)) => later = from,
-                None => return false,
+                // A fork begins after the branch that it forks from, which bounds the walk.
+                Some((_, from)) if from.branch < later.branch => later = from,
+                _ => return false,
             }
         }
         later.depth >= earlier.depth
@@ -261,11 +344,15 @@ impl Branch {
             place,
             arrival,
             pinned_from: None,
+            former_places: Vec::new(),
             attrs,
+            late_changes: Vec::new(),
+            guarding: Guarding::default(),
             head,
             fallback: None,
             dismissed: None,
             late_touch: None,
+            aside: None,
             notes,
             doubts: Vec::new(),
         }
@@ -281,6 +368,30 @@ impl Branch {
         self.removal().filter(|removal| !removal.absorbed)
     }
 
+    /// Whether one of its versions was at `place` after some entry, and has been moved since.
+    pub fn has_left(&self, version: &Version, place: &Place) -> bool {
+        let was_there =
+            |former: &FormerPlace| version.depth <= former.depth && version.lamport != former.left_at;
+        self.former_places.iter().any(|former| former.place == *place && was_there(former))
+    }
+
+    /// Moves it, and returns the place that it had.
+    pub(crate) fn go_to(&mut self, place: Place, arrival: Arrival) -> Place {
+        let left = std::mem::replace(&mut self.place, place);
+        let came_with_this_entry =
+            (self.arrival.lamport, self.arrival.origin) == (arrival.lamport, arrival.origin);
+        if !self.head.body.is_directory() && !came_with_this_entry {
+            self.former_places.drain(..self.former_places.len().saturating_sub(MAX_FORMER_PLACES - 1));
+            self.former_places.push(FormerPlace {
+                place: left.clone(),
+                depth: self.head.depth,
+                left_at: arrival.lamport,
+            });
+        }
+        self.arrival = arrival;
+        left
+    }
+
     /// A site that goes on working against a lost conflict updates its one record, rather than adding more.
     pub(crate) fn note(&mut self, kind: NoteKind, by: Stamp) {
         let same_kind = |other: &NoteKind| discriminant(other) == discriminant(&kind);
@@ -290,8 +401,8 @@ impl Branch {
 }
 
 impl Dismissal {
-    pub(crate) fn new(depth: u64, by: Stamp) -> Self {
-        Self { depth, by, forgotten: false, absorbed: false }
+    pub(crate) fn new(depth: u64, &Arrival { by, lamport, .. }: &Arrival) -> Self {
+        Self { depth, by, lamport, forgotten: false, absorbed: false }
     }
 }
 

@@ -2,12 +2,14 @@
 //!
 //! All of it only ever moves forward, so it does not matter in which order a site hears of it.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{
-    Action, Lamport, Name, ObjectId, Op, SealedAuthority, Seen, SiteId, Succession, Tenure, VersionId,
+    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SiteId, Succession, Tenure, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::object::{Branch, Position};
+use crate::object::{Branch, OldVersion, Position};
 use crate::record::Record;
 use crate::storage::{Table, load};
 use crate::{Tree, View};
@@ -27,7 +29,7 @@ pub struct Regime {
 
 /// The rest, which is seldom read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Office {
+struct Office {
     /// The sites, other than the founder, that have been given the fleet's authority.
     holders: Vec<(SiteId, SealedAuthority)>,
     /// The latest.
@@ -118,10 +120,73 @@ impl View<'_> {
     /// For a primary: of the next `limit` objects that are incoming, the operations that take back an
     /// earlier primary's word that it holds their bytes. Also where to go on, unless that was all.
     pub fn missing(&self, after: Option<ObjectId>, limit: usize) -> (Vec<Op>, Option<ObjectId>) {
-        self.survey(Table::Incoming, after, limit, |object, record| {
-            let missing = |version| Op { seen: Seen { object, version }, action: Action::Missing };
-            record.owed().map(missing).collect()
-        })
+        self.survey(Table::Incoming, after, limit, |object, record| self.missing_of(object, &record))
+    }
+
+    /// The older versions count too, since other sites may still show them. Even one that is not stored
+    /// may be about to be, by an earlier primary's word that has yet to be committed.
+    fn missing_of(&self, object: ObjectId, record: &Record) -> Vec<Op> {
+        let mut versions: BTreeSet<VersionId> = record.owed().collect();
+        if !versions.is_empty() {
+            let older = self.superseded(object).filter_map(|seen| self.old_version(seen));
+            let is_lacked = |old: &OldVersion| {
+                old.version.body.bytes_apart().is_some() && !record.has_reached(old.position())
+            };
+            versions.extend(older.filter(is_lacked).map(|old| old.version.id));
+        }
+        let op = |version, action| Op { seen: Seen { object, version }, action };
+        let mut ops = Vec::from_iter(versions.into_iter().map(|version| op(version, Action::Missing)));
+        // The older version that it does hold becomes the fallback, which its heir must then fetch.
+        let is_fallback = |old: &OldVersion| {
+            let head = record.object.as_ref().map(|object| &object.branches[old.branch].head);
+            old.version.stored && head.is_some_and(|head| ops.iter().any(|op| op.seen.version == head.id))
+        };
+        let held = Vec::from_iter(record.landed_versions().map(|(old, _)| old).filter(is_fallback));
+        ops.extend(held.into_iter().map(|old| op(old.version.id, Action::Stored)));
+        ops
+    }
+
+    /// For a primary: what puts `op` right, if that is an earlier primary's word on bytes and is not true here.
+    /// `ashore` is that of its entry.
+    pub fn correction(&self, op: &Op, ashore: bool) -> Option<Op> {
+        let seen = match &op.action {
+            Action::Create { body, .. } | Action::Write { body, .. } if ashore => {
+                body.bytes_apart().and(op.made())?
+            }
+            Action::Stored => op.seen,
+            Action::Missing if self.has_landed(op.seen) && self.is_stored(op.seen) => {
+                return Some(Op { seen: op.seen, action: Action::Stored });
+            }
+            _ => return None,
+        };
+        (!self.has_landed(seen)).then_some(Op { seen, action: Action::Missing })
+    }
+
+    /// For a primary: what must follow `corrections`. The word that they take back has cleared a file's fallback,
+    /// so the older version that is here is called stored again. Otherwise the next primary would not answer for it.
+    pub fn fallbacks_after(&self, corrections: &[Op]) -> Vec<Op> {
+        let missing = corrections.iter().filter(|op| op.action == Action::Missing);
+        let mut ops = Vec::new();
+        for object in BTreeSet::from_iter(missing.map(|op| op.seen.object)) {
+            let record = self.record(object);
+            let Some(state) = &record.object else { continue };
+            let is_stored = |seen: &Seen| {
+                self.find(state, *seen)
+                    .is_some_and(|it| it.version.stored && it.version.body.bytes_apart().is_some())
+            };
+            let here = record.landed_versions().map(|(old, _)| Seen { object, version: old.version.id });
+            ops.extend(here.filter(is_stored).map(|seen| Op { seen, action: Action::Stored }));
+        }
+        ops
+    }
+
+    /// Like [`Self::missing`], for a file that `op` may have revived. While it was deleted, nobody asked for its bytes.
+    pub fn missing_of_revived(&self, op: &Op) -> Vec<Op> {
+        let Action::Move { .. } = op.action else { return Vec::new() };
+        let mut record = self.record(op.seen.object);
+        let branches = record.object.iter_mut().flat_map(|object| &mut object.branches);
+        let may_revive = branches.filter_map(|branch| branch.dismissed.take()).count() > 0;
+        if may_revive { self.missing_of(op.seen.object, &record) } else { Vec::new() }
     }
 
     /// Like [`Self::missing`], for the versions that it holds and has not announced.
@@ -130,15 +195,6 @@ impl View<'_> {
             let here = record.unstored().filter(|branch| record.head_is_here(branch));
             let stored = |version| Op { seen: Seen { object, version }, action: Action::Stored };
             here.map(|branch| stored(branch.head.id)).collect()
-        })
-    }
-
-    /// The paths of the files whose bytes are here, and are not known to be at the primary.
-    pub fn unsent(&self) -> impl Iterator<Item = Vec<Name>> {
-        self.scan_after(Table::Unstored, None).flat_map(|(object, _)| {
-            let record = self.record(object);
-            let faces = record.faces(object).into_iter().filter(|face| !self.is_stored(face.seen));
-            faces.filter_map(|face| self.path(face.ino)).collect::<Vec<_>>()
         })
     }
 
@@ -154,8 +210,7 @@ impl View<'_> {
         (ops, objects.last().copied().filter(|_| objects.len() == limit))
     }
 
-    /// See [`Office`].
-    pub fn office(&self) -> Office {
+    fn office(&self) -> Office {
         load(self.rows, Table::Meta, KEY).unwrap_or_default()
     }
 }
@@ -182,9 +237,10 @@ impl Tree<'_> {
     }
 
     /// Takes note of a tenure that is proven, although the entry that began it may not be here.
-    /// This site's own counts only with that entry, which its later ones must follow.
+    /// This site's own counts only if it has the authority: others refuse a primary's entries until they know that.
     pub fn learn_of(&mut self, proven: Tenure) {
-        if proven > self.header.regime.tenure && proven.site != self.header.origin.site {
+        let (view, site) = (self.view(), proven.site);
+        if proven > view.regime().tenure && (site != view.site() || view.has_authority(site)) {
             self.change_office(|_, tenure| *tenure = proven);
         }
     }
@@ -203,16 +259,6 @@ impl Tree<'_> {
                 Some((_, good)) => *good = generation.max(*good),
                 None => office.generations.push((site, generation)),
             }
-        });
-    }
-
-    /// Takes note of all that another site knows, for a site that will never see the entries.
-    pub fn merge_office(&mut self, in_force: Tenure, theirs: &Office) {
-        theirs.retired.iter().for_each(|site| self.retire(*site));
-        theirs.generations.iter().for_each(|(site, generation)| self.rekey(*site, *generation));
-        self.change_office(|office, tenure| {
-            theirs.holders.iter().for_each(|(site, sealed)| office.entrust(*site, *sealed));
-            (office.nomination, *tenure) = (office.nomination.max(theirs.nomination), in_force.max(*tenure));
         });
     }
 

@@ -3,12 +3,12 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{Body, Content, ObjectId, Place, Time, VersionId};
+use hawser_model::{Body, Content, ObjectId, Passage, Place, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::object::{Branch, Object, OldVersion, Position};
-use crate::sketch::Sketch;
+use crate::sketch::{Sketch, Slot};
 use crate::{DraftId, Ino};
 
 /// One row of `Table::Objects`.
@@ -24,8 +24,21 @@ pub(crate) struct Record {
     pub occupied: bool,
     /// While a draft holds the object, or it is held back for a fork, its faces come from here.
     pub sketch: Option<Sketch>,
+    /// Who created its files at this site, until they are renamed.
+    pub makers: Vec<Maker>,
+    /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
+    pub frozen: Option<Vec<Face>>,
     pub ctime: Time,
     pub atime: Option<Time>,
+}
+
+/// What tells the temporary file of a save from a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Maker {
+    pub ino: Ino,
+    pub uid: u32,
+    /// By the drafts' clock, a little after it was last written or closed.
+    pub new_until_ms: u64,
 }
 
 /// A version whose bytes are here.
@@ -42,7 +55,7 @@ impl Record {
     pub fn faces(&self, id: ObjectId) -> Vec<Face> {
         match &self.sketch {
             Some(sketch) => sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect(),
-            None => self.sealed_faces(id),
+            None => self.frozen.clone().unwrap_or_else(|| self.sealed_faces(id)),
         }
     }
 
@@ -133,17 +146,22 @@ impl Record {
     /// Keeps the faces of `shown` that touch the [`Self::awaited_places`] where they were, and lets the
     /// log decide all else. A draft shows what it has in any case, and asks this when it is sealed.
     pub fn hold_back(&mut self, shown: Vec<Face>) {
-        if self.draft().is_some() {
+        if self.draft().is_some() || self.frozen.is_some() {
             return;
         }
         let mut awaited = self.awaited_places(&shown);
-        let committed = self.sketch.take().map_or(Vec::new(), |sketch| sketch.committed);
+        self.sketch = None;
         let Some(any) = shown.first().filter(|_| !awaited.is_empty()) else { return };
         let mut faces = self.sealed_faces(any.seen.object);
         let mut pairs: Vec<(&Face, Option<Face>)> = Vec::new();
         for old in &shown {
-            let is_next =
-                |face: &Face| face.line == old.line && shown.iter().all(|old| old.seen != face.seen);
+            // What was saved in another directory may have been private there, and is never shown in this one.
+            // A version that was only put back has the same bytes and the same number, wherever it is going.
+            let is_next = |face: &Face| {
+                let is_put_back = (face.ino, &face.body) == (old.ino, &old.body);
+                (is_put_back || (face.line, face.place.parent) == (old.line, old.place.parent))
+                    && shown.iter().all(|old| old.seen != face.seen)
+            };
             let next = faces
                 .iter()
                 .position(|face| face.seen == old.seen)
@@ -161,7 +179,7 @@ impl Record {
             faces.push(Face { place, arrival, claim, pinned_from, ..next });
         }
         faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
-        self.sketch = Some(Sketch { committed, ..Sketch::frozen(faces) });
+        self.sketch = Some(Sketch::frozen(faces));
     }
 
     /// The bodies that the log would show and its draft has never had. An empty file is nobody's work.
@@ -185,10 +203,20 @@ impl Record {
         let saved = sketch.slots.iter().filter_map(|slot| slot.shown_before().zip(slot.now.as_ref()));
         let mut bases =
             saved.filter(|(before, now)| before.seen != now.seen).map(|(before, _)| before.seen.version);
-        bases.any(|base| self.living().all(|branch| branch.head.id != base))
+        // So will a move to another directory turn out to be skipped, if a guard has come meanwhile.
+        let is_barred = |slot: &Slot| {
+            let passage = Passage { left: slot.left.clone(), ..Passage::default() };
+            slot.shown_before().zip(slot.now.as_ref()).is_some_and(|(before, now)| {
+                let mut branches = self.living().filter(|branch| branch.place == before.place);
+                before.place.parent != now.place.parent && branches.any(|it| !it.guarding.admits(&passage))
+            })
+        };
+        sketch.slots.iter().any(is_barred)
+            || sketch.slots.iter().flat_map(|slot| &slot.now).any(|now| now.kept.is_some())
+            || bases.any(|base| self.living().all(|branch| branch.head.id != base))
             || frozen.len() != sealed.len()
-            || !sealed
-                .iter()
-                .all(|face| frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face)))
+            || !sealed.iter().all(|face| {
+                frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face) && old.ranks_like(face))
+            })
     }
 }

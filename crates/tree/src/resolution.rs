@@ -75,7 +75,8 @@ impl View<'_> {
         let item = self.lookup(at.dir, &at.name)?;
         let mut premises = vec![(at.clone(), item.clone())];
         let dismiss = Call::Dismiss { ino: item.ino, kind: conflict.kind, site: conflict.site };
-        let rename = |to: At, mode| Call::Rename { from: at.clone(), to, mode, basis: None };
+        let rename =
+            |to: At, mode| Call::Rename { from: at.clone(), to, mode, basis: None, just_closed: false };
         let rename_to_free = |to: At| match self.lookup(to.dir, &to.name) {
             Ok(_) => Err(Unfit::Taken),
             Err(_) => Ok(rename(to, RenameMode::NoReplace)),
@@ -122,7 +123,7 @@ impl View<'_> {
             (Resolution::Dismiss, false, _) => vec![dismiss],
             _ => return Err(Unfit::Kind),
         };
-        Ok(Plan { premises, calls, goods: Vec::new() })
+        Ok(Plan { premises, calls, ..Plan::default() })
     }
 
     /// Whether a file is open here with content that other sites may not see yet.
@@ -135,12 +136,12 @@ impl View<'_> {
 
     /// Saves the version that is kept once more. Until the primary has decided, two sites can disagree on
     /// which is the original, and each delete what the other keeps. A delete gives way to a save.
+    /// A newer version that is on its way is no reason not to: that may be another site keeping the copy.
     fn reaffirm(&self, at: At, kept: Item) -> Vec<Call> {
-        let has_successor = self.record(kept.seen.object).incoming().any(|branch| branch.place == kept.place);
         match kept.body {
             Body::Directory => Vec::new(),
-            // The next version outlives a delete in the same way, and a save beside it would be a new conflict.
-            _ if has_successor || self.is_being_written(kept.ino) => Vec::new(),
+            // Its writer's save will do as well.
+            _ if self.is_being_written(kept.ino) => Vec::new(),
             Body::File(content) => vec![Call::overwrite(kept.ino, content, kept.mtime)],
             body => vec![
                 Call::Unlink(at.clone()),
@@ -168,7 +169,6 @@ impl View<'_> {
 impl Call {
     /// A save by somebody who has seen what it replaces, and does not have the file open.
     pub fn overwrite(ino: Ino, content: Content, mtime: Time) -> Self {
-        let (built_on, basis, held_by, last_shown) = (None, None, None, None);
-        Self::Save(Save { ino, content, mtime, built_on, basis, held_by, reclaim: false, last_shown })
+        Self::Save(Save::new(ino, content, mtime))
     }
 }

@@ -17,8 +17,8 @@ impl View<'_> {
 }
 
 impl Tree<'_> {
-    /// Changes [`View::retention`].
-    pub fn set_retention(&mut self, seconds: u64) {
-        self.txn.put(Table::Meta, KEY, &seconds);
+    /// Changes [`View::retention`], or puts the default back.
+    pub fn set_retention(&mut self, seconds: Option<u64>) {
+        self.txn.put(Table::Meta, KEY, &seconds.unwrap_or(DEFAULT_SECONDS));
     }
 }

@@ -6,12 +6,15 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Action, AttrChange, Body, Csn, Entry, Lamport, ObjectId, Op, Place, Seen, Time, VersionId,
+    Action, AttrChange, Attrs, Body, Csn, Entry, Lamport, ObjectId, Op, Passage, Place, Seen, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::forget;
-use crate::object::{Arrival, Branch, Dismissal, Doubt, NoteKind, Object, OldVersion, Stamp, Version};
+use crate::object::{
+    Arrival, Aside, Branch, Dismissal, Doubt, LateChange, NoteKind, Object, OldVersion, Position, Stamp,
+    Version,
+};
+use crate::{Ascent, forget};
 
 /// What the rules need from outside the object that they change.
 pub trait Surroundings {
@@ -72,6 +75,12 @@ pub enum Outcome {
     DeleteMetMove,
     /// The file had been forgotten, so this version begins it again.
     Recovered,
+    /// Attributes were changed on a version that has been superseded, and on those made from it.
+    ChangedLate,
+    /// It had been moved out from behind a barrier by somebody who had not passed that, and is back.
+    TakenBack,
+    /// Likewise, but it cannot go back, and is where only an administrator can reach it.
+    Quarantined,
 }
 
 /// The operation does not follow from those before it. No honest log has one, and it changes nothing.
@@ -113,8 +122,21 @@ pub fn apply(
     let found = object.find(op.seen.version, || around.old_version(op.seen));
     let is_forgotten = found.is_none();
     let mut seen = found.unwrap_or_else(|| object.stand_in(op.seen.version, context));
+    // Late changes are to real versions. A stand-in has only the depth of one.
+    let attrs_seen = |object: &Object, seen: &OldVersion| {
+        if is_forgotten { seen.attrs.clone() } else { object.attrs_of(seen) }
+    };
     let branch = &mut object.branches[seen.branch];
     match &op.action {
+        // A member has saved this file before it was made, which looks the same as after it was forgotten.
+        Action::Create { place, body, mtime, attrs } if is_forgotten && !body.is_directory() => {
+            let head = version(op.seen.version, body, *mtime, Some(&seen.version), context);
+            let fork = Some((head.id, seen.position()));
+            object
+                .branches
+                .push(Branch { fork, ..Branch::new(place.clone(), context.arrival, attrs.clone(), head) });
+            Ok(Outcome::Forked)
+        }
         Action::Create { .. } => Err(Inapplicable::Duplicate),
         Action::Write { .. } | Action::Absorb if branch.head.body.is_directory() => {
             Err(Inapplicable::WrongKind)
@@ -122,20 +144,57 @@ pub fn apply(
         Action::Write { version: id, body, mtime } => {
             let new = version(*id, body, *mtime, Some(&seen.version), context);
             if branch.head.id != seen.version.id {
-                return Ok(fork(object, &seen, new, context));
+                let attrs = attrs_seen(object, &seen);
+                return Ok(fork(object, &seen, (new, attrs), context));
             }
             around.keep_old_version(op.seen.object, seen);
             Ok(advance(branch, new, context))
         }
-        Action::Move { from, to, pin } => {
+        // The version may have been another fork's, so this is no reason to undo a delete.
+        Action::Move { .. } if is_forgotten && branch.removal().is_some() => Ok(Outcome::AlreadyDone),
+        Action::Move { from, to, pin, passage } => {
             let cycle =
                 branch.head.body.is_directory() && from != to && lies_in(to.parent, op.seen.object, around)?;
-            Ok(relocate(branch, Move { from, to, pin: *pin, cycle }, context))
+            let outcome = relocate(branch, Move { from, to, pin: *pin, passage, cycle }, context);
+            if outcome == Outcome::Applied && !pin && !is_forgotten {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            Ok(outcome)
+        }
+        Action::Guard { place, since, passage } => {
+            let is_directory = branch.head.body.is_directory();
+            let is_inside = |dir| Ok(is_directory && lies_in(dir, op.seen.object, around)?);
+            // A file that is only moved has no new work yet. A save that follows has a guard of its own.
+            let has_work = is_directory || !is_forgotten && seen.version.lamport == context.arrival.lamport;
+            if !has_work && (branch.place.parent == place.parent || !branch.guarding.is_within(passage)) {
+                return Ok(Outcome::AlreadyDone);
+            }
+            guard(branch, (place, *since, passage), is_inside, context)
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
         Action::Absorb if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Absorb => Ok(absorb(branch, &seen.version, context)),
-        Action::SetAttrs(changes) => Ok(set_attrs(branch, changes, &seen.version)),
+        Action::SetAttrs(changes) => {
+            if !is_forgotten && changes.iter().any(|change| !matches!(change, AttrChange::Mtime(_))) {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            let old = attrs_seen(object, &seen);
+            Ok(set_attrs(object, changes, &seen, old))
+        }
+        Action::ReplaceAttrs(attrs) => {
+            let old = attrs_seen(object, &seen);
+            Ok(set_attrs(object, &old.changes_to(attrs), &seen, old))
+        }
+        // The save that follows will fork, which is a record already.
+        Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::SetAside { from, attrs, to } => {
+            let by = context.arrival.by;
+            if (&branch.place, &branch.attrs) != (from, attrs) {
+                branch.note(NoteKind::ChangeMetReplace(to.clone()), by);
+            }
+            branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
+            Ok(Outcome::Applied)
+        }
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
@@ -156,7 +215,7 @@ pub fn apply(
                 branch.head = seen.version;
             } else {
                 branch.fallback.take_if(|(_, version)| *version == seen.version.id);
-                around.keep_old_version(op.seen.object, seen);
+                keep_if_committed(op.seen.object, seen, context, around);
             }
             Ok(Outcome::Applied)
         }
@@ -186,10 +245,18 @@ pub fn apply(
                 if !branch.head.stored {
                     branch.fallback = branch.fallback.max(Some((seen.version.depth, seen.version.id)));
                 }
-                around.keep_old_version(op.seen.object, seen);
+                keep_if_committed(op.seen.object, seen, context, around);
             }
             Ok(Outcome::Applied)
         }
+    }
+}
+
+/// The committed state shares the old versions, and must not take a tentative word on bytes, which may
+/// be that of a deposed primary.
+fn keep_if_committed(object: ObjectId, old: OldVersion, context: &Context, around: &mut impl Surroundings) {
+    if context.arrival.csn.is_some() {
+        around.keep_old_version(object, old);
     }
 }
 
@@ -231,9 +298,15 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     Outcome::RevivedByWrite
 }
 
-fn fork(object: &mut Object, seen: &OldVersion, new: Version, context: &Context) -> Outcome {
+fn fork(
+    object: &mut Object,
+    seen: &OldVersion,
+    (new, attrs): (Version, Attrs),
+    context: &Context,
+) -> Outcome {
     let sibling = &object.branches[seen.branch];
-    let mut fork = Branch::new(sibling.place.clone(), context.arrival, sibling.attrs.clone(), new);
+    let mut fork = Branch::new(sibling.place.clone(), context.arrival, attrs, new);
+    fork.guarding = sibling.guarding.for_fork();
     fork.fork = Some((fork.head.id, seen.position()));
     fork.pinned_from = sibling.pinned_from.clone();
     fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
@@ -250,8 +323,9 @@ fn lies_in(
     outer: ObjectId,
     around: &mut impl Surroundings,
 ) -> Result<bool, Inapplicable> {
+    let mut ascent = Ascent::default();
     while inner != outer && inner != ObjectId::ROOT {
-        inner = around.parent_of(inner).ok_or(Inapplicable::Unknown)?;
+        inner = around.parent_of(ascent.pass(inner)).ok_or(Inapplicable::Unknown)?;
     }
     Ok(inner == outer)
 }
@@ -260,10 +334,11 @@ struct Move<'a> {
     from: &'a Place,
     to: &'a Place,
     pin: bool,
+    passage: &'a Passage,
     cycle: bool,
 }
 
-fn relocate(branch: &mut Branch, Move { from, to, pin, cycle }: Move, context: &Context) -> Outcome {
+fn relocate(branch: &mut Branch, Move { from, to, pin, passage, cycle }: Move, context: &Context) -> Outcome {
     let removal = branch.deletion();
     if from == to {
         // Sent by a site that works in a directory which is shown only for what is in it.
@@ -275,24 +350,65 @@ fn relocate(branch: &mut Branch, Move { from, to, pin, cycle }: Move, context: &
     if branch.place == *to {
         return Outcome::AlreadyDone;
     }
-    if let Some(removal) = removal {
-        branch.dismissed = None;
-        branch.note(NoteKind::DeleteMetMove, removal.by);
-    } else if branch.place != *from {
+    let changes_directory = branch.place.parent != to.parent;
+    let would_expose = changes_directory && !branch.guarding.admits(passage);
+    if would_expose || removal.is_none() && branch.place != *from {
         // Nobody asked for a pin, so nobody needs to hear that it was skipped.
         if !pin {
             branch.note(NoteKind::MoveMetMove(to.clone()), context.arrival.by);
         }
         return Outcome::MoveMetMove;
     }
+    if let Some(removal) = removal {
+        branch.dismissed = None;
+        branch.note(NoteKind::DeleteMetMove, removal.by);
+    }
     if cycle {
         branch.note(NoteKind::MoveMetCycle(to.clone()), context.arrival.by);
         return Outcome::MoveMetCycle;
     }
-    branch.place = to.clone();
-    branch.arrival = context.arrival;
+    if changes_directory {
+        branch.guarding.move_through(passage, context.arrival.lamport);
+    }
+    branch.go_to(to.clone(), context.arrival);
     branch.pinned_from = pin.then(|| from.name.clone());
     if removal.is_some() { Outcome::RevivedByMove } else { Outcome::Applied }
+}
+
+/// See [`crate::guard`]. `is_inside` tells whether a directory lies in the thing that is guarded.
+fn guard(
+    branch: &mut Branch,
+    (place, since, passage): (&Place, Lamport, &Passage),
+    mut is_inside: impl FnMut(ObjectId) -> Result<bool, Inapplicable>,
+    context: &Context,
+) -> Result<Outcome, Inapplicable> {
+    if branch.place.parent == place.parent {
+        branch.guarding.rely_on(passage);
+        return Ok(Outcome::Applied);
+    }
+    if branch.guarding.honours(&passage.entered, since) {
+        return Ok(Outcome::AlreadyDone);
+    }
+    let (by, mover) = (context.arrival.by, branch.arrival.by);
+    let (to, outcome) = if branch.guarding.admits(passage) && !is_inside(place.parent)? {
+        let entering = Passage { left: Default::default(), ..passage.clone() };
+        branch.guarding.move_through(&entering, context.arrival.lamport);
+        branch.notes.retain(|note| note.by.site != by.site || !matches!(note.kind, NoteKind::MoveMetMove(_)));
+        (place.clone(), Outcome::TakenBack)
+    } else if branch.place.parent == ObjectId::QUARANTINE || is_inside(ObjectId::QUARANTINE)? {
+        branch.guarding.rely_on(passage);
+        return Ok(Outcome::AlreadyDone);
+    } else {
+        branch.note(NoteKind::MoveMetMove(place.clone()), by);
+        (Place { parent: ObjectId::QUARANTINE, name: branch.place.name.clone() }, Outcome::Quarantined)
+    };
+    branch.guarding.rely_on(passage);
+    let was_at = branch.go_to(to, context.arrival);
+    if mover.site != by.site {
+        branch.note(NoteKind::MoveMetMove(was_at), mover);
+    }
+    branch.pinned_from = None;
+    Ok(outcome)
 }
 
 fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) -> Outcome {
@@ -305,7 +421,7 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
         return Outcome::DeleteMetMove;
     }
     if branch.dismissed.is_none_or(|earlier| earlier.depth < seen.depth) {
-        branch.dismissed = Some(Dismissal::new(seen.depth, by));
+        branch.dismissed = Some(Dismissal::new(seen.depth, &context.arrival));
     }
     if branch.head.id != seen.id {
         branch.note(NoteKind::DeleteMetEdit, by);
@@ -317,19 +433,58 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
 /// Like the save that it stands for, it finds its version wherever that has gone.
 fn absorb(branch: &mut Branch, seen: &Version, context: &Context) -> Outcome {
     let earlier = branch.dismissed.filter(|earlier| earlier.depth >= seen.depth);
-    let mut dismissal = earlier.unwrap_or(Dismissal::new(seen.depth, context.arrival.by));
+    let mut dismissal = earlier.unwrap_or(Dismissal::new(seen.depth, &context.arrival));
     dismissal.absorbed |= dismissal.depth == seen.depth;
     branch.dismissed = Some(dismissal);
     Outcome::Applied
 }
 
-fn set_attrs(branch: &mut Branch, changes: &[AttrChange], seen: &Version) -> Outcome {
-    for change in changes {
-        match branch.attrs.apply(change) {
-            Some(mtime) if branch.head.id == seen.id => branch.head.mtime = mtime,
-            Some(mtime) => branch.late_touch = Some((seen.id, mtime)),
-            None => {}
-        }
+/// Leaves a record if the author of a change had not seen that another site put a new file in this one's place.
+fn note_if_set_aside(branch: &mut Branch, seen: &Version, context: &Context) {
+    let is_unseen = |aside: &Aside| seen.depth <= aside.depth && aside.by.site != context.arrival.by.site;
+    if let Some(aside) = branch.aside.as_deref().filter(|aside| is_unseen(aside)) {
+        branch.note(NoteKind::ChangeMetReplace(aside.to.clone()), aside.by);
     }
-    Outcome::Applied
+}
+
+/// A change is for the version seen, and for those made from it that have the same owner. So it survives
+/// a concurrent edit, and does not reach a file that another user has put in its place.
+fn set_attrs(object: &mut Object, changes: &[AttrChange], seen: &OldVersion, mut attrs: Attrs) -> Outcome {
+    let branch = &mut object.branches[seen.branch];
+    if branch.head.id == seen.version.id {
+        branch.head.mtime = branch.attrs.apply_all(changes).unwrap_or(branch.head.mtime);
+        return Outcome::Applied;
+    }
+    let owner = attrs.uid;
+    if let Some(mtime) = attrs.apply_all(changes) {
+        object.branches[seen.branch].late_touch = Some((seen.version.id, mtime));
+    }
+    let changes: Vec<_> = changes.iter().filter(|it| !matches!(it, AttrChange::Mtime(_))).cloned().collect();
+    for index in 0..object.branches.len() {
+        let head = Position { branch: index, depth: object.branches[index].head.depth };
+        if changes.is_empty() || !object.descends(head, seen.position()) {
+            continue;
+        }
+        let branch = &mut object.branches[index];
+        if branch.attrs.uid == owner {
+            branch.attrs.apply_all(&changes);
+        }
+        let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
+        note_late_change(branch, LateChange { depths, owner, changes: changes.clone() });
+    }
+    Outcome::ChangedLate
+}
+
+/// A site that goes on changing the version that it shows adds to its one change.
+fn note_late_change(branch: &mut Branch, new: LateChange) {
+    let is_alike = |last: &&mut LateChange| {
+        let changes_owner = last.changes.iter().any(|change| matches!(change, AttrChange::Uid(_)));
+        (&last.depths, last.owner) == (&new.depths, new.owner) && !changes_owner
+    };
+    if let Some(last) = branch.late_changes.last_mut().filter(is_alike) {
+        last.changes.retain(|old| !new.changes.iter().any(|change| change.is_of_same_field(old)));
+        last.changes.extend(new.changes);
+    } else if !new.depths.is_empty() {
+        branch.late_changes.push(new);
+    }
 }

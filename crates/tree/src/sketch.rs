@@ -4,12 +4,14 @@
 //! worked out when it is sealed. So any sequence of calls collapses to its net effect, and other
 //! sites' changes cannot come between the steps of a save by replacement.
 
-use hawser_model::{Body, Name, NameRules, NodeId, Place, Seen, Time, VersionId};
+use std::collections::BTreeSet;
+
+use hawser_model::{Barriers, Body, Lamport, Name, NameRules, NodeId, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::Ino;
 use crate::face::Face;
 use crate::view::Directory;
+use crate::{Ino, NO_NODE, Writing};
 
 /// Names a draft within its site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,8 +23,6 @@ pub(crate) struct Sketch {
     /// `None` during the call that begins the sketch, and while it only holds the object back.
     pub draft: Option<DraftId>,
     pub slots: Vec<Slot>,
-    /// The versions and places that were shown, with nothing tentative, when it began to be held back.
-    pub committed: Vec<(Seen, Place)>,
 }
 
 /// One face, before and now.
@@ -34,10 +34,12 @@ pub(crate) struct Slot {
     pub hold: Option<Hold>,
     /// The names that it has left, oldest first.
     pub vacancies: Vec<Vacancy>,
+    /// The barriers that it has been moved out of, as they were at the time of each call.
+    pub left: Barriers,
     /// It was not removed by a user, but left out of a save on the forks that it had merged with.
     pub absorbed: bool,
-    /// No call has touched it since a cold start, so a forgotten future may have sealed it already.
-    pub interrupted: bool,
+    /// The files that its earlier content went on as, when a new file took its name.
+    pub backups: BTreeSet<Ino>,
 }
 
 /// What the log knows of a slot.
@@ -61,12 +63,15 @@ pub(crate) struct Hold {
     pub public: Option<(Body, Time)>,
     /// A program has been told that it is durable. Otherwise it has only been created.
     pub saved: bool,
+    /// As its latest save said.
+    pub writing: Writing,
 }
 
-/// A name that a file has just left. If the same user refills it, the file has been saved by replacement.
+/// A name that a file has just left. If the same user puts a new file there, the file has been saved by replacement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Vacancy {
-    pub uid: u32,
+    /// That user, or `None` once another file has left the name too.
+    pub uid: Option<u32>,
     /// The file as it was under that name.
     pub face: Face,
 }
@@ -75,11 +80,21 @@ impl Sketch {
     /// Keeps `faces` as they are.
     pub fn frozen(faces: Vec<Face>) -> Self {
         let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
-        Self { draft: None, slots: faces.into_iter().map(unchanged).collect(), committed: Vec::new() }
+        Self { draft: None, slots: faces.into_iter().map(unchanged).collect() }
     }
 }
 
 impl Hold {
+    /// The hold of one node, with nothing public.
+    pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
+        Self { holders: vec![(node, ino)], public: None, saved, writing: Writing::default() }
+    }
+
+    /// Whether it keeps a program's save from other sites.
+    pub fn is_awaited(&self) -> bool {
+        self.saved && !self.writing.is_unasked
+    }
+
     pub fn is_by(&self, node: NodeId) -> bool {
         self.holders.iter().any(|&(holder, _)| holder == node)
     }
@@ -98,8 +113,9 @@ impl Slot {
             now: Some(now),
             hold: None,
             vacancies: Vec::new(),
+            left: Barriers::new(),
             absorbed: false,
-            interrupted: false,
+            backups: BTreeSet::new(),
         }
     }
 
@@ -124,6 +140,15 @@ impl Slot {
             }),
             (Some(None), None) => None,
         }
+    }
+
+    /// See [`crate::Fate::Kept`].
+    pub fn hold_for_no_node(&mut self, hold: Hold) {
+        let Some(face) = &mut self.now else { return };
+        // These rows may be a backup, and the database must not take the name from its own future.
+        face.claim = Lamport(0);
+        let writing = Writing { is_unasked: false, ..hold.writing };
+        self.hold = Some(Hold { holders: vec![(NO_NODE, face.ino)], writing, ..hold });
     }
 
     /// Whether sealing would tell other sites anything.

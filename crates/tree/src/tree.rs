@@ -2,6 +2,7 @@
 
 use hawser_model::{Genesis, Member, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
 
+use crate::face::DRAFT;
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::index::{Touched, name_key};
 use crate::object::{Branch, Object, OldVersion};
@@ -9,7 +10,10 @@ use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Changes, Key, Rows, Table, Txn};
 use crate::versions::Overlay;
-use crate::{Event, Ino, Regime, Totals, View};
+use crate::{Event, Ino, Regime, Stopwatch, Totals, View};
+
+/// Anybody may take a file of their own out of `Recovered/`.
+const RECOVERED_MODE: u16 = 0o1777;
 
 /// The tree while one command changes it. Dropping it instead of [`Self::finish`] changes nothing.
 pub struct Tree<'a> {
@@ -17,6 +21,7 @@ pub struct Tree<'a> {
     pub(crate) header: Header,
     pub(crate) now: Time,
     pub(crate) touched: Touched,
+    pub(crate) caller: Option<Stopwatch>,
 }
 
 impl<'a> Tree<'a> {
@@ -36,18 +41,25 @@ impl<'a> Tree<'a> {
             serial: 0,
             last_ino,
             clock_ms: 0,
+            new_until_ms: 0,
             shared_places: 0,
             totals,
             overlay,
             regime,
         };
-        let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default() };
+        let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default(), caller: None };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
-        for (object, ino) in
-            [(Object::root(genesis), Ino::ROOT), (Object::recovered(genesis), tree.header.next_ino())]
-        {
-            let head = OldVersion { branch: 0, version: object.trunk().head.clone() };
+        let built_in = [
+            (Object::root(genesis), Ino::ROOT),
+            (
+                Object::on_demand(genesis, ObjectId::RECOVERED, "Recovered", RECOVERED_MODE),
+                tree.header.next_ino(),
+            ),
+            (Object::on_demand(genesis, ObjectId::QUARANTINE, "Quarantine", 0o700), tree.header.next_ino()),
+        ];
+        for (object, ino) in built_in {
+            let head = object.head(0);
             let (id, mut record) =
                 (ObjectId(head.version.id), Record { object: Some(object), ..Record::default() });
             record.land(head, ino);
@@ -59,13 +71,24 @@ impl<'a> Tree<'a> {
 
     /// Begins a command, made at `now` by the wall clock.
     pub fn open(rows: &'a dyn Rows, now: Time) -> Self {
-        Self { txn: Txn::new(rows), header: View::new(rows).header, now, touched: Touched::default() }
+        Self {
+            txn: Txn::new(rows),
+            header: View::new(rows).header,
+            now,
+            touched: Touched::default(),
+            caller: None,
+        }
     }
 
     /// Ends the command.
     pub fn finish(mut self) -> (Changes, Vec<Event>) {
-        let changed = std::mem::take(&mut self.touched.files);
+        let mut changed = self.freeze_changed_files();
+        // A file that has been forgotten waits for a lock, but for no draft.
+        if self.header.totals.timed_drafts + self.header.totals.hiding > 0 {
+            changed.retain(|id, _| self.view().object(*id).is_some());
+        }
         self.defer_for_drafts(changed);
+        self.keep_locked_names();
         std::mem::take(&mut self.touched.awaited).write(&mut self.txn);
         let (events, conflicts_changed) = std::mem::take(&mut self.touched).into_events(&self.view());
         self.header.totals.conflict_changes += u64::from(conflicts_changed);
@@ -149,13 +172,14 @@ impl<'a> Tree<'a> {
             }
             is_head || landed.superseded.is_some()
         });
-        let mut record = Record { object, tentative, landed, sketch: old.sketch.clone(), ..old };
+        let (sketch, frozen) = (old.sketch.clone(), old.frozen.clone());
+        let mut record =
+            Record { object, tentative, landed, sketch, frozen, makers: old.makers.clone(), ..old };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
-        let settled = shown.iter().filter(|_| !old.tentative && old.sketch.is_none());
-        let committed: Vec<_> = settled.map(|face| (face.seen, face.place.clone())).collect();
         record.hold_back(shown);
-        record.sketch.iter_mut().for_each(|sketch| sketch.committed.extend_from_slice(&committed));
-        refresh_arrivals(id, &mut record);
+        if record.sketch.is_some() && !view.must_keep_rank(id) {
+            refresh_arrivals(id, &mut record);
+        }
         (old, record)
     }
 
@@ -164,10 +188,11 @@ impl<'a> Tree<'a> {
         self.land_as(seen, None)
     }
 
-    /// Like [`Self::land`], for a version that puts back what is shown. That keeps its inode number.
+    /// Like [`Self::land`], for a version that puts back what is shown. That keeps its inode
+    /// number, unless a draft has the file: the number then goes with whatever the draft does to it.
     pub fn land_again(&mut self, seen: Seen) {
         let record = self.view().record(seen.object);
-        let ino = record.object.as_ref().and_then(|object| {
+        let ino = record.object.as_ref().filter(|_| record.draft().is_none()).and_then(|object| {
             let new = self.view().find(object, seen)?;
             let is_put_back = |old: &OldVersion| {
                 old.version.body == new.version.body
@@ -179,7 +204,7 @@ impl<'a> Tree<'a> {
         self.land_as(seen, ino);
     }
 
-    fn land_as(&mut self, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
+    pub(crate) fn land_as(&mut self, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
         let mut record = self.view().record(seen.object);
         let found = self.view().find(record.object.as_ref()?, seen)?;
         let shown = if record.object.as_ref()?.has_forked() { record.faces(seen.object) } else { Vec::new() };
@@ -205,11 +230,16 @@ pub(crate) fn refresh_arrivals(id: ObjectId, record: &mut Record) {
         };
         for now in now.iter_mut().chain(vacancies.iter_mut().map(|vacancy| &mut vacancy.face)) {
             now.line = sealed.line;
+            now.saved_at = if now.seen == sealed.seen { sealed.saved_at } else { now.saved_at };
             if now.arrival == before.arrival {
                 now.arrival = sealed.arrival;
+                // A save that is still held makes its claim when it is sealed itself.
+                let is_own = now.claim != before.claim || now.claim == DRAFT && now.seen != before.seen;
+                now.claim = if is_own { now.claim } else { sealed.claim };
             }
         }
-        (before.arrival, before.line) = (sealed.arrival, sealed.line);
+        (before.arrival, before.claim, before.line) = (sealed.arrival, sealed.claim, sealed.line);
+        before.saved_at = sealed.saved_at;
     }
 }
 

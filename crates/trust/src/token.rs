@@ -34,7 +34,9 @@ struct Terms {
     inviter: SiteId,
     addresses: Vec<String>,
     site: SiteName,
+    generation: u32,
     expires_seconds: i64,
+    is_confined: bool,
 }
 
 /// Why a token is no good.
@@ -62,6 +64,21 @@ impl Token {
         &self.terms.site
     }
 
+    /// How often that site's keys had been revoked when this was issued. The next time voids it.
+    pub fn generation(&self) -> u32 {
+        self.terms.generation
+    }
+
+    /// Which token it is.
+    pub fn id(&self) -> TokenId {
+        self.terms.id
+    }
+
+    /// See [`Credentials::confine`].
+    pub fn is_confined(&self) -> bool {
+        self.terms.is_confined
+    }
+
     /// The only site that may be shown this token.
     pub fn inviter(&self) -> SiteId {
         self.terms.inviter
@@ -74,12 +91,33 @@ impl Token {
 }
 
 impl Credentials {
-    /// Invites a node to `site`. It must come to one of `addresses` before `expires`.
-    pub fn invite(&self, site: SiteName, addresses: Vec<String>, expires: Time) -> Result<Token, TrustError> {
+    /// Invites a node to `site`, whose keys are of this `generation`. It must come to one of `addresses` before `expires`.
+    pub fn invite(
+        &self,
+        site: SiteName,
+        generation: u32,
+        addresses: Vec<String>,
+        expires: Time,
+    ) -> Result<Token, TrustError> {
         self.for_site(&site)?;
         let (id, fleet, inviter) = (TokenId(rand::random()), self.fleet(), self.site());
-        let terms = Terms { id, fleet, inviter, addresses, site, expires_seconds: expires.parts().0 };
+        let terms = Terms {
+            id,
+            fleet,
+            inviter,
+            addresses,
+            site,
+            generation,
+            expires_seconds: expires.parts().0,
+            is_confined: false,
+        };
         Ok(Token { seal: self.seal(&terms).into(), terms })
+    }
+
+    /// Makes a new token good only at the node that has issued it, for when its site can record nothing.
+    pub fn confine(&self, token: Token) -> Token {
+        let terms = Terms { is_confined: true, ..token.terms };
+        Token { seal: self.seal(&terms).into(), terms }
     }
 
     /// Checks `token`, and returns the credentials that it earns if its id has not been seen before.
@@ -139,7 +177,7 @@ mod tests {
 
     fn invitation() -> (Credentials, Token) {
         let bergen = Credentials::found_fleet(name("bergen"));
-        let token = bergen.invite(name("skarv"), vec!["bergen-1:7400".into()], NOON).unwrap();
+        let token = bergen.invite(name("skarv"), 0, vec!["bergen-1:7400".into()], NOON).unwrap();
         (bergen, token)
     }
 
@@ -175,8 +213,8 @@ mod tests {
     #[test]
     fn another_site_invites_only_to_itself() {
         let skarv = invitation().0.for_site(&name("skarv")).unwrap();
-        let token = skarv.invite(name("skarv"), Vec::new(), NOON).unwrap();
+        let token = skarv.invite(name("skarv"), 0, Vec::new(), NOON).unwrap();
         assert_eq!(skarv.honour(&token, MORNING).unwrap().1.site_key(), skarv.site_key());
-        assert!(skarv.invite(name("oslo"), Vec::new(), NOON).is_err());
+        assert!(skarv.invite(name("oslo"), 0, Vec::new(), NOON).is_err());
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_model::SiteId;
 use hawser_net::{Link, Links, Net, Route};
-use hawser_replica::Exchange;
+use hawser_replica::{Exchange, Impasse};
 use hawser_site::Site;
 use tokio::task::JoinSet;
 
@@ -59,14 +59,14 @@ impl Gateway {
         Contact {
             connected: self.links.connected(),
             on_demand: self.links.spared(),
-            forked: self.trader.forks(),
+            impasses: self.trader.impasses(),
             diverged: self.trader.diverged(),
             transferring: self.trader.is_transferring(),
             progress: self.progress.lock().clone(),
         }
     }
 
-    /// Runs until the primary or the members change, or commits are taken back. All links must then begin afresh.
+    /// Runs until the primary or the members change, or the site adopts a state. All links must then begin afresh.
     pub(crate) async fn run(&self) {
         let (trader, fetcher) = (self.trader.clone(), self.fetcher.clone());
         let mut tasks = JoinSet::new();
@@ -134,8 +134,14 @@ impl Gateway {
             for site in added(&now.connected, &before.connected) {
                 tracing::info!(site, "link down");
             }
-            for site in added(&before.forked, &now.forked) {
-                tracing::error!(site, "ALARM: that site's commit log has forked from ours");
+            let is_new_fork = |(site, impasse): &(&SiteId, &Impasse)| {
+                **impasse == Impasse::Fork && before.impasses.get(site) != Some(impasse)
+            };
+            for (site, _) in now.impasses.iter().filter(is_new_fork) {
+                tracing::error!(
+                    site = self.name(*site),
+                    "ALARM: that site's commit log has forked from ours"
+                );
             }
             for site in now.diverged.keys().filter(|site| !before.diverged.contains_key(site)) {
                 tracing::error!(

@@ -72,11 +72,11 @@ pub struct Contact {
     pub connected: Vec<SiteId>,
     /// The sites to which it has opened none, since neither end needs one.
     pub on_demand: Vec<SiteId>,
-    /// The sites whose commit log contradicts its own.
-    pub forked: Vec<SiteId>,
+    /// The sites with which it trades nothing, and why.
+    pub impasses: BTreeMap<SiteId, hawser_replica::Impasse>,
     /// The sites that show another tree after the same commits, each with some paths that differ.
     pub diverged: BTreeMap<SiteId, Vec<String>>,
-    /// It is older than the kept log, and is catching up from another site's state.
+    /// The log cannot serve it, and it is catching up from another site's state.
     pub transferring: bool,
     /// What has still to cross its links, as of a second ago.
     pub progress: Progress,
@@ -117,9 +117,16 @@ impl Wan {
                 Bytes::from(codec::encode(&answer.await))
             }
         });
-        let mut leading = site.leading();
+        let (mut leading, mut taken_back) = (site.leading(), None);
         while leading.wait_for(|leading| *leading).await.is_ok() {
             tracing::info!("this node is the site's gateway, and opens its links");
+            let now = site.view().log().commits_taken_back();
+            if let Some(before) = taken_back.replace(now).filter(|before| *before < now) {
+                tracing::error!(
+                    commits = now - before,
+                    "ALARM: the fleet has gone on without commits that this site held; they are tentative again"
+                );
+            }
             let ours = Arc::new(Gateway::open(site.clone(), net, config));
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{SiteId, codec};
 use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
-use hawser_replica::{Command, EFFORT, Exchange, Log, Message};
-use hawser_site::Site;
+use hawser_replica::{EFFORT, Exchange, Impasse, Log, Message, Refusal};
+use hawser_site::{Site, Sort};
+use hawser_tree::CallError;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -26,14 +27,17 @@ const AHEAD_BYTES: usize = 512 << 10;
 /// all there is, what comes within this time of the last batch goes together.
 const GATHER_FOR: Duration = Duration::from_millis(300);
 
+/// How long batches from a peer are ignored after one that was poison, unless an administrator clears that.
+const PAUSE_FOR: Duration = Duration::from_secs(600);
+
 pub(crate) struct Trader {
     pub(crate) site: Site,
     exchange: Mutex<Exchange>,
     started: Instant,
     /// Fires when the exchange may have something new to send.
     stirred: watch::Sender<()>,
-    /// Held during a transfer.
-    pub(crate) transferring: tokio::sync::Mutex<()>,
+    /// Written during a transfer, which other sites' entries would overtake. They are taken in under a read lock.
+    pub(crate) transferring: tokio::sync::RwLock<()>,
     /// Held while a state is read, for a transfer or an audit.
     pub(crate) reading: std::sync::Arc<tokio::sync::Mutex<()>>,
     /// What the last audit of each site found to differ.
@@ -55,7 +59,7 @@ impl Trader {
     }
 
     pub(crate) fn is_transferring(&self) -> bool {
-        self.with(|exchange, _, log| exchange.is_left_behind(log) || log.is_adopting())
+        self.with(|exchange, _, log| exchange.is_giving_way(log) || log.is_adopting())
     }
 
     /// Has every link look for something to send.
@@ -63,13 +67,14 @@ impl Trader {
         self.stirred.send_replace(());
     }
 
-    pub(crate) fn forks(&self) -> Vec<SiteId> {
-        self.exchange.lock().forks().collect()
+    pub(crate) fn impasses(&self) -> BTreeMap<SiteId, Impasse> {
+        self.exchange.lock().impasses(self.started.elapsed())
     }
 
     /// The sites that show another tree after the same commits, each with what is known to differ.
     pub(crate) fn diverged(&self) -> BTreeMap<SiteId, Vec<String>> {
-        let (sites, differing) = (Vec::from_iter(self.exchange.lock().diverged()), self.differing.lock());
+        let (sites, differing) =
+            (self.with(|exchange, _, log| exchange.diverged(log)), self.differing.lock());
         sites.into_iter().map(|site| (site, differing.get(&site).cloned().unwrap_or_default())).collect()
     }
 
@@ -103,13 +108,6 @@ impl Trader {
                     tokio::time::sleep(TICK).await;
                     continue;
                 };
-                if let Command::GiveWay { keep, .. } = duty {
-                    let commits = self.site.view().log().csn().0.saturating_sub(keep.0);
-                    tracing::error!(
-                        commits,
-                        "ALARM: the fleet has gone on without commits that this site holds; they become tentative again"
-                    );
-                }
                 if let Err(refusal) = self.site.execute_remote(duty).await {
                     tracing::error!(%refusal, "the primary cannot resume committing");
                     tokio::time::sleep(Duration::from_secs(10)).await;
@@ -140,8 +138,16 @@ impl Trader {
         let _connected = Connected(self, peer);
         let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
         let (inbox, outgoing, conversing) = transfer::converse(self, peer);
-        tokio::try_join!(self.send(peer, gather, outgoing, tx), self.receive(peer, inbox, rx), conversing)
-            .map(drop)
+        let outcome = tokio::try_join!(
+            self.send(peer, gather, outgoing, tx),
+            self.receive(peer, inbox, rx),
+            conversing
+        );
+        if let Err(error @ (LinkError::Decode(_) | LinkError::Exchange(_) | LinkError::Refused(_))) = &outcome
+        {
+            self.exchange.lock().handle_refusal(self.started.elapsed(), peer, error.to_string());
+        }
+        outcome.map(drop)
     }
 
     async fn send(
@@ -180,9 +186,19 @@ impl Trader {
             let message = decoder.decode(bytes)?;
             Ok::<_, LinkError>((codec::encode(&message).len(), message))
         };
+        // After a batch that is poison the link stays up for all else, until it is time to try again.
+        let mut paused_at: Option<Instant> = None;
         loop {
             if ahead.is_empty() {
-                ahead.push_back(decode(&lane.recv().await?)?);
+                tokio::select! {
+                    biased;
+                    () = self.end_of_pause(paused_at) => return Err(LinkError::Refused(CallError::Poison.into())),
+                    next = lane.recv() => ahead.push_back(decode(&next?)?),
+                }
+            }
+            if paused_at.is_some() && ahead.pop_front_if(|(_, it)| matches!(it, Message::Batch(_))).is_some()
+            {
+                continue;
             }
             // A peer that is ahead of the primary has forked, unless this node has been deposed and does not know it.
             if let Some((_, Message::Status(status))) = ahead.front()
@@ -200,12 +216,24 @@ impl Trader {
                 });
                 handled.filter_map(Result::transpose).collect::<Result<_, _>>()
             })?;
+            let ingest = async {
+                let _no_transfer =
+                    if batches.is_empty() { None } else { Some(self.transferring.read().await) };
+                self.site.ingest(&batches).await
+            };
             let (mut ingest, mut bytes) =
-                (pin!(self.site.ingest(&batches)), ahead.iter().map(|(length, _)| length).sum::<usize>());
+                (pin!(ingest), ahead.iter().map(|(length, _)| length).sum::<usize>());
             loop {
                 tokio::select! {
                     biased;
-                    outcome = &mut ingest => break outcome.map_err(LinkError::Refused)?,
+                    outcome = &mut ingest => match outcome {
+                        Err(refusal @ Refusal::Call(CallError::Poison)) => {
+                            self.exchange.lock().handle_pause(self.started.elapsed(), peer, refusal.to_string());
+                            paused_at = Some(Instant::now());
+                            break;
+                        }
+                        outcome => break outcome.map_err(LinkError::Refused)?,
+                    },
                     next = lane.recv(), if bytes < AHEAD_BYTES => {
                         let (length, message) = decode(&next?)?;
                         bytes += length;
@@ -214,6 +242,14 @@ impl Trader {
                 }
             }
             self.stirred.send_replace(());
+        }
+    }
+
+    /// Never resolves if there is no pause.
+    async fn end_of_pause(&self, began: Option<Instant>) {
+        let Some(began) = began else { return std::future::pending().await };
+        while began.elapsed() < PAUSE_FOR && self.site.suspects(Sort::Intake) {
+            tokio::time::sleep(TICK).await;
         }
     }
 

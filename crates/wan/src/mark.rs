@@ -4,7 +4,7 @@
 //! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
 //! answer is signed so that they cannot make it smaller.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use hawser_model::codec::{self, DecodeError};
 use hawser_net::Lane;
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
-use hawser_tree::DraftInfo;
+use hawser_tree::{DraftInfo, Ino};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -90,7 +90,16 @@ pub(crate) struct Marks {
 /// Names all that this site had saved when this was called.
 pub(crate) async fn take(site: &Site) -> Vector {
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
-    await_sealed(site, |draft| draft.timed || !draft.held_saves.is_empty()).await;
+    let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
+    // A busy database's log always has more. But the second version from now was begun later, so it has all that is there now.
+    let is_awaited = |&(file, _): &(Ino, _)| {
+        let mut shared = shared.lock();
+        let versions = shared.entry(file).or_default();
+        versions.insert(site.view().tree().last_shared(file));
+        versions.len() <= 2
+    };
+    await_sealed(site, |draft| draft.timed || draft.is_stuck || draft.held_saves.iter().any(is_awaited))
+        .await;
     let rows = site.view();
     rows.log().held().of_site(rows.tree().site())
 }

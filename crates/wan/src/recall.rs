@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_content::Pin;
-use hawser_model::Content;
+use hawser_model::{Content, ObjectId};
 use hawser_site::BytesError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -60,9 +60,14 @@ impl Wan {
         }
     }
 
-    /// Waits until the deletes and saves that have been made at this site are in its log, which takes
-    /// two seconds at most. Files that are still open are not waited for.
-    pub async fn await_logged(&self) {
-        mark::await_sealed(&self.0.site, |draft| draft.timed).await;
+    /// Waits until the deletes and saves that have been made at this site are in its log, for the objects that `matter`.
+    /// Files that are still open are not waited for.
+    pub async fn await_logged(&self, matter: impl Fn(&ObjectId) -> bool) {
+        // The draft of a file that stays open keeps its id, and may be given a new timer as often as it is sealed.
+        let now_ms = self.0.site.fresh().await.tree().draft_clock_ms();
+        mark::await_sealed(&self.0.site, |draft| {
+            draft.started_ms.is_some_and(|at| at <= now_ms) && draft.objects.iter().any(&matter)
+        })
+        .await;
     }
 }

@@ -1,5 +1,5 @@
-//! Drives [`hawser_replica::transfer`] over one link: catching up from a state when the log no longer goes
-//! back far enough, and finding the entries behind a digest that differs.
+//! Drives [`hawser_replica::transfer`] over one link: adopting the peer's state when the two logs
+//! cannot be joined, and finding the entries behind a digest that differs.
 //!
 //! Each end keeps one view for as long as a conversation lasts, and reads it off the runtime's threads.
 
@@ -7,10 +7,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::{Name, ObjectId, Place, SiteId};
-use hawser_replica::transfer::{self, Answer, Difference, Inquiry, Piece, Question, Step, TransferError};
+use hawser_replica::transfer::{
+    self, Answer, Difference, Inquiry, Piece, Question, Step, Summit, TransferError,
+};
 use hawser_replica::{ExchangeError, Message, Refusal};
 use hawser_site::{View, blocking};
+use hawser_tree::storage::Rows;
 use tokio::sync::mpsc;
+use tokio::task::block_in_place;
 
 use crate::LinkError;
 use crate::log::Trader;
@@ -18,7 +22,11 @@ use crate::log::Trader;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Before trying again with a peer that was not in the right state.
-const RETRY_AFTER: Duration = Duration::from_secs(5);
+const RETRY_TRANSFER_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AUDIT_AFTER: Duration = Duration::from_secs(5);
+
+/// Other sites' entries wait for a transfer, so a peer may not stall one for ever. An answer may have to read a whole tree.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1800);
 
 /// An audit stops at this many differing files and directories.
 const MAX_REPORTED: usize = 100;
@@ -73,12 +81,13 @@ async fn answer(
                 kept = None;
                 continue;
             }
-            Question::Open => trader.site.view(),
+            Question::Open { .. } => trader.site.view(),
             _ => kept.take().ok_or(ExchangeError::Protocol)?,
         };
-        let (answer, rows) = read(trader, move || (transfer::answer(&rows, &question), rows)).await;
-        if let Some(mut answer) = answer {
-            trader.with(|exchange, _, _| exchange.vouch(&rows.log(), &mut answer));
+        let authority = trader.with(|exchange, _, log| exchange.authority(log).cloned());
+        let (answer, rows) =
+            read(trader, move || (transfer::answer(&rows, authority.as_ref(), &question), rows)).await;
+        if let Some(answer) = answer {
             kept = Some(rows);
             let _ = outbox.send(Message::Answer(answer)).await;
             trader.stir();
@@ -92,85 +101,103 @@ impl Asker<'_> {
         let (trader, peer, mut is_audited) = (self.trader, self.peer, false);
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let (is_behind, has_diverged) = trader.with(|exchange, _, log| {
-                (exchange.needs_transfer(log, peer), exchange.diverged().any(|site| site == peer))
+            let (is_behind, has_diverged) = trader.with(|exchange, now, log| {
+                (exchange.needs_transfer(now, log, peer), exchange.diverged(log).contains(&peer))
             });
             is_audited &= has_diverged;
-            if is_behind && let Ok(_only_one) = trader.transferring.try_lock() {
-                let outcome = self.catch_up().await;
+            if is_behind {
+                let only_one = trader.transferring.write().await;
+                if !trader.with(|exchange, now, log| exchange.needs_transfer(now, log, peer)) {
+                    continue;
+                }
+                let outcome = match self.catch_up(false).await {
+                    Err(LinkError::Refused(Refusal::Transfer(TransferError::Mismatch))) => {
+                        self.catch_up(true).await
+                    }
+                    outcome => outcome,
+                };
                 match outcome {
-                    Ok(true) => continue,
+                    Ok(true) => {}
                     Ok(false) | Err(LinkError::Refused(Refusal::Transfer(TransferError::Overtaken))) => {
-                        self.say(Question::Close).await
+                        drop(only_one);
+                        self.say(Question::Close).await;
+                        tokio::time::sleep(RETRY_TRANSFER_AFTER).await;
                     }
                     Err(error) => return Err(error),
                 }
             } else if has_diverged && !is_audited {
                 is_audited = self.audit().await?;
-            } else {
-                continue;
+                tokio::time::sleep(RETRY_AUDIT_AFTER).await;
             }
-            tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 
     /// Returns whether the peer had a state to give.
-    async fn catch_up(&mut self) -> Result<bool, LinkError> {
+    async fn catch_up(&mut self, is_thorough: bool) -> Result<bool, LinkError> {
         let (site, id) = (&self.trader.site, rand::random());
         let take = async |step| site.transfer(id, step).await.map_err(LinkError::Refused);
-        tracing::warn!("this site is older than the log that the fleet keeps, so it compares states instead");
-        take(Step::Begin).await?;
-        let rows = site.view();
-        let (mut inquiry, mut staged) = (begin(self.trader, &rows, Inquiry::for_transfer).await, 0);
-        while let Some(differences) = self.ask(&mut inquiry, &rows).await? {
-            staged += differences.len();
-            for step in Step::staging(&differences) {
+        let Some(summit) = self.open(&site.view()).await? else { return Ok(false) };
+        take(Step::Begin(summit.clone())).await?;
+        tracing::warn!(site = %self.peer, "the log cannot bring this site up to date, so it compares states instead");
+        let (rows, theirs) = (site.view(), summit.clone());
+        let mut inquiry =
+            begin(self.trader, &rows, move |rows| Inquiry::for_transfer(rows, &theirs, is_thorough)).await;
+        while let Some(steps) = self.ask(&mut inquiry, &rows).await? {
+            for step in steps {
                 take(step).await?;
             }
         }
-        let Some(summit) = inquiry.summit() else { return Ok(false) };
-        take(Step::Adopt(summit.clone().into())).await?;
-        tracing::info!(differences = staged, csn = summit.csn().0, "caught up from another site's state");
-        Ok(true)
+        tracing::info!(csn = summit.csn().0, "adopting another site's state");
+        let staged = site.view();
+        take(read(self.trader, move || inquiry.conclude(&staged, &summit)).await).await.map(|()| true)
     }
 
     /// Returns whether both ends were still at the same commit, so that it could be done.
     async fn audit(&mut self) -> Result<bool, LinkError> {
         let rows = self.trader.site.view();
+        if self.open(&rows).await?.is_none_or(|summit| summit.csn() != rows.log().csn()) {
+            self.say(Question::Close).await;
+            return Ok(false);
+        }
         let (mut inquiry, mut paths) = (begin(self.trader, &rows, Inquiry::for_audit).await, BTreeSet::new());
-        let is_comparable =
-            |inquiry: &Inquiry| inquiry.summit().is_some_and(|it| it.csn() == rows.log().csn());
-        while let Some(differences) = self.ask(&mut inquiry, &rows).await? {
-            paths.extend(differences.iter().take(MAX_REPORTED).map(|difference| path(&rows, difference)));
-            if paths.len() >= MAX_REPORTED || !is_comparable(&inquiry) {
+        while let Some(steps) = self.ask(&mut inquiry, &rows).await? {
+            let differences = steps.iter().flat_map(Step::differences);
+            paths.extend(differences.take(MAX_REPORTED).map(|difference| path(&rows, difference)));
+            if paths.len() >= MAX_REPORTED {
                 self.say(Question::Close).await;
                 break;
             }
         }
-        if is_comparable(&inquiry) {
-            tracing::error!(site = %self.peer, ?paths, "ALARM: these differ at that site, after the same commits");
-            self.trader.differing.lock().insert(self.peer, paths.into_iter().collect());
-        }
-        Ok(is_comparable(&inquiry))
+        tracing::error!(site = %self.peer, ?paths, "ALARM: these differ at that site, after the same commits");
+        self.trader.differing.lock().insert(self.peer, paths.into_iter().collect());
+        Ok(true)
     }
 
-    /// One round trip. Returns `None` once there is no more to find, or the peer has nothing to compare.
-    async fn ask(
-        &mut self,
-        inquiry: &mut Inquiry,
-        rows: &View,
-    ) -> Result<Option<Vec<Difference>>, LinkError> {
+    /// Returns where the peer's commits end, unless it has nothing to compare just now.
+    async fn open(&mut self, rows: &View) -> Result<Option<Box<Summit>>, LinkError> {
+        match self.round_trip(block_in_place(|| Question::open(&rows.log()))).await? {
+            Answer::Summit(summit) => Ok(summit),
+            _ => Err(ExchangeError::Protocol.into()),
+        }
+    }
+
+    /// Returns `None` once there is no more to find.
+    async fn ask(&mut self, inquiry: &mut Inquiry, rows: &View) -> Result<Option<Vec<Step>>, LinkError> {
         let question = inquiry.question();
-        let is_over = question == Question::Close;
-        self.say(question).await;
-        if is_over {
+        if question == Question::Close {
+            self.say(question).await;
             return Ok(None);
         }
-        let answer = self.answers.recv().await.ok_or(ExchangeError::Protocol)?;
-        let (mut ours, rows) = (inquiry.clone(), rows.clone());
-        let differences;
-        (differences, *inquiry) = read(self.trader, move || (ours.hear(&rows, answer), ours)).await;
-        Ok(Some(differences?).filter(|_| inquiry.summit().is_some()))
+        let (answer, mut ours, rows) = (self.round_trip(question).await?, inquiry.clone(), rows.clone());
+        let steps;
+        (steps, *inquiry) = read(self.trader, move || (ours.hear(&rows, answer), ours)).await;
+        Ok(Some(steps?))
+    }
+
+    async fn round_trip(&mut self, question: Question) -> Result<Answer, LinkError> {
+        self.say(question).await;
+        let answer = tokio::time::timeout(ANSWER_WITHIN, self.answers.recv()).await;
+        Ok(answer.ok().flatten().ok_or(ExchangeError::Protocol)?)
     }
 
     async fn say(&self, question: Question) {
@@ -189,7 +216,11 @@ async fn read<T: Send + 'static>(trader: &Trader, work: impl FnOnce() -> T + Sen
     .await
 }
 
-async fn begin(trader: &Trader, rows: &View, new: fn(&dyn hawser_tree::storage::Rows) -> Inquiry) -> Inquiry {
+async fn begin(
+    trader: &Trader,
+    rows: &View,
+    new: impl FnOnce(&dyn Rows) -> Inquiry + Send + 'static,
+) -> Inquiry {
     let rows = rows.clone();
     read(trader, move || new(&rows)).await
 }

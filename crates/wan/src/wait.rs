@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use hawser_model::{Member, Seen, SiteId, SiteName};
+use hawser_model::{Member, ObjectId, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::{Wan, mark};
+use crate::Wan;
 
 /// How far the saves must have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,10 @@ pub enum Waiting {
     Incoming(usize),
     /// The bytes of this many files, on their way to the primary.
     Outgoing(usize),
+    /// Programs at this site, which keep other sites' changes to this many files from being shown.
+    Programs(usize),
+    /// One of the others, with the locks that may be holding it up, in words.
+    Because(Box<Self>, String),
     /// Files that have been put before all others.
     Fetching {
         /// How many are left.
@@ -64,6 +68,10 @@ impl fmt::Display for Waiting {
             Self::Commits => write!(f, "the primary site to commit"),
             Self::Incoming(files) => write!(f, "the content of {files} file(s) to arrive"),
             Self::Outgoing(files) => write!(f, "the content of {files} file(s) to reach the primary site"),
+            Self::Programs(files) => {
+                write!(f, "programs here to let go of {files} file(s) that changed elsewhere")
+            }
+            Self::Because(waiting, locks) => write!(f, "{waiting}: {locks}"),
             Self::Fetching { files, done_bytes, total_bytes } => {
                 const WIDTH: usize = 24;
                 let [done, total] = [done_bytes, total_bytes].map(|&bytes| bytes as f64 / 1e6);
@@ -123,10 +131,29 @@ impl Wan {
         }
         self.await_bytes(&sites, goal, progress).await;
 
-        // A draft here can hide another site's change, such as a version of a file that it renames.
-        mark::await_sealed(&self.0.site, |draft| draft.masking).await;
+        // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
+        if sites.len() > 1 {
+            self.await_programs(progress).await;
+        }
         self.0.site.settle().await;
         Ok(())
+    }
+
+    async fn await_programs(&self, progress: &watch::Sender<Waiting>) {
+        let hidden = |rows: &hawser_site::View| -> BTreeSet<ObjectId> {
+            let view = rows.tree();
+            let masked =
+                view.drafts().into_iter().filter(|draft| draft.masking).flat_map(|draft| draft.objects);
+            masked.chain(view.frozen().into_iter().map(|frozen| frozen.object)).collect()
+        };
+        let rows = self.0.site.fresh().await;
+        let mut awaited = block_in_place(|| hidden(&rows));
+        drop(rows);
+        self.until(progress, |rows| {
+            awaited = &awaited & &hidden(rows);
+            (!awaited.is_empty()).then_some(Waiting::Programs(awaited.len()))
+        })
+        .await;
     }
 
     async fn await_entries(&self, sites: Vec<Member>, goal: Goal, progress: &watch::Sender<Waiting>) {
@@ -140,20 +167,24 @@ impl Wan {
                 }
             }
         };
-        let (mut answers, mut marks) = (silent.keys().map(ask).collect::<JoinSet<_>>(), Vector::default());
+        let (mut answers, mut marks) = (silent.keys().map(ask).collect::<JoinSet<_>>(), BTreeMap::new());
         progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
         while let Some(answer) = answers.join_next().await {
             let (site, mark) = answer.expect("asking is neither cancelled nor expected to panic");
-            marks.merge(&mark);
+            marks.insert(site, mark);
             silent.remove(&site);
             progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
         }
         self.until(progress, |rows| {
-            let log = rows.log();
+            // A site that was restored may have asked one that it has since found to be retired.
+            let (log, retired) = (rows.log(), rows.tree().retired());
+            let due = marks.iter().filter(|(site, _)| !retired.contains(site));
+            let marks: Vector = due.flat_map(|(_, mark)| mark.heads()).collect();
             if !log.held().covers(&marks) || log.is_adopting() {
                 return Some(Waiting::Entries);
             }
-            (goal == Goal::Committed && !log.committed().covers(&marks)).then_some(Waiting::Commits)
+            (goal == Goal::Committed && (!log.committed().covers(&marks) || log.may_give_way()))
+                .then_some(Waiting::Commits)
         })
         .await;
     }

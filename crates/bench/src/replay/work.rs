@@ -3,7 +3,7 @@
 use anyhow::Result;
 use hawser_model::{Attrs, Body, Content, ContentId, Name};
 use hawser_replica::Command;
-use hawser_tree::{At, Call, Ino, RenameMode, Save, View};
+use hawser_tree::{At, Call, Ino, RenameMode, View};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -134,23 +134,14 @@ impl Desk {
 
     fn save(&mut self, replica: &mut Replica, ino: Ino) -> Result<()> {
         let (content, mtime) = (self.content(), std::time::SystemTime::now().into());
-        replica
-            .call(Call::Save(Save {
-                ino,
-                content,
-                mtime,
-                built_on: None,
-                basis: None,
-                held_by: None,
-                reclaim: false,
-                last_shown: None,
-            }))
-            .map(drop)
+        replica.call(Call::overwrite(ino, content, mtime)).map(drop)
     }
 
     fn rename(&mut self, replica: &mut Replica, at: &mut At, dir: Ino) -> Result<()> {
         let to = At { dir, name: self.name() };
         let from = std::mem::replace(at, to.clone());
-        replica.call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None }).map(drop)
+        replica
+            .call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false })
+            .map(drop)
     }
 }

@@ -5,11 +5,15 @@ use std::collections::HashMap;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::arbiter;
 use super::content::Content;
 use super::session::{Loaded, Session};
 use crate::history::Pattern::{self, *};
 use crate::history::Seen;
-use crate::layout::{OWN_DOCUMENTS, SHARED_DOCUMENTS, index_of, own_document, shared_document};
+use crate::layout::{
+    DISPUTED_DOCUMENTS, OWN_DOCUMENTS, SHARED_DOCUMENTS, disputed_document, index_of, own_document,
+    shared_document,
+};
 
 const EVERY_PATTERN: &[Pattern] = &[Truncate, Fsync, Redirect, Replace, AutoCad, Word, Excel, Vim];
 /// These have no gap. A document that is saved only so is judged strictly whatever the faults.
@@ -41,6 +45,19 @@ impl Desk {
         3000 / mine.len().max(1) as u64
     }
 
+    /// Edits a document that other sites edit too, or settles one of its conflicts.
+    pub fn edit_disputed(&mut self, session: &mut Session) -> u64 {
+        let mine: Vec<_> = (0..DISPUTED_DOCUMENTS).filter(|&index| session.is_mine(index)).collect();
+        if let Some(path) = mine.choose(&mut session.rng).map(|&index| disputed_document(index)) {
+            if session.rng.random_ratio(2, 3) {
+                self.revise(session, &path, 2000, GAPLESS);
+            } else if arbiter::settle_one(session, &path) {
+                self.0.remove(&path);
+            }
+        }
+        900
+    }
+
     /// Either loads a document, or saves what was loaded, however long ago. True after a save.
     fn revise(&mut self, session: &mut Session, path: &str, len: usize, patterns: &[Pattern]) -> bool {
         let mut loaded = self.0.remove(path).filter(|_| session.rng.random_ratio(2, 3));
@@ -66,7 +83,7 @@ impl Desk {
         let saved = session.save(path, Some(loaded), &content, pattern);
         if saved {
             let (seen, bytes) = (Seen::Whole(content.version), content.bytes);
-            self.0.insert(path.into(), Loaded { seen, bytes, handle: None });
+            self.0.insert(path.into(), Loaded { seen, bytes, handle: None, locked: None });
         }
         saved
     }

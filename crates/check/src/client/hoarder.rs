@@ -31,7 +31,7 @@ pub fn hoard(session: &mut Session) {
         saved += pile_up(session, &mut paths, wanted - saved);
         sleep(Duration::from_millis(500));
     }
-    let short = Error { errno: None, text: format!("only {saved} bytes fitted within {RECLAIMING:?}") };
+    let short = Error::plain(format!("only {saved} bytes fitted within {RECLAIMING:?}"));
     session.call(Op::Refill(hoarded), |_| if saved < wanted { Err(short) } else { Ok(Outcome::Done) });
     clear(session, &mut paths);
 }

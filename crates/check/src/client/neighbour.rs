@@ -17,7 +17,7 @@ use crate::layout::{Collection, board};
 /// Returns the mean pause after it, in ms.
 pub fn step(session: &mut Session) -> u64 {
     let site = session.site().to_owned();
-    let collection = *Collection::ALL.choose(&mut session.rng).expect("some collections");
+    let collection = *Collection::PLAIN.choose(&mut session.rng).expect("some collections");
     let path = collection.path(&site);
     match session.rng.random_range(0..10) {
         0..2 => {
@@ -41,7 +41,7 @@ fn add(collection: Collection, path: &Path, item: u64) -> Result<(), Error> {
     let mut file = match collection {
         Collection::Log => File::options().append(true).open(path),
         Collection::Ledger => File::options().read(true).write(true).open(path),
-        Collection::Claims => File::create_new(path.join(line.trim_end())),
+        _ => File::create_new(path.join(line.trim_end())),
     }?;
     if collection == Collection::Ledger {
         named("lock", file.lock())?;

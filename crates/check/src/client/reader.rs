@@ -6,14 +6,15 @@ use std::io::ErrorKind;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::content::items;
 use super::neighbour;
 use super::session::Session;
 use crate::history::{Op, Outcome, Seen};
-use crate::layout::{Area, Collection, SHARED_DOCUMENTS, parent_of, shared_document};
+use crate::layout::{Area, Collection, SHARED_DOCUMENTS, open_log, parent_of, shared_document};
 
 pub fn read(session: &mut Session) -> u64 {
     let path = any_document(session);
-    match session.rng.random_range(0..20) {
+    match session.rng.random_range(0..21) {
         0..10 => drop(session.load(&path, false)),
         10..14 => session.probe(&path, false),
         14..17 => {
@@ -23,8 +24,12 @@ pub fn read(session: &mut Session) -> u64 {
             });
         }
         17..19 => drop(session.list(parent_of(&path))),
+        19 => {
+            let log = open_log(session.fleet.nodes().choose(&mut session.rng).expect("some nodes"));
+            session.call(Op::Items(log.clone()), |top| Ok(Outcome::Items(items(&fs::read(top.join(log))?))));
+        }
         _ => {
-            let collection = *Collection::ALL.choose(&mut session.rng).expect("some collections");
+            let collection = *Collection::PLAIN.choose(&mut session.rng).expect("some collections");
             let site = session.fleet.0.choose(&mut session.rng).expect("some sites").name.clone();
             neighbour::read(session, collection, &site);
         }

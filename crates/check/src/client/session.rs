@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use nix::unistd::{setegid, seteuid, setgroups};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
@@ -36,6 +37,8 @@ pub struct Loaded {
     pub bytes: Vec<u8>,
     /// Still open, for reading and writing.
     pub handle: Option<File>,
+    /// When the program asked for the lock that it holds through that handle.
+    pub locked: Option<Micros>,
 }
 
 impl Loaded {
@@ -113,7 +116,11 @@ impl Session {
             handle = keep_open.then_some(file);
             Ok(Outcome::Saw(recognise(&bytes)))
         });
-        if let Outcome::Saw(seen) = outcome { Some(Loaded { seen, bytes, handle }) } else { None }
+        if let Outcome::Saw(seen) = outcome {
+            Some(Loaded { seen, bytes, handle, locked: None })
+        } else {
+            None
+        }
     }
 
     /// True if the save was acknowledged.
@@ -127,8 +134,10 @@ impl Session {
             parent,
             pattern,
         }));
+        let locked = over.as_ref().and_then(|loaded| loaded.locked);
         let mut saving = Saving::new(top.join(path), content, over.and_then(|loaded| loaded.handle));
-        let result = saving.run(pattern).map(|()| Outcome::Done);
+        let result =
+            saving.run(pattern).map(|()| Outcome::Done).map_err(|error| Error { opened: locked, ..error });
         self.finish(result, saving.gap) == Outcome::Done
     }
 
@@ -142,8 +151,7 @@ impl Session {
             struct Answer {
                 state: String,
             }
-            let full = self.post.mount.join(ROOT).join(path);
-            let args = ["status", &full.to_string_lossy(), "--json"];
+            let args = ["status", &self.post.full(path), "--json"];
             self.ask(Op::PathStatus(path.into()), &args, |answer: Answer| Outcome::State(answer.state));
         } else {
             self.call(Op::State(path.into()), |top| Ok(Outcome::State(state_of(&top.join(path))?)));
@@ -160,26 +168,47 @@ impl Session {
 
     /// Runs `hawser`, if there is one, and records its JSON answer. No answer counts as `null`.
     pub fn ask<T: DeserializeOwned>(&mut self, op: Op, args: &[&str], outcome: impl FnOnce(T) -> Outcome) {
-        let Some(hawser) = self.post.hawser.clone() else { return };
-        let (mount, json) = (self.post.mount.clone(), args.contains(&"--json"));
-        self.call(op, |_| {
-            let failed = |text| Error { errno: None, text };
-            let mut command = Command::new(hawser);
-            if std::env::var_os("HAWSER_DATA").is_none() {
-                command.current_dir(mount);
-            }
-            let output = command.args(args).stdin(Stdio::null()).output()?;
-            if !output.status.success() {
-                return Err(failed(format!(
-                    "{}: {}",
-                    output.status,
-                    String::from_utf8_lossy(&output.stderr)
-                )));
-            }
-            let answer = serde_json::from_slice(if json { &output.stdout } else { b"null" });
-            answer.map(outcome).map_err(|error| failed(format!("unexpected answer: {error}")))
-        });
+        let post = self.post.clone();
+        if post.hawser.is_some() {
+            self.call(op, |_| post.answer(args).map(outcome));
+        }
     }
+}
+
+impl Post {
+    /// The path by which another program finds something in the layout.
+    pub(super) fn full(&self, path: &str) -> String {
+        self.mount.join(ROOT).join(path).to_string_lossy().into_owned()
+    }
+
+    /// Runs `hawser` on this node, as the effective user, and returns what it printed.
+    pub(super) fn hawser(&self, args: &[&str]) -> Result<Vec<u8>, Error> {
+        let mut command = Command::new(self.hawser.as_ref().ok_or_else(|| Error::plain("no --hawser"))?);
+        if std::env::var_os("HAWSER_DATA").is_none() {
+            command.current_dir(&self.mount);
+        }
+        let output = command.args(args).stdin(Stdio::null()).output()?;
+        if !output.status.success() {
+            let said = String::from_utf8_lossy(&output.stderr);
+            return Err(Error::plain(format!("{}: {said}", output.status)));
+        }
+        Ok(output.stdout)
+    }
+
+    /// The same, for an answer in JSON. Without `--json` it is `null`.
+    pub(super) fn answer<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T, Error> {
+        let printed = self.hawser(args)?;
+        let answer = serde_json::from_slice(if args.contains(&"--json") { &printed } else { b"null" });
+        answer.map_err(|error| Error::plain(format!("unexpected answer: {error}")))
+    }
+}
+
+/// Works as another user, who is in the group of the same number and no other. Only root can.
+pub fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> Option<T> {
+    setgroups(&[]).and_then(|()| setegid(user.into())).and_then(|()| seteuid(user.into())).ok()?;
+    let result = work();
+    seteuid(0.into()).and_then(|()| setegid(0.into())).expect("the real user is still root");
+    Some(result)
 }
 
 fn through(directory: &File) -> PathBuf {

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use super::content::{Content, recognise};
+use super::content::{Content, items, recognise};
 use super::neighbour::items_of;
 use super::session::{STATE_ATTRIBUTE, Session, names_in, state_of};
-use super::{Post, clerk};
+use super::{Post, bookkeeper, clerk};
 use crate::history::{Entry, Error, Op, Outcome, Pattern};
 use crate::layout::{
-    Collection, Dial, FLEET_FILE, Fleet, RECOVERED, ROOT, SHARED_DOCUMENTS, notes, parent_of, shared_document,
+    COMMON, Collection, DISPUTED_DOCUMENTS, Dial, FLEET_FILE, Fleet, LOCKED_DOCUMENTS, QUARANTINE, RECOVERED,
+    ROOT, SHARED_DOCUMENTS, TENANTS, archive, disputed_document, home, is_open_log, locked_document, notes,
+    open_log, parent_of, shared_document,
 };
 
 /// No run makes a tree nearly so deep, so this is where a cycle ends.
@@ -24,12 +26,32 @@ const DEEPEST: usize = 200;
 pub fn prepare(post: &Post, fleet: &Fleet) -> Result<()> {
     let top = post.mount.join(ROOT);
     fs::create_dir(&top).with_context(|| format!("cannot make {}, which must be new", top.display()))?;
-    let shared: Vec<_> = (0..SHARED_DOCUMENTS).map(shared_document).collect();
-    let owned = fleet.owned_documents();
+    let mut shared: Vec<_> = (0..SHARED_DOCUMENTS).map(shared_document).collect();
+    shared.extend(
+        (0..DISPUTED_DOCUMENTS).map(disputed_document).chain((0..LOCKED_DOCUMENTS).map(locked_document)),
+    );
+    let mut owned = fleet.owned_documents();
+    owned.extend(fleet.nodes().iter().flat_map(|node| [archive(node), open_log(node)]));
     for directory in shared.iter().chain(&owned).map(|path| parent_of(path)).chain(["tree", "hoard"]) {
         fs::create_dir_all(top.join(directory))?;
     }
+    for (directory, mode) in [("fuzz".into(), 0o777), (COMMON.into(), 0o777)]
+        .into_iter()
+        .chain(TENANTS.map(|user| (home(user), 0o700)))
+    {
+        fs::create_dir_all(top.join(&directory))?;
+        fs::set_permissions(top.join(directory), fs::Permissions::from_mode(mode))?;
+    }
+    for user in TENANTS.into_iter().filter(|_| nix::unistd::geteuid().is_root()) {
+        chown(top.join(home(user)), Some(user), Some(user))?;
+    }
+    fleet.nodes().iter().try_for_each(|node| fs::write(top.join(open_log(node)), ""))?;
     for site in &fleet.0 {
+        for database in [Collection::Rollback, Collection::Wal] {
+            let path = database.path(&site.name);
+            fs::create_dir_all(top.join(parent_of(&path)))?;
+            bookkeeper::make(database, &top.join(path))?;
+        }
         fs::create_dir(top.join(Collection::Claims.path(&site.name)))?;
         fs::create_dir_all(top.join(notes(&site.name)))?;
         fs::write(top.join(Collection::Log.path(&site.name)), "")?;
@@ -63,8 +85,10 @@ pub fn survey(post: &Post) -> Result<()> {
         for name in names_in(&post.mount)?.into_iter().filter(|name| name != ROOT) {
             tree.insert(format!("../{name}"), Entry::default());
         }
-        if tree.contains_key(RECOVERED) {
-            walk(top, RECOVERED, &mut tree)?;
+        for directory in [RECOVERED, QUARANTINE] {
+            if tree.contains_key(directory) {
+                walk(top, directory, &mut tree)?;
+            }
         }
         Ok(Outcome::Tree(tree))
     });
@@ -114,7 +138,12 @@ fn examine(top: &Path, path: &str) -> io::Result<(Entry, bool)> {
         facts.push(format!("{:.16}", blake3::hash(&bytes).to_hex()));
         entry.seen = Some(recognise(&bytes));
     }
-    entry.items = Collection::at(path).map(|collection| items_of(collection, &full)).transpose()?;
+    entry.items = match Collection::at(path) {
+        Some(database) if database.is_database() => Some(bookkeeper::items_of(&full)?),
+        Some(collection) => Some(items_of(collection, &full)?),
+        None if is_open_log(path) => Some(items(&fs::read(&full)?)),
+        None => None,
+    };
     if let Some(dial) = Dial::at(path) {
         entry.items = Some(clerk::read(dial, &full)?);
     }

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::disks;
-use super::gate::{Need, Pass};
+use super::gate::Pass;
 use super::injector::{Injector, Ongoing};
 use super::plan::Planned;
 use crate::client::Role;
@@ -20,8 +20,6 @@ use crate::history::FaultKind::{self, *};
 
 /// How long a fault waits for its nodes before it is left out.
 const TURN: Duration = Duration::from_secs(15);
-/// How long a node may take to notice that its disk has room again.
-const NOTICE: Duration = Duration::from_secs(3);
 /// For how long a disk stays full after a node is started on it.
 const STILL_FULL: Duration = Duration::from_secs(3);
 /// What a hoarder finds free.
@@ -38,9 +36,12 @@ impl<'a> Injector<'a> {
             Forget => self.forget(rng),
             Handover => self.hand_over(planned.site, rng),
             Verify => self.verify(planned.site, rng),
+            Takeover => self.take_over(planned, rng),
+            Bundle => self.carry_bundle(planned, rng),
             // The rest of it is the finale.
-            BusyBackup => self.back_up(planned.site),
-            _ => self.to_nodes(planned, rng),
+            BusyBackup => self.back_up(planned),
+            EmptyDisk | OldDisk | Damage => self.to_data(planned, rng),
+            _ => self.to_nodes(planned, &self.aim(planned, rng).0, rng),
         }
     }
 
@@ -122,27 +123,45 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn to_nodes(&'a self, planned: &Planned, rng: &mut impl Rng) -> Result<()> {
-        let (lab, kind, site) = (self.lab, planned.kind, &self.sites[planned.site]);
-        let (mut nodes, others) = self.aim(planned, rng);
-        if matches!(kind, EmptyDisk | OldDisk | Damage) {
-            nodes = vec![site.frail.get_or_init(|| nodes.remove(0)).clone()];
+    fn to_data(&'a self, planned: &Planned, rng: &mut impl Rng) -> Result<()> {
+        let (harm, (aimed_at, _)) = (&self.sites[planned.site].harm, self.aim(planned, rng));
+        let nodes = [harm.lock().begin(&aimed_at[0])];
+        self.to_nodes(planned, &nodes, rng)?;
+        // Half of the damage is looked for. Some files are read only at a start.
+        if planned.kind == Damage
+            && rng.random()
+            && let Some(pass) = self.turn(planned.site, &nodes)
+        {
+            let kill = self.kill_and_start(&nodes[0], "to have it read all its files")?;
+            drop(pass);
+            kill.finish();
+            if self.is_sound(planned.site, rng) {
+                harm.lock().note_verified();
+            }
         }
-        let need = match kind {
-            EmptyDisk | Damage => Need::Rebuild,
-            Pause | FullDisk | Hoard => Need::Nodes,
-            _ => Need::Restart,
-        };
-        let Some(mut pass) = site.gate.enter(&nodes, need, self.deadline().min(Instant::now() + TURN)) else {
-            return Ok(());
-        };
+        harm.lock().end();
+        Ok(())
+    }
+
+    fn turn(&self, site: usize, nodes: &[String]) -> Option<Pass<'_>> {
+        self.sites[site].gate.enter(nodes, self.deadline().min(Instant::now() + TURN))
+    }
+
+    fn to_nodes(&'a self, planned: &Planned, nodes: &[String], rng: &mut impl Rng) -> Result<()> {
+        let (lab, kind, harm) = (self.lab, planned.kind, &self.sites[planned.site].harm);
+        let Some(pass) = self.turn(planned.site, nodes) else { return Ok(()) };
+        match kind {
+            Damage => harm.lock().note_damage(&nodes[0]),
+            EmptyDisk => harm.lock().note_emptied(),
+            _ => {}
+        }
         // A whole site is hit in one instant.
         let whole = [self.fleet.0[planned.site].name.clone()];
-        let groups = if others.is_empty() && nodes.len() > 1 { &whole[..] } else { &nodes };
+        let groups = if nodes.len() == self.fleet.0[planned.site].nodes.max(2) { &whole[..] } else { nodes };
         let each = |act: &dyn Fn(&str) -> hawser_lab::Result<()>| groups.iter().try_for_each(|who| act(who));
         let wait = || self.rest(planned.lasts);
 
-        let mut ongoing = self.begin(kind, &nodes, format!("{:?}", planned.scope));
+        let mut ongoing = self.begin(kind, nodes, format!("{:?}", planned.scope));
         let mut restart = None;
         match kind {
             Pause => {
@@ -158,12 +177,11 @@ impl<'a> Injector<'a> {
                 if kind == Hoard {
                     ongoing.lasts(|| self.part(Partition, &whole, hoard))??;
                 } else if rng.random_ratio(1, 3) {
-                    restart = ongoing.lasts(|| self.restart_while_full(planned, &nodes[0]))?;
+                    restart = Some(ongoing.lasts(|| self.restart_while_full(planned, &nodes[0]))?);
                 } else {
                     ongoing.lasts(wait);
                 }
                 nodes.iter().try_for_each(|node| disks::unfill(&lab.disk_dir(node)))?;
-                sleep(NOTICE);
             }
             Damage if rng.random() => {
                 ongoing.fault.detail = disks::damage(&lab.data_dir(&nodes[0]), rng)? + ", while it runs";
@@ -172,34 +190,28 @@ impl<'a> Injector<'a> {
             _ => {
                 self.take_down(&mut ongoing, groups, planned, rng)?;
                 ongoing.lasts(wait);
-                self.bring_up(&nodes)?;
+                self.bring_up(nodes)?;
             }
         }
-        pass.release_nodes();
+        drop(pass);
         ongoing.finish();
-        if let Some((kill, _pass)) = restart {
-            kill.finish();
-        }
+        restart.into_iter().for_each(Ongoing::finish);
         Ok(())
     }
 
-    /// Once a full disk has had its time, kills a node and starts it there, unless another is being rebuilt.
-    fn restart_while_full(
-        &'a self,
-        planned: &Planned,
-        node: &String,
-    ) -> Result<Option<(Ongoing<'a>, Pass<'a>)>> {
+    /// Once a full disk has had its time, kills a node and starts it there.
+    fn restart_while_full(&'a self, planned: &Planned, node: &String) -> Result<Ongoing<'a>> {
         self.rest(planned.lasts);
-        let restart = |pass| {
-            let mut kill = self.begin(Kill, slice::from_ref(node), "on a full disk");
-            self.lab.kill(node)?;
-            kill.lasts(|| ());
-            self.bring_up(slice::from_ref(node)).map(|()| (kill, pass))
-        };
-        let pass = self.sites[planned.site].gate.enter(&[], Need::Restart, Instant::now());
-        let restarted = pass.map(restart).transpose()?;
+        let kill = self.kill_and_start(node, "on a full disk")?;
         self.rest(STILL_FULL);
-        Ok(restarted)
+        Ok(kill)
+    }
+
+    fn kill_and_start(&'a self, node: &String, why: &str) -> Result<Ongoing<'a>> {
+        let mut kill = self.begin(Kill, slice::from_ref(node), why);
+        self.lab.kill(node)?;
+        kill.lasts(|| ());
+        self.bring_up(slice::from_ref(node)).map(|()| kill)
     }
 
     fn take_down(
@@ -266,12 +278,12 @@ impl<'a> Injector<'a> {
 
     /// A pass for a node that has ended by itself, if this one has.
     pub fn find_exit(&self, site: usize, node: &String) -> Option<Pass<'_>> {
-        let pass = || self.sites[site].gate.enter(slice::from_ref(node), Need::Nodes, Instant::now());
+        let pass = || self.sites[site].gate.enter(slice::from_ref(node), Instant::now());
         (!self.lab.is_running(node)).then(pass).flatten().filter(|_| !self.lab.is_running(node))
     }
 
     /// Does for a node that ended by itself what `docs/operations.md` tells an administrator to do.
-    pub fn revive(&'a self, node: &String, mut pass: Pass) -> Result<()> {
+    pub fn revive(&'a self, node: &String, pass: Pass) -> Result<()> {
         let log = fs::read(self.lab.log(node))?;
         let log = String::from_utf8_lossy(&log);
         let last_life = log.rsplit("--- lab: starting").next().unwrap_or_default();
@@ -279,18 +291,18 @@ impl<'a> Injector<'a> {
         let last_words = last_words.into_iter().rev().collect::<Vec<_>>().join("\n      ");
 
         let mut ongoing = self.begin(Exit, slice::from_ref(node), format!("\n      {last_words}"));
-        let is_frail = self.sites.iter().any(|site| site.frail.get() == Some(node));
+        let is_damaged = self.sites.iter().any(|site| site.harm.lock().damaged.contains(node));
         ongoing.lasts(|| {
             sleep(Duration::from_secs(1));
             let data = self.lab.data_dir(node);
             let reset = || self.lab.hawser(node, &["reset", "--data", &data.to_string_lossy()]);
-            if is_frail && last_words.contains("damaged") && !reset()?.status.success() {
+            if is_damaged && last_words.contains("damaged") && !reset()?.status.success() {
                 self.lab.wipe(node)?;
             }
             anyhow::Ok(())
         })?;
         self.bring_up(slice::from_ref(node))?;
-        pass.release_nodes();
+        drop(pass);
         ongoing.finish();
         Ok(())
     }

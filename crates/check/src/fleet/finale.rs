@@ -1,7 +1,7 @@
-//! What ends a run: one long or drastic event, once the fleet has settled after its other faults.
+//! What ends a run: a few long or drastic events, each once the fleet has settled after the last.
 //!
-//! A site that loses its disks may lose saves that had not left it. So only notes are being saved
-//! when that happens, and every other check stays as strict as it was.
+//! A site that loses its disks, or is retired, may lose saves that had not left it. So that site saves
+//! only notes when it happens, and every other check stays as strict as it was. The other sites work as ever.
 
 use std::process::Child;
 use std::slice;
@@ -15,36 +15,42 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::fs::statvfs;
 
-use super::gate::{Need, Pass};
-use super::injector::Injector;
+use super::gate::Pass;
+use super::injector::{Injector, Ongoing};
 use super::plan::Planned;
 use super::{PATIENCE, disks};
 use crate::client::Role;
 use crate::history::FaultKind::*;
 
-/// The label of a whole site's old disks.
-const BACKUP: &str = "backup";
 /// For how long clients work on each side of a disaster.
 const SPELL: Duration = Duration::from_secs(5);
-/// Just longer than the cuts in which sharing is judged.
-const PRIMARY_AWAY: Duration = Duration::from_secs(26);
+/// Somewhat longer than the cuts in which sharing is judged.
+const PRIMARY_AWAY: Duration = Duration::from_secs(28);
+/// Somewhat longer than an open log may take to reach other sites.
+const LULL: Duration = Duration::from_secs(68);
 /// What `df` says of a mount that an influx is aimed at. The flooder saves far more.
 const INFLUX_ROOM: u64 = 48 << 20;
 
 impl<'a> Injector<'a> {
     /// Copies all of a site's disks in one instant, for its finale.
-    pub fn back_up(&'a self, site: usize) -> Result<()> {
-        let (plan, state) = (&self.fleet.0[site], &self.sites[site]);
+    pub fn back_up(&'a self, finale: &Planned) -> Result<()> {
+        let (plan, state) = (&self.fleet.0[finale.site], &self.sites[finale.site]);
         let nodes = plan.node_names();
-        let Some(mut pass) = state.gate.enter(&nodes, Need::Rebuild, self.deadline()) else { return Ok(()) };
-        let mut ongoing = self.begin(Backup, &nodes, "");
-        self.lab.pause(&plan.name)?;
-        ongoing.lasts(|| self.lab.snapshot_disk(&plan.name, BACKUP))?;
-        self.lab.resume(&plan.name)?;
-        state.backed_up.get_or_init(|| ());
-        pass.release_nodes();
+        let Some(pass) = state.gate.enter(&nodes, self.deadline()) else { return Ok(()) };
+        let ongoing = self.copy_disks(&plan.name, &nodes, finale)?;
+        state.backups.lock().insert(finale.kind, state.harm.lock().as_backed_up());
+        drop(pass);
         ongoing.finish();
         Ok(())
+    }
+
+    /// Copies the disks of `who`, which is `nodes`, in one instant.
+    fn copy_disks(&'a self, who: &str, nodes: &[String], finale: &Planned) -> Result<Ongoing<'a>> {
+        let mut ongoing = self.begin(Backup, nodes, format!("for {:?}", finale.kind));
+        self.lab.pause(who)?;
+        ongoing.lasts(|| self.lab.snapshot_disk(who, &label(finale)))?;
+        self.lab.resume(who)?;
+        Ok(ongoing)
     }
 
     /// Does a finale, from beginning to end.
@@ -54,22 +60,65 @@ impl<'a> Injector<'a> {
         match planned.kind {
             PrimaryAway => self.primary_away(rng),
             Influx => self.influx(planned.site, rng),
+            Lull => self.lull(planned, rng),
+            Retire => self.retire(planned.site, rng),
             _ => self.disaster(planned, rng),
         }
     }
 
     fn primary_away(&'a self, rng: &mut impl Rng) -> Result<()> {
         // All the others stay together, or only the two vessels.
-        let first = if rng.random_ratio(2, 3) { 1 } else { self.fleet.0.len() - 2 };
-        let together: Vec<_> = self.fleet.0[first..].iter().map(|site| site.name.clone()).collect();
+        let mut together = self.names(&self.others(self.primary()));
+        if together.len() < 2 {
+            return Ok(());
+        } else if rng.random_ratio(1, 3) {
+            together.drain(..together.len() - 2);
+        }
         // Sharing is judged only among sites that no fault has troubled for a while.
-        sleep(SPELL);
+        sleep(SPELL + Duration::from_secs(1));
+        let ongoing = self.begin(PrimaryAway, &[], "");
         self.part(Partition, &together, || {
-            let mut clients = self.start_all(&self.fleet.nodes(), Role::Editor, PRIMARY_AWAY)?;
+            let mut clients = self.start_all(&self.nodes(&self.members()), Role::Editor, PRIMARY_AWAY)?;
             clients.extend(self.start_all(&self.one_node_each(None), Role::Scribe, PRIMARY_AWAY)?);
             self.clients.await_all(clients, PATIENCE)?;
             together.iter().try_for_each(|site| self.await_readable(site, &together))
-        })?
+        })??;
+        ongoing.end();
+        Ok(())
+    }
+
+    /// Gives open logs the time in which they must reach other sites. Then one site ends with them open.
+    fn lull(&'a self, planned: &Planned, rng: &mut impl Rng) -> Result<()> {
+        let mut clients = self.start_all(&self.nodes(&self.members()), Role::Logger, LULL + SPELL)?;
+        clients.extend(self.start_all(&self.one_node_each(None), Role::Reader, LULL + SPELL)?);
+        let mut ongoing = self.begin(Lull, &[], "");
+        ongoing.lasts(|| sleep(LULL));
+        ongoing.finish();
+        self.inject(&Planned { kind: if rng.random() { Stop } else { PowerLoss }, ..planned.clone() })?;
+        self.clients.await_all(clients, PATIENCE)
+    }
+
+    /// Retires a site that is saving notes. If it is the primary, it hands over first.
+    fn retire(&'a self, site: usize, rng: &mut impl Rng) -> Result<()> {
+        let (name, nodes) = (self.names(&[site]), self.nodes(&[site]));
+        let mut working = self.clients.start_steady(&self.nodes(&self.others(site)), 4 * SPELL)?;
+        if self.primary() == site {
+            self.hand_over(site, rng)?;
+        }
+        working.extend(self.start_all(&self.one_node_each(Some(site)), Role::Scribe, 3 * SPELL)?);
+        let scribes = self.start_all(&nodes, Role::Scribe, 2 * SPELL)?;
+        sleep(SPELL / 2);
+        self.part_if_any(&name[..usize::from(rng.random::<bool>())], || {
+            sleep(SPELL / 2);
+            let mut ongoing = self.begin(Retire, &name, "");
+            let primary = &self.fleet.0[self.primary()].name;
+            ongoing.lasts(|| self.insist(primary, &["site", "retire", &name[0], "--yes"]))?;
+            self.retired.get_or_init(|| site);
+            ongoing.finish();
+            self.clients.await_all(scribes, PATIENCE)
+        })??;
+        self.clients.await_all(working, PATIENCE)?;
+        self.clients.run(nodes.choose(rng).expect("some nodes"), Role::Rescuer)
     }
 
     fn influx(&'a self, site: usize, rng: &mut impl Rng) -> Result<()> {
@@ -103,27 +152,36 @@ impl<'a> Injector<'a> {
     fn disaster(&'a self, planned: &Planned, rng: &mut impl Rng) -> Result<()> {
         let (lab, kind, state) = (self.lab, planned.kind, &self.sites[planned.site]);
         let site = &self.fleet.0[planned.site].name;
-        if matches!(kind, OldSite | BusyBackup) && state.backed_up.get().is_none() {
-            self.back_up(planned.site)?;
-            let nodes = self.fleet.0[planned.site].node_names();
-            let clients = Role::STEADY.map(|role| self.start_all(&nodes, role, 2 * SPELL));
-            clients.into_iter().try_for_each(|clients| self.clients.await_all(clients?, PATIENCE))?;
-            lab.settle(PATIENCE)?;
+        if matches!(kind, OldSite | BusyBackup) && !state.backups.lock().contains_key(&kind) {
+            self.back_up(planned)?;
+            let clients = self.clients.start_steady(&self.nodes(&[planned.site]), 2 * SPELL)?;
+            self.clients.await_all(clients, PATIENCE)?;
+            self.settle()?;
         }
+        let working = self.clients.start_steady(&self.nodes(&self.others(planned.site)), 5 * SPELL)?;
         // The node whose data has been harmed is the first to be lost, since it may be the worse for it.
         let mut nodes = self.fleet.0[planned.site].node_names();
         nodes.shuffle(rng);
-        nodes.sort_by_key(|node| state.frail.get() == Some(node));
-        let lost = nodes.split_off(match kind {
+        nodes.sort_by_key(|node| !state.harm.lock().is_whole(node));
+        let mut lost = nodes.split_off(match kind {
             LostMinority => nodes.len() / 2 + 1,
             LostMajority | LostSite => 1,
             _ => nodes.len(),
         });
-        let enter = |nodes| state.gate.enter(nodes, Need::Nodes, self.deadline()).context("a node is busy");
-        let (mut pass, lost_pass) = (enter(&nodes)?, enter(&lost)?);
+        // A node of a lost majority may come back with an old disk instead of an empty one.
+        let goes_back = |node: &mut String| {
+            kind == LostMajority && rng.random_ratio(1, 3) && state.harm.lock().is_whole(node)
+        };
+        let old = Vec::from_iter(lost.extract_if(.., goes_back));
+        old.iter().try_for_each(|node| {
+            self.copy_disks(node, slice::from_ref(node), planned).map(Ongoing::finish)
+        })?;
+        nodes.extend(old.iter().cloned());
+        let enter = |nodes| state.gate.enter(nodes, self.deadline()).context("a node is busy");
+        let (pass, lost_pass) = (enter(&nodes)?, enter(&lost)?);
 
         // Without the primary, what comes back has never been committed.
-        let primary = [self.primary().to_owned()];
+        let primary = self.names(&[self.primary()]);
         let away = if kind != LostSite && rng.random_ratio(1, 3) { &primary[..] } else { &[] };
         let mut ongoing = self.part_if_any(away, || {
             let mut scribes =
@@ -131,7 +189,7 @@ impl<'a> Injector<'a> {
             scribes.extend(self.start_all(&[&nodes[..], &lost].concat(), Role::Scribe, SPELL)?);
             sleep(SPELL / 4);
             // A survivor that stops early lacks what the others acknowledge meanwhile.
-            let early = (kind == LostMajority).then(|| self.begin(Kill, &nodes, "to fall behind"));
+            let early = (kind == LostMajority).then(|| self.begin(Kill, &nodes[..1], "to fall behind"));
             early.iter().try_for_each(|_| lab.kill(&nodes[0]))?;
             sleep(SPELL / 2);
             let ongoing = self.begin(kind, &[&nodes[..], &lost].concat(), format!("{nodes:?} carry on"));
@@ -146,7 +204,8 @@ impl<'a> Injector<'a> {
         self.part_if_any(alone, || {
             ongoing.lasts(|| {
                 lost.iter().try_for_each(|node| lab.wipe(node))?;
-                self.mend(planned, &nodes, &mut pass, rng)
+                old.iter().try_for_each(|node| lab.roll_back(node, &label(planned)))?;
+                self.mend(planned, &nodes, pass, rng)
             })?;
             ongoing.fault.targets.clone_from(&nodes);
             ongoing.finish();
@@ -157,16 +216,26 @@ impl<'a> Injector<'a> {
         absent.lasts(|| lost.iter().try_for_each(|node| lab.start(node)))?;
         drop(lost_pass);
         absent.finish();
-        Ok(())
+        self.clients.await_all(working, PATIENCE)
     }
 
-    fn mend(&self, planned: &Planned, nodes: &[String], pass: &mut Pass, rng: &mut impl Rng) -> Result<()> {
+    fn mend(&'a self, planned: &Planned, nodes: &[String], pass: Pass, rng: &mut impl Rng) -> Result<()> {
         let (lab, site) = (self.lab, &self.fleet.0[planned.site].name);
         match planned.kind {
-            OldSite | BusyBackup => lab.roll_back(site, BACKUP)?,
+            OldSite | BusyBackup => {
+                let (state, then) = (
+                    &self.sites[planned.site],
+                    self.sites[planned.site].backups.lock()[&planned.kind].clone(),
+                );
+                *state.harm.lock() = then;
+                lab.roll_back(site, &label(planned))?
+            }
             LostSite => {
                 lab.wipe(site)?;
-                let token = self.insist(self.primary(), &["invite", "--site", site])?;
+                if self.primary() == planned.site {
+                    self.replace_primary(rng)?;
+                }
+                let token = self.insist(&self.fleet.0[self.primary()].name, &["invite", "--site", site])?;
                 let (data, listen) = (lab.data_dir(&nodes[0]), lab.address(&nodes[0]).to_string());
                 let place = ["--data", &data.to_string_lossy(), "--listen", &listen];
                 self.insist(
@@ -177,13 +246,13 @@ impl<'a> Injector<'a> {
             _ => {}
         }
         self.bring_up(nodes)?;
-        pass.release_nodes();
+        drop(pass);
         match planned.kind {
-            OldSite | BusyBackup => Ok(()),
             LostSite => {
                 lab.wait_ready(&nodes[0], PATIENCE)?;
-                self.await_readable(&nodes[0], &[self.primary().into()])
+                self.await_readable(&nodes[0], &self.names(&[self.primary()]))
             }
+            _ if nodes.len() == self.fleet.0[planned.site].nodes => Ok(()),
             _ => {
                 // An administrator first sees to it that every node that still exists is running.
                 sleep(Duration::from_secs(3));
@@ -212,16 +281,21 @@ impl<'a> Injector<'a> {
         self.lab.wait(at, &args, PATIENCE).with_context(|| format!("{at} did not get the saves of {sites:?}"))
     }
 
-    fn part_if_any<T>(&'a self, side: &[String], meanwhile: impl FnOnce() -> T) -> Result<T> {
+    pub fn part_if_any<T>(&'a self, side: &[String], meanwhile: impl FnOnce() -> T) -> Result<T> {
         if side.is_empty() { Ok(meanwhile()) } else { self.part(Partition, side, meanwhile) }
     }
 
     fn one_node_each(&self, except: Option<usize>) -> Vec<String> {
-        let sites = self.fleet.0.iter().enumerate().filter(|&(index, _)| Some(index) != except);
-        sites.map(|(_, site)| site.node_names().remove(0)).collect()
+        let sites = self.members().into_iter().filter(|&site| Some(site) != except);
+        sites.map(|site| self.fleet.0[site].node_names().remove(0)).collect()
     }
 
     fn start_all(&self, nodes: &[String], role: Role, length: Duration) -> Result<Vec<Child>> {
         nodes.iter().map(|node| self.clients.start(node, role, length)).collect()
     }
+}
+
+/// What the old disks that a finale puts back are called.
+fn label(finale: &Planned) -> String {
+    format!("{:?}", finale.kind).to_lowercase()
 }

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::Clients;
 use super::gate::Gate;
+use super::harm::Harm;
 use super::plan::{Planned, Scope};
+use super::{Clients, PATIENCE};
 use crate::history::{Fault, FaultKind, NEVER, Recorder};
 use crate::layout::Fleet;
 
@@ -26,8 +27,13 @@ pub struct Injector<'a> {
     pub fleet: &'a Fleet,
     pub clients: &'a Clients<'a>,
     pub sites: Vec<SiteState>,
-    /// The site that has become the primary, if one has.
-    pub heir: OnceLock<usize>,
+    /// The site that commits, but for a change that has not finished.
+    pub primary: AtomicUsize,
+    /// Held by whoever is changing the primary.
+    pub succession: Mutex<()>,
+    /// How many takeovers have begun, and how many of those are over.
+    pub takeovers: [AtomicUsize; 2],
+    pub retired: OnceLock<usize>,
     deadline: Mutex<Instant>,
     recorder: Recorder,
     numbers: AtomicUsize,
@@ -37,11 +43,9 @@ pub struct Injector<'a> {
 #[derive(Default)]
 pub struct SiteState {
     pub gate: Gate,
-    /// The only node whose data is ever harmed. From outside nobody can tell when it has all its
-    /// bytes back, and two losses before that are more than three copies can bear.
-    pub frail: OnceLock<String>,
-    /// Set once all its disks have been copied.
-    pub backed_up: OnceLock<()>,
+    pub harm: Mutex<Harm>,
+    /// The finales for which all its disks have been copied, each with the harm that is in the copy.
+    pub backups: Mutex<BTreeMap<FaultKind, Harm>>,
 }
 
 /// A fault in progress.
@@ -61,7 +65,10 @@ impl<'a> Injector<'a> {
             fleet,
             clients,
             sites,
-            heir: OnceLock::new(),
+            primary: 0.into(),
+            succession: Mutex::default(),
+            takeovers: Default::default(),
+            retired: OnceLock::new(),
             deadline,
             recorder,
             numbers: 0.into(),
@@ -70,11 +77,37 @@ impl<'a> Injector<'a> {
     }
 
     pub fn begin(&'a self, kind: FaultKind, targets: &[String], detail: impl Into<String>) -> Ongoing<'a> {
+        self.takeovers[0].fetch_add(usize::from(kind == FaultKind::Takeover), Relaxed);
         let (targets, detail, began) = (targets.to_vec(), detail.into(), self.recorder.now());
         let fault = Fault { kind, targets, detail, began, in_force: NEVER, lifted: NEVER, over: NEVER };
         let ongoing = Ongoing { injector: self, number: self.numbers.fetch_add(1, Relaxed), fault };
         ongoing.record();
         ongoing
+    }
+
+    /// The sites that have not been retired.
+    pub fn members(&self) -> Vec<usize> {
+        (0..self.fleet.0.len()).filter(|site| self.retired.get() != Some(site)).collect()
+    }
+
+    /// The members other than this one.
+    pub fn others(&self, site: usize) -> Vec<usize> {
+        self.members().into_iter().filter(|&other| other != site).collect()
+    }
+
+    pub fn names(&self, sites: &[usize]) -> Vec<String> {
+        sites.iter().map(|&site| self.fleet.0[site].name.clone()).collect()
+    }
+
+    pub fn nodes(&self, sites: &[usize]) -> Vec<String> {
+        sites.iter().flat_map(|&site| self.fleet.0[site].node_names()).collect()
+    }
+
+    /// Waits until every member has everything. Nobody may be working.
+    pub fn settle(&self) -> Result<()> {
+        self.lab.settle_among(&self.names(&self.members()), PATIENCE)?;
+        self.recorder.settled();
+        Ok(())
     }
 
     /// When faults stop.
@@ -140,9 +173,14 @@ impl Ongoing<'_> {
         self.fault.in_force = self.injector.recorder.now();
         self.record();
         let result = meanwhile();
+        self.lift();
+        result
+    }
+
+    /// The fault has been in force until now.
+    pub fn lift(&mut self) {
         self.fault.lifted = self.injector.recorder.now();
         self.record();
-        result
     }
 
     /// Ends the fault, once the nodes that it disabled serve again.

@@ -5,12 +5,14 @@ mod disks;
 mod faults;
 mod finale;
 mod gate;
+mod harm;
 mod injector;
 mod plan;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -19,13 +21,17 @@ use hawser_lab::{Lab, Link, Options, Site, Topology};
 
 use self::injector::Injector;
 use crate::client::Role;
-use crate::history::{Clock, FaultKind, Recorder};
+use crate::history::{Clock, FaultKind, History, Recorder};
 use crate::layout::{Fleet, SitePlan};
+use crate::promises::ever_forks;
 
 /// Each node's file system. Its image is sparse.
 const DISK_MIB: u64 = 2048;
 /// How long a healed fleet may take to settle, and a client to end.
 const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Where in a run's directory the administrator keeps a backup of the primary's `identity`.
+const AUTHORITY: &str = "authority";
 
 /// What to run.
 #[derive(Clone, Debug)]
@@ -48,6 +54,10 @@ pub struct Run {
     pub buckets: bool,
     /// The kinds of fault that the seed may choose from.
     pub faults: Vec<FaultKind>,
+    /// How many finales it may have.
+    pub finales: usize,
+    /// The clients that run on every node.
+    pub roles: Vec<Role>,
 }
 
 /// The primary, and then the others. The last two that a run uses are its vessels.
@@ -66,11 +76,11 @@ impl Run {
     /// or raised an alarm, or that the lab failed.
     pub fn record(&self) -> Result<()> {
         let worked = self.work();
-        // A panic on one thread need not end a node, so no client may have noticed it. And no fault
-        // here forks the commit log, so an alarm is false or else a disaster.
+        // A panic on one thread need not end a node, so no client may have noticed it.
+        let may_fork = History::load(&[self.dir.join("history")], 0).is_ok_and(|it| ever_forks(&it));
         for log in fs::read_dir(self.dir.join("lab/logs")).into_iter().flatten() {
             let path = log?.path();
-            if let Some(outcry) = first_outcry(&String::from_utf8_lossy(&fs::read(&path)?)) {
+            if let Some(outcry) = first_outcry(&String::from_utf8_lossy(&fs::read(&path)?), may_fork) {
                 return worked.and(Err(anyhow!("{}: {outcry}", path.display())));
             }
         }
@@ -81,7 +91,8 @@ impl Run {
         let plan = |name: &&str| SitePlan { name: name.to_string(), nodes: self.nodes };
         let fleet = Fleet(SITE_NAMES.iter().take(self.sites).map(plan).collect());
         let lab = self.start_lab(&fleet).context("the fleet did not start")?;
-        let clients = Clients { run: self, lab: &lab };
+        let clients = Clients { run: self, lab: &lab, started: 0.into() };
+        fs::copy(lab.data_dir(fleet.primary()).join("identity"), self.dir.join(AUTHORITY))?;
 
         let nodes = fleet.nodes();
         let mut prepare = clients.command(&nodes[0], "prepare");
@@ -89,31 +100,40 @@ impl Run {
         clients.await_all(vec![prepare.spawn()?], PATIENCE)?;
         lab.settle(PATIENCE).context("the fleet did not settle before any fault")?;
 
-        let recorder = Recorder::create(&self.dir.join("history"), "lab", "faults", Clock::Monotonic, false)?;
-        let injector = Injector::new(&lab, &fleet, &clients, recorder);
-        let finale = plan::finale(self.seed, &fleet, &self.faults, self.length);
+        let injector = Injector::new(&lab, &fleet, &clients, clients.recorder("lab", "faults")?);
+        let finales = plan::finales(self.seed, &fleet, &self.faults, self.length, self.finales);
         // Half of the backups at rest are older than all the work. The finale makes the others.
-        if let Some(finale) = finale.as_ref().filter(|it| it.kind == FaultKind::OldSite && it.seed % 2 == 0) {
+        if let Some(finale) = finales.iter().find(|it| it.kind == FaultKind::OldSite && it.seed % 2 == 0) {
             injector.prolong(PATIENCE);
-            injector.back_up(finale.site)?;
+            injector.back_up(finale)?;
         }
 
-        let roles =
-            nodes.iter().flat_map(|node| Role::STEADY.map(|role| clients.start(node, role, self.length)));
-        let working = roles.collect::<Result<Vec<_>>>()?;
+        let working = clients.start_steady(&nodes, self.length)?;
         injector.prolong(self.length);
-        self.supervise(&injector, || {
-            self.inject_all(&injector, finale.as_ref())?;
+        let worked = self.supervise(&injector, || {
+            self.inject_all(&injector, &finales)?;
             clients.await_all(working, PATIENCE / 6)?;
-            lab.settle(PATIENCE).context("the healed fleet did not settle")?;
-            if let Some(finale) = &finale {
+            injector.settle().context("the healed fleet did not settle")?;
+            for finale in &finales {
                 injector.finale(finale).with_context(|| format!("in the finale {:?}", finale.kind))?;
-                lab.settle(PATIENCE)
+                injector
+                    .settle()
                     .with_context(|| format!("the fleet did not settle after {:?}", finale.kind))?;
             }
+            let nodes = injector.nodes(&injector.members());
             let surveys = nodes.iter().map(|node| clients.command(node, "survey").spawn());
             clients.await_all(surveys.collect::<Result<_, _>>()?, PATIENCE)
-        })
+        });
+        worked.inspect_err(|_| self.note_statuses(&lab))
+    }
+
+    /// Keeps what each site says of itself, since a fleet that is stuck often tells why.
+    fn note_statuses(&self, lab: &Lab) {
+        let ask = |site: &String| match lab.hawser_within(site, &["status"], Duration::from_secs(5)) {
+            Ok(output) => [output.stdout, output.stderr, b"\n".into()].concat(),
+            Err(error) => format!("{error}\n\n").into_bytes(),
+        };
+        _ = fs::write(self.dir.join("status.txt"), lab.sites().iter().flat_map(ask).collect::<Vec<_>>());
     }
 
     fn start_lab(&self, fleet: &Fleet) -> Result<Lab> {
@@ -130,10 +150,10 @@ impl Run {
         Ok(lab)
     }
 
-    fn inject_all<'a>(&self, injector: &'a Injector<'a>, finale: Option<&plan::Planned>) -> Result<()> {
+    fn inject_all<'a>(&self, injector: &'a Injector<'a>, finales: &[plan::Planned]) -> Result<()> {
         let started = injector.deadline() - self.length;
         let mut plan = plan::plan(self.seed, injector.fleet, &self.faults, self.length);
-        plan.extend(finale.filter(|finale| finale.kind == FaultKind::BusyBackup).cloned());
+        plan.extend(finales.iter().filter(|finale| finale.kind == FaultKind::BusyBackup).cloned());
         plan.extend(plan::chores(self.seed, injector.fleet, &self.faults, self.length));
         plan.sort_by_key(|planned| planned.at);
         thread::scope(|scope| {
@@ -174,9 +194,22 @@ impl Run {
 struct Clients<'a> {
     run: &'a Run,
     lab: &'a Lab,
+    /// How many have been, so that no two make the same choices.
+    started: AtomicU64,
 }
 
 impl Clients<'_> {
+    fn recorder(&self, node: &str, role: &str) -> Result<Recorder> {
+        Recorder::create(&self.run.dir.join("history"), node, role, Clock::Monotonic, false)
+    }
+
+    fn start_steady(&self, nodes: &[String], length: Duration) -> Result<Vec<Child>> {
+        nodes
+            .iter()
+            .flat_map(|node| self.run.roles.iter().map(|&role| self.start(node, role, length)))
+            .collect()
+    }
+
     fn command(&self, node: &str, verb: &str) -> Command {
         let mut command = self.lab.command(node, &self.run.checker);
         command.args([verb, "--clock=monotonic", "--node", node]).arg("--mount").arg(self.lab.mount(node));
@@ -187,7 +220,8 @@ impl Clients<'_> {
 
     fn start(&self, node: &str, role: Role, length: Duration) -> Result<Child> {
         let mut command = self.command(node, "work");
-        command.args(["--role", &role.name(), "--seed", &self.run.seed.to_string()]);
+        let seed = self.run.seed.wrapping_mul(10_000).wrapping_add(self.started.fetch_add(1, Relaxed));
+        command.args(["--role", &role.name(), "--seed", &seed.to_string()]);
         command.args(["--seconds", &length.as_secs().to_string()]);
         command.spawn().context("cannot start a client")
     }
@@ -211,8 +245,12 @@ impl Clients<'_> {
     }
 }
 
-fn first_outcry(log: &str) -> Option<String> {
-    let is_calm = |line: &&str| !line.contains("panicked") && !line.contains("ALARM");
+/// The first panic or alarm in a log. One about a fork is right if a fault may have caused one.
+fn first_outcry(log: &str, may_fork: bool) -> Option<String> {
+    let tells_of_fork = |line: &str| line.contains("has forked") || line.contains("tentative again");
+    let is_calm = |line: &&str| {
+        !line.contains("panicked") && (!line.contains("ALARM") || may_fork && tells_of_fork(line))
+    };
     let lines: Vec<_> = log.lines().skip_while(is_calm).take(2).collect();
     (!lines.is_empty()).then(|| lines.join(" "))
 }
@@ -231,9 +269,11 @@ pub fn fresh_directory(dir: &Path) -> Result<PathBuf> {
 mod tests {
     #[test]
     fn panics_and_alarms_are_found() {
-        assert_eq!(super::first_outcry("serving\nstopping\n"), None);
-        let found = super::first_outcry("serving\nthread 'a' panicked at b:\nwhy\nstopping\n");
+        assert_eq!(super::first_outcry("serving\nstopping\n", false), None);
+        let found = super::first_outcry("serving\nthread 'a' panicked at b:\nwhy\nstopping\n", true);
         assert_eq!(found.as_deref(), Some("thread 'a' panicked at b: why"));
-        assert!(super::first_outcry("ERROR gateway: ALARM: forked\n").is_some());
+        assert!(super::first_outcry("ALARM: that log has forked\n", false).is_some());
+        assert!(super::first_outcry("ALARM: that log has forked\n", true).is_none());
+        assert!(super::first_outcry("ALARM: that site shows another tree\n", true).is_some());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -79,35 +79,68 @@ pub fn plan(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -
 
 /// Each chore comes in half of the seeds. They draw on their own numbers, and so move no fault.
 pub fn chores(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Vec<Planned> {
-    let finale = finale(seed, fleet, allowed, length);
-    let doomed = finale.as_ref().filter(|it| it.kind.loses_saves()).map(|it| it.site);
-    // A backup that is older than the retention has weaker promises, which no check allows for.
-    let restores = finale.is_some_and(|it| matches!(it.kind, OldSite | BusyBackup));
-    let fits = |kind: &&FaultKind| kind.is_chore() && !(restores && **kind == Forget);
     let plan = |&kind: &FaultKind| {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(kind as u64);
-        let can_inherit = |site: &usize| kind != Handover || *site != 0 && Some(*site) != doomed;
-        let sites: Vec<_> = (0..fleet.0.len()).filter(can_inherit).collect();
-        let (at, site) = (length.mul_f64(rng.random_range(0.0..0.7)), *sites.choose(&mut rng)?);
-        let chore = Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() };
+        let (at, site) = (length.mul_f64(rng.random_range(0.0..0.7)), rng.random_range(0..fleet.0.len()));
+        let lasts = Duration::from_millis(rng.random_range(0..20_000));
+        let chore = Planned { kind, at, lasts, site, scope: Scope::All, seed: rng.random() };
         rng.random_ratio(1, 2).then_some(chore)
     };
-    allowed.iter().filter(fits).filter_map(plan).collect()
+    allowed.iter().filter(|kind| kind.is_chore()).filter_map(plan).collect()
 }
 
-/// Consecutive seeds take the finales in turn. `at` is when a busy backup is made.
-pub fn finale(seed: u64, fleet: &Fleet, allowed: &[FaultKind], length: Duration) -> Option<Planned> {
+/// Consecutive seeds take the finales in turn, and most have one or two others before or after theirs.
+/// `at` is when a busy backup is made.
+pub fn finales(
+    seed: u64,
+    fleet: &Fleet,
+    allowed: &[FaultKind],
+    length: Duration,
+    most: usize,
+) -> Vec<Planned> {
     let fits = |kind: &FaultKind| match kind {
-        PrimaryAway => fleet.0.len() >= 3,
+        PrimaryAway | Retire => fleet.0.len() >= 3,
         LostMinority | LostMajority => fleet.0.len() >= 2 && fleet.0[1].nodes >= 3,
         _ => kind.is_finale() && fleet.0.len() >= 2,
     };
-    let kinds: Vec<_> = allowed.iter().copied().filter(fits).collect();
-    let kind = kinds[seed.checked_rem(kinds.len() as u64)? as usize];
+    let mut kinds: Vec<_> = allowed.iter().copied().filter(fits).collect();
+    let Some(turn) = seed.checked_rem(kinds.len() as u64) else { return Vec::new() };
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    // The primary's loss of its disks may take back commits, which no check allows for.
-    let site = rng.random_range(usize::from(kind.loses_saves())..fleet.0.len());
-    let at = length.mul_f64(rng.random());
-    Some(Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() })
+    kinds.swap(0, turn as usize);
+    kinds[1..].shuffle(&mut rng);
+    kinds.truncate(most.min(*[1, 2, 2, 3].choose(&mut rng).expect("some counts")));
+    kinds.shuffle(&mut rng);
+
+    let mut members: Vec<_> = (0..fleet.0.len()).collect();
+    let plan = |kind| {
+        let site = *members.choose(&mut rng).expect("some sites");
+        members.retain(|&member| kind != Retire || member != site);
+        let at = length.mul_f64(rng.random());
+        Planned { kind, at, lasts: Duration::ZERO, site, scope: Scope::All, seed: rng.random() }
+    };
+    kinds.into_iter().map(plan).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::ValueEnum;
+
+    use super::*;
+
+    #[test]
+    fn any_two_kinds_meet_in_some_seed_and_any_site_can_lose_its_disks() {
+        let fleet = Fleet(["a=3", "b=3", "c=3", "d=3"].map(|site| site.parse().unwrap()).into());
+        let (all, length) = (FaultKind::value_variants(), Duration::from_secs(120));
+        let (mut pairs, mut losses) = (BTreeSet::new(), BTreeSet::new());
+        for seed in 0..1000 {
+            let mut planned = [plan, chores].map(|part| part(seed, &fleet, all, length)).concat();
+            planned.extend(finales(seed, &fleet, all, length, 3));
+            pairs.extend(planned.iter().flat_map(|a| planned.iter().map(|b| (a.kind, b.kind))));
+            losses.extend(planned.iter().filter(|it| it.kind.loses_saves()).map(|it| (it.kind, it.site)));
+        }
+        assert_eq!((pairs.len(), losses.len()), (all.len() * all.len(), 4 * 4));
+    }
 }

@@ -40,6 +40,14 @@ impl Call {
         !matches!(self.outcome, Outcome::Failed(_) | Outcome::Unknown)
     }
 
+    /// From when on a fault may have spoilt it.
+    pub fn exposed_from(&self) -> Micros {
+        match &self.outcome {
+            Outcome::Failed(Error { opened: Some(opened), .. }) => *opened,
+            _ => self.start,
+        }
+    }
+
     /// Whether it returned one of these errors.
     pub fn failed_with(&self, errors: &[Errno]) -> bool {
         matches!(&self.outcome, Outcome::Failed(error) if error.is(errors))
@@ -79,6 +87,35 @@ pub enum Op {
     Turn(String, u64),
     /// Read a collection or a dial.
     Items(String),
+    /// Write a line to an [`open_log`](crate::layout::open_log), and neither sync nor close it.
+    Append(String, u64),
+    /// Close a log or a database.
+    Close(String),
+    /// Take a file's lock if it is free, and keep it for a while.
+    Hold(String),
+    /// Run `hawser conflicts`, for one directory.
+    Disputes(String),
+    /// Run `hawser resolve`, on a conflict whose two versions have just been read.
+    Resolve {
+        /// The document.
+        path: String,
+        /// What was chosen, unless both were.
+        kept: Option<Version>,
+        /// What was not.
+        dropped: Option<Version>,
+    },
+    /// Read some old version, with `hawser history`.
+    Recall(String),
+    /// Run `hawser restore`, which should bring this version back.
+    Restore(String, Version),
+    /// As this user, save a version that no other may ever read.
+    Confide(String, u32, Version),
+    /// As this user, read what is at a path, or in its history.
+    Peek(String, u32),
+    /// As this user, do something else among other users' files, as the text says.
+    Meddle(String, u32, String),
+    /// A fuzzer's call, and its particulars.
+    Fuzz(String, Syscall, String),
     /// Unlink a file.
     Delete(String),
     /// Rename something to a name that is free.
@@ -97,6 +134,10 @@ pub enum Op {
     Status,
     /// Run `hawser wait`, for all sites.
     Wait,
+    /// Run `hawser bundle apply`, on a bundle whose export began at this site and time.
+    Apply(String, Micros),
+    /// Run `hawser site unsent`, or list the archive of `hawser site rescue`, at a site that has been retired.
+    Unsent,
     /// Run `hawser conflicts`, once the fleet has settled.
     Conflicts,
     /// Read the whole tree, once the fleet has settled.
@@ -112,9 +153,52 @@ impl Op {
             Read(path) | Stat(path) | State(path) | PathStatus(path) | List(path) | Items(path) => path,
             Add(path, _) | Delete(path) | Move(path, _) | MakeDir(path) | RemoveDir(path) => path,
             Link(path) | Mark(path) | Turn(path, _) => path,
-            Attach | Refill(_) | Status | Wait | Conflicts | Survey => "",
+            Append(path, _) | Close(path) | Hold(path) | Disputes(path) | Resolve { path, .. } => path,
+            Recall(path) | Restore(path, _) | Confide(path, ..) | Peek(path, _) | Meddle(path, ..) => path,
+            Fuzz(path, ..) => path,
+            Attach | Refill(_) | Status | Wait | Apply(..) | Unsent | Conflicts | Survey => "",
         }
     }
+}
+
+/// The kinds of call that a fuzzer makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Syscall {
+    /// `open`, with any flags.
+    Open,
+    /// `stat`, a listing, or reading a whole file or its extended attributes.
+    Look,
+    /// `mkdir`, `symlink`, or saving a whole file.
+    Make,
+    /// `unlink` or `rmdir`.
+    Remove,
+    /// `rename`, with any flags.
+    Rename,
+    /// Setting or removing an attribute, by name.
+    Mark,
+    /// `read` or `fstat`, on an open file.
+    Read,
+    /// `write`, `ftruncate`, `fallocate`, `fsync` or `close`.
+    Write,
+    /// Setting an attribute of an open file.
+    MarkOpen,
+    /// Taking a lock without waiting, or giving one up.
+    Lock,
+    /// Some `hawser` command.
+    Command,
+}
+
+/// What a program saw while it held a lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    /// When it had got the lock.
+    pub from: Micros,
+    /// When it still had it.
+    pub to: Micros,
+    /// What it read at first through the locked descriptor, and at last by the file's name.
+    pub seen: [Seen; 2],
+    /// Whether another open of that name got the lock too.
+    pub was_shared: bool,
 }
 
 /// One new version of a file.
@@ -185,6 +269,10 @@ pub enum Outcome {
     Unknown,
     /// What a read or `stat` found.
     Saw(Seen),
+    /// The versions that some bytes were, or began as.
+    Glimpsed(Vec<Version>),
+    /// A lock was held.
+    Held(Held),
     /// `tentative` or `committed`.
     State(String),
     /// A listing, as it came.
@@ -206,12 +294,25 @@ pub struct Error {
     pub errno: Option<i32>,
     /// Which step failed, and how.
     pub text: String,
+    /// When its file was opened, if by an earlier call. Any fault since may be the cause.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened: Option<Micros>,
 }
 
 impl Error {
+    /// One that has no number.
+    pub fn plain(text: impl Into<String>) -> Self {
+        Self { errno: None, text: text.into(), opened: None }
+    }
+
     /// Whether it is one of these.
     pub fn is(&self, errors: &[Errno]) -> bool {
         errors.iter().any(|error| self.errno == Some(error.raw_os_error()))
+    }
+
+    /// The same error, on a file that has been open since this time.
+    pub fn since(self, opened: Micros) -> Self {
+        Self { opened: Some(opened), ..self }
     }
 
     /// The same error, in a named step.
@@ -222,7 +323,7 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        Self { errno: error.raw_os_error(), text: error.to_string() }
+        Self { errno: error.raw_os_error(), text: error.to_string(), opened: None }
     }
 }
 
@@ -258,6 +359,18 @@ pub struct Status {
     pub incoming_bytes: u64,
     /// Equal for equal trees.
     pub tree_digest: String,
+    /// What the node says is wrong.
+    #[serde(default)]
+    pub alarms: Vec<Alarm>,
+}
+
+/// One alarm in a [`Status`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// As `docs/operations.md` lists them.
+    pub kind: String,
+    /// For people.
+    pub message: String,
 }
 
 /// One item of `hawser conflicts --json`. Its paths are from the top of the mount.

@@ -46,13 +46,17 @@ pub enum FaultKind {
     Handover,
     /// Chore: a site checks all that it stores
     Verify,
+    /// Chore: the primary is cut off, one or two other sites take over, and then it returns
+    Takeover,
+    /// Chore: a bundle is carried from one site to another, which is often cut off
+    Bundle,
     /// Finale: all of a site's disks go back to a copy made at rest
     OldSite,
     /// Finale: the same, but the copy is made in the middle of the run
     BusyBackup,
     /// Finale: a site loses a minority of its nodes, restarts the others, and runs `hawser recover`
     LostMinority,
-    /// Finale: a site loses all nodes but one that is behind, and runs `hawser recover`
+    /// Finale: all disks of a site are lost or old, but one that is behind; `hawser recover` if any is lost
     LostMajority,
     /// Finale: a site loses every node, and joins with `--rebuild`
     LostSite,
@@ -60,6 +64,10 @@ pub enum FaultKind {
     Influx,
     /// Finale: a long partition that leaves some sites together without the primary
     PrimaryAway,
+    /// Finale: over a minute without a fault, while logs stay open; then a site stops or loses power
+    Lull,
+    /// Finale: a site is retired while it saves, and lists what it never sent
+    Retire,
     /// Part of `busy-backup`: the nodes are paused while their disks are copied
     #[value(skip)]
     Backup,
@@ -77,12 +85,17 @@ impl FaultKind {
 
     /// Whether it comes alone, after all other faults.
     pub fn is_finale(self) -> bool {
-        self.is_disaster() || matches!(self, Self::Influx | Self::PrimaryAway)
+        self.is_disaster() || matches!(self, Self::Influx | Self::PrimaryAway | Self::Lull | Self::Retire)
     }
 
-    /// Whether it is an administrator's ordinary work, which excuses nothing.
+    /// Whether it is an administrator's work, in the middle of the other faults.
     pub fn is_chore(self) -> bool {
-        matches!(self, Self::Forget | Self::Handover | Self::Verify)
+        matches!(self, Self::Forget | Self::Handover | Self::Verify | Self::Takeover | Self::Bundle)
+    }
+
+    /// Whether it keeps no node from its work, and changes nothing about what reaches a site.
+    pub fn is_harmless(self) -> bool {
+        matches!(self, Self::Clock | Self::Forget | Self::Handover | Self::Verify | Self::Lull)
     }
 
     /// Whether the site needs an administrator.
@@ -112,7 +125,8 @@ impl FaultKind {
 pub struct Fault {
     /// What was done.
     pub kind: FaultKind,
-    /// The nodes that it was done to, or for wide-area faults the sites.
+    /// The nodes that it was done to, or for wide-area faults the sites. For a change of primary, the
+    /// site that prevailed and then any others that may have committed meanwhile.
     pub targets: Vec<String>,
     /// Particulars, for people.
     pub detail: String,
@@ -120,9 +134,10 @@ pub struct Fault {
     pub began: Micros,
     /// After it had been applied.
     pub in_force: Micros,
-    /// Before it was undone.
+    /// Before it was undone. For a takeover, once every site named the same primary.
     pub lifted: Micros,
-    /// After its nodes had reported that they were serving again.
+    /// After its nodes had reported that they were serving again. For a takeover, once every site had
+    /// the new primary's log.
     pub over: Micros,
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Call, Fault, History, Micros, NEVER, Op, Outcome, SECOND};
 use crate::layout::Fleet;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Line {
@@ -30,6 +30,7 @@ enum Line {
     Injecting,
     /// A later line about the same fault replaces an earlier one.
     Fault(usize, Fault),
+    Settled(Micros),
 }
 
 /// Where recorded times come from.
@@ -60,7 +61,7 @@ impl Recorder {
     /// Starts a new file in `dir`. If `durable`, each line is synced, and so survives a power cut.
     pub fn create(dir: &Path, node: &str, role: &str, clock: Clock, durable: bool) -> Result<Self> {
         fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-        let path = dir.join(format!("{node}.{role}.{:04x}.jsonl", rand::random::<u16>()));
+        let path = dir.join(format!("{node}.{role}.{:08x}.jsonl", rand::random::<u32>()));
         let file = File::options().append(true).create_new(true).open(&path);
         let file = file.with_context(|| format!("cannot make {}", path.display()))?;
         File::open(dir)?.sync_all()?;
@@ -99,6 +100,11 @@ impl Recorder {
         self.write(&Line::Fault(number, fault.clone()));
     }
 
+    /// Says that all sites have everything, and that nobody is working.
+    pub fn settled(&self) {
+        self.write(&Line::Settled(self.now()));
+    }
+
     fn write(&self, line: &Line) {
         let mut bytes = serde_json::to_vec(line).expect("a line is plain data");
         bytes.push(b'\n');
@@ -124,7 +130,19 @@ impl History {
             }
         }
         ensure!(!history.fleet.0.is_empty(), "the record of `prepare` is missing; give its directory too");
+        history.arrange();
         Ok(history)
+    }
+
+    /// Puts the clients and the faults in the order in which they began, whatever order their files came in.
+    pub fn arrange(&mut self) {
+        let mut began = BTreeMap::new();
+        for call in &self.calls {
+            let first = began.entry(call.client.clone()).or_insert(call.start);
+            *first = call.start.min(*first);
+        }
+        self.calls.sort_by_cached_key(|call| (began[&call.client], call.client.clone()));
+        self.faults.iter_mut().for_each(|faults| faults.sort_by_key(|fault| fault.began));
     }
 
     fn merge(&mut self, path: &Path) -> Result<()> {
@@ -136,7 +154,7 @@ impl History {
         for line in bytes.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
             match serde_json::from_slice(line)? {
                 Line::Start { format, node: name } => {
-                    ensure!(format == FORMAT, "it has format {format}; use the checker that recorded it");
+                    ensure!(format <= FORMAT, "it has format {format}; use the checker that recorded it");
                     node = name.into();
                 }
                 Line::Fleet(fleet) => self.fleet = fleet,
@@ -151,6 +169,7 @@ impl History {
                 }
                 Line::Injecting => drop(self.faults.get_or_insert_default()),
                 Line::Fault(number, fault) => drop(faults.insert(number, fault)),
+                Line::Settled(time) => self.settled.push(time),
             }
         }
         self.faults.iter_mut().for_each(|known| known.extend(faults.values().cloned()));

@@ -4,7 +4,9 @@ mod call;
 mod fault;
 mod file;
 
-pub use self::call::{Call, Conflict, Entry, Error, Op, Outcome, Pattern, Save, Seen, Status, Version};
+pub use self::call::{
+    Alarm, Call, Conflict, Entry, Error, Held, Op, Outcome, Pattern, Save, Seen, Status, Syscall, Version,
+};
 pub use self::fault::{Fault, FaultKind};
 pub use self::file::{Clock, Recorder};
 use crate::layout::Fleet;
@@ -25,6 +27,8 @@ pub struct History {
     pub calls: Vec<Call>,
     /// `None` if nobody recorded them, as when they were injected by hand.
     pub faults: Option<Vec<Fault>>,
+    /// Each time at which all sites had everything, and nobody was working.
+    pub settled: Vec<Micros>,
     /// The most by which two clients' clocks may differ.
     pub skew: Micros,
 }

@@ -44,13 +44,17 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         verdict.count(if committed { "answers committed" } else { "answers tentative" }, 1);
         let key = (call.site(), path, saved.save.version);
         if committed {
-            first_committed.entry(key).or_insert(call);
+            let first = first_committed.entry(key).or_insert(call);
+            if evidence.order_may_change(first, call) {
+                *first = call;
+            }
             if evidence.kept_from_primary(saved.call, call) {
                 let claim = "a version was committed while its site was cut off from the primary";
                 verdict.accuse(Promise::NoEarlyCommit, claim, &[call, saved.call]);
             }
         } else if let Some(earlier) =
             first_committed.get(&key).filter(|it| evidence.before(it.end, call.start))
+            && !evidence.order_may_change(earlier, call)
         {
             verdict.accuse(
                 Promise::CommitIsFinal,
@@ -76,11 +80,16 @@ fn check_order(evidence: &Evidence, verdict: &mut Verdict) {
     for (call, status) in statuses {
         if let Some((earlier, csn)) = last.insert(&call.node, (call, status.committed_csn))
             && csn > status.committed_csn
+            && !evidence.order_may_change(earlier, call)
         {
             verdict.accuse(Promise::CommitIsFinal, "a node's commit log became shorter", &[call, earlier]);
         }
         if status.tentative_entries == 0 && status.incoming_bytes == 0 {
-            let (other, digest) = *at_rest.entry(status.committed_csn).or_insert((call, &status.tree_digest));
+            let first = at_rest.entry(status.committed_csn).or_insert((call, &status.tree_digest));
+            if evidence.order_may_change(first.0, call) {
+                *first = (call, &status.tree_digest);
+            }
+            let (other, digest) = *first;
             verdict.count("digests compared between sites", usize::from(other.site() != call.site()));
             if *digest != status.tree_digest {
                 verdict.accuse(Promise::SameOrder, "two trees differ at the same CSN", &[call, other]);

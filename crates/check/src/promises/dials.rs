@@ -1,5 +1,5 @@
-//! Names and attributes are as durable, as fresh and as atomic as saves. One process turns each
-//! [`Dial`], so its numbers have one order, and no look may find an earlier one than is due.
+//! Names and attributes are as durable, as fresh and as atomic as saves. One process at a time turns
+//! each [`Dial`], so its numbers have one order, and no look may find an earlier one than is due.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -7,7 +7,7 @@ use super::documents::NODE_LAG;
 use super::evidence::Evidence;
 use super::{Promise, Verdict};
 use crate::history::{Call, Micros, Op, Outcome};
-use crate::layout::Dial;
+use crate::layout::{Area, Dial};
 
 /// All that was done to one dial.
 #[derive(Default)]
@@ -36,10 +36,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         let Some((path, number)) = Dial::around(call.op.path()) else { continue };
         let story = stories.entry(path).or_default();
         match (&call.op, &call.outcome) {
-            (Op::Turn(_, to), _) => {
-                story.turns.push(call);
-                story.positions.insert(*to, story.turns.len());
-            }
+            (Op::Turn(..), _) => story.turns.push(call),
             (_, Outcome::Items(numbers)) => story.looks.push((call, numbers)),
             (_, Outcome::State(state)) if state == "committed" => {
                 story.commits.extend(number.map(|number| (call, number)));
@@ -48,7 +45,14 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         }
     }
     for (path, mut story) in stories.into_iter().filter(|(_, story)| !story.turns.is_empty()) {
+        // A clerk that is started again is another client, and carries on where the last one stopped.
+        story.turns.sort_by_key(|turn| turn.start);
         story.positions.insert(0, 0);
+        for (position, turn) in (1..).zip(&story.turns) {
+            if let Op::Turn(_, to) = turn.op {
+                story.positions.insert(to, position);
+            }
+        }
         for survey in evidence.final_trees() {
             let numbers = survey.tree.get(path).and_then(|entry| entry.items.as_deref());
             story.looks.push((survey.call, numbers.unwrap_or_default()));
@@ -63,6 +67,15 @@ fn check_one(evidence: &Evidence, path: &str, story: &Story, verdict: &mut Verdi
     let mut floors = floors(evidence, story, verdict);
     let mut sound = Vec::new();
     for &(look, numbers) in &story.looks {
+        // It takes two changes to turn this one, and a site that adopts a state may show the second first.
+        if numbers.is_empty()
+            && Dial::at(path) == Some(Dial::Stock)
+            && Area::of(path) != Area::Own(look.site())
+            && evidence.may_be_adopting(look.start, look.end)
+            && (evidence.may_be_forked(look.start, look.end) || evidence.has_old_disks(look))
+        {
+            continue;
+        }
         let position = |number: &Option<u64>| {
             let position = *story.positions.get(&(*number)?)?;
             (position == 0 || !evidence.before(look.end, story.turns[position - 1].start)).then_some(position)

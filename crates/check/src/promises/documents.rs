@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use super::evidence::{Evidence, Saved};
+use super::outages::ever;
 use super::{Promise, Verdict};
-use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Seen};
-use crate::layout::{Area, SHARED_DOCUMENTS, is_note, shared_document};
+use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, SECOND, Seen};
+use crate::layout::{Area, SHARED_DOCUMENTS, is_conflict_copy, is_note, shared_document};
 
 /// By how much one node may lead another in showing a change that has not returned at their site.
 pub const NODE_LAG: Micros = 300_000;
+
+/// By then a save that has returned is ready to leave its site.
+const SEALING: Micros = 5 * SECOND;
 
 /// One look at one path, by a client or in a survey.
 #[derive(Clone, Copy)]
@@ -52,7 +56,9 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     // Whatever is left in the end, under any name, is a whole version too.
     for survey in evidence.final_trees() {
         for (path, entry) in survey.tree {
-            let judged = Area::of(path) == Area::Tree || path.ends_with(".dwg") && !documents.contains(path);
+            let is_copy = path.ends_with(".dwg") && !documents.contains(path);
+            let judged = Area::of(path) == Area::Tree
+                || is_copy && Area::of(path) != Area::Fuzz && !path.starts_with("../");
             if let Some(seen) = entry.seen.filter(|_| judged) {
                 check_whole(evidence, Look { call: survey.call, path, seen }, verdict);
             }
@@ -80,7 +86,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
                 whole.iter().for_each(|&look| check_fresh(evidence, look, &floors, verdict));
             }
             Area::Shared => whole.iter().for_each(|&look| check_not_superseded(evidence, look, verdict)),
-            Area::Tree | Area::Other => {}
+            _ => {}
         }
     }
 }
@@ -100,18 +106,36 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             loss.kind == FaultKind::LostMajority
                 && loss.hits(&look.call.node)
                 && loss.in_force < look.call.start
+                && evidence.last_wait_before(look.call).is_none_or(|wait| wait.start < loss.lifted)
+                && !evidence.settled_within(loss.in_force, look.call.start)
         };
         is_note(look.path)
             && look.call.op != Op::Survey
-            && evidence.forgotten(saved.call).is_some_and(survived)
+            && evidence.endangered(saved.call).is_some_and(survived)
     };
+    // A site that is restored from a copy made in the middle of a save shows that middle, until it catches up.
+    let is_half_restored = || {
+        let caught_it = |(backup, restore): (&Fault, &Fault)| {
+            backup.hits(&saved.call.node)
+                && saved.call.start <= backup.in_force
+                && backup.began <= saved.call.end
+                && !evidence.settled_within(restore.in_force, look.call.start)
+                && evidence.last_wait_before(look.call).is_none_or(|wait| wait.start < restore.in_force)
+        };
+        saved.call.site() == look.call.site()
+            && look.call.op != Op::Survey
+            && evidence.restored_backups(look.call).any(caught_it)
+    };
+    let set_aside = saved.is_unfinished() && is_conflict_copy(look.path);
     let left_empty = save.pattern.empties() && (saved.came_apart() || half_known());
     !evidence.before(look.call.end, saved.call.start)
         && match look.seen {
             Seen::Whole(version) => version == save.version,
-            Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart()),
-            Seen::Empty | Seen::Size(0) => being_written || left_empty || saved.cut_short(),
-            Seen::Torn(version) => being_written || saved.cut_short() && version == Some(save.version),
+            Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart() || is_half_restored()),
+            Seen::Empty | Seen::Size(0) => being_written || left_empty || set_aside || saved.cut_short(),
+            Seen::Torn(version) => {
+                being_written || (set_aside || saved.cut_short()) && version == Some(save.version)
+            }
             Seen::Size(len) => being_written || saved.cut_short() || len == save.len,
         }
 }
@@ -156,6 +180,16 @@ fn floors<'a>(
         let earlier = acknowledged().filter(|saved| evidence.before(saved.call.end, wait.start));
         let last = earlier.max_by_key(|saved| saved.call.start);
         floors.extend(last.map(|saved| floor(saved, Promise::WaitMeansHere, wait)));
+    }
+    for &(apply, source, exported) in evidence.bundles.iter().filter(|(apply, ..)| apply.site() == site) {
+        let was_in_it = |saved: &Saved| {
+            let (node, sealed) = (&saved.call.node, saved.call.end + SEALING * evidence.slowness);
+            source == owner
+                && sealed < exported
+                && !ever(evidence, node, saved.call.start, sealed, |it| it.is_degraded())
+        };
+        let last = acknowledged().filter(was_in_it).max_by_key(|saved| saved.call.start);
+        floors.extend(last.map(|saved| floor(saved, Promise::BundlesDeliver, apply)));
     }
     floors
 }
@@ -204,13 +238,9 @@ fn check_not_superseded<'a>(evidence: &Evidence<'a>, look: Look<'a>, verdict: &m
     if evidence.unravelled(look.path).is_some_and(|apart| apart.start < look.call.end) {
         return;
     }
-    let not_back_yet = |save| {
-        look.call.op != Op::Survey
-            && evidence.forgotten(save).is_some_and(|loss| loss.in_force < look.call.end)
-    };
     let own = evidence.saves_of(look.path).iter().filter(|saved| {
         saved.call.site() == look.call.site()
-            && !not_back_yet(saved.call)
+            && !evidence.is_not_back(saved.call, look.call)
             && saved.call.acknowledged()
             && evidence.before(saved.call.end, look.call.start)
     });

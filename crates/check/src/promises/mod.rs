@@ -3,14 +3,20 @@
 //! A check accuses only when no reading of the history is innocent: a call that failed or never
 //! returned may have taken effect, and calls that overlap may have happened in either order.
 
+mod alarms;
+mod archives;
 mod collections;
 mod commit;
 mod dials;
+mod disputes;
 mod documents;
 mod evidence;
+mod locks;
+mod logs;
 mod notes;
 mod outages;
 mod partitions;
+mod privacy;
 mod service;
 mod settled;
 mod survival;
@@ -32,6 +38,16 @@ pub enum Promise {
     WholeVersions,
     /// Appends, locks and exclusive creates are atomic across a site.
     AtomicInSite,
+    /// A lock excludes the rest of its site, and nothing is swapped under it.
+    LocksHold,
+    /// A database that one site writes is never found unsound, there or elsewhere.
+    SoundDatabases,
+    /// Writes to a file that stays open are soon durable, and soon reach other sites.
+    WrittenIsSoonSafe,
+    /// `hawser restore` brings back the version that was asked for.
+    RestoresWork,
+    /// Nobody reads what another user saved out of their reach.
+    PrivateStaysPrivate,
     /// `committed` means that the primary has it.
     NoEarlyCommit,
     /// `committed` is not taken back.
@@ -40,6 +56,8 @@ pub enum Promise {
     SameOrder,
     /// After `hawser wait`, everything saved before it is here.
     WaitMeansHere,
+    /// After `hawser bundle apply`, what the exporting site had saved is here.
+    BundlesDeliver,
     /// Sites that reach each other exchange saves while the primary is away.
     SharingWithoutPrimary,
     /// No cycles, no duplicate names, no bookkeeping files.
@@ -60,6 +78,8 @@ pub enum Promise {
     NoWaiting,
     /// A node stays up, and comes back without help.
     NodesRecover,
+    /// An alarm is raised only for something that is wrong, and ends with it.
+    NoFalseAlarm,
     /// The run did enough to mean something.
     Exercised,
 }
@@ -101,12 +121,19 @@ pub fn judge(history: &History, slowness: u64) -> Verdict {
         settled::check,
         partitions::check,
         service::check,
+        alarms::check,
+        logs::check,
+        locks::check,
+        disputes::check,
+        archives::check,
+        privacy::check,
     ] {
         check(&evidence, &mut verdict);
     }
     verdict.violations.sort_by_key(|violation| violation.at);
 
     verdict.count("calls", history.calls.len());
+    verdict.count("waits", evidence.waits.len());
     let is_save = |call: &&Call| matches!(call.op, Op::Save(_) | Op::Add(..)) && call.acknowledged();
     verdict.count("saves", history.calls.iter().filter(is_save).count());
     for fault in history.faults() {
@@ -117,6 +144,11 @@ pub fn judge(history: &History, slowness: u64) -> Verdict {
         verdict.timeline.push(format!("{}  {:?} {:?} {detail}", times.join(" "), fault.kind, fault.targets));
     }
     verdict
+}
+
+/// Whether any of a history's faults may have forked the commit log.
+pub fn ever_forks(history: &History) -> bool {
+    Evidence::new(history, 1).may_be_forked(0, NEVER)
 }
 
 impl Verdict {
@@ -143,7 +175,7 @@ impl Verdict {
         let (start, end) = (self.time(call.start), self.time(call.end));
         let outcome = format!("{:?}", call.outcome);
         let gap = if call.gap > SECOND / 10 { format!(", gap {}", seconds(call.gap)) } else { String::new() };
-        format!("{start}..{end} {}: {:?} -> {outcome:.200}{gap}", call.client, call.op)
+        format!("{start}..{end} {}: {:?} -> {outcome:.160}{gap}", call.client, call.op)
     }
 
     fn time(&self, time: Micros) -> String {

@@ -1,11 +1,12 @@
-//! Notes are never changed, so each must be there in the end unless its only disks were lost.
+//! Notes are never changed, so each must be there in the end unless its only disks were lost,
+//! or its site was retired and lists it as unsent.
 
 use std::collections::HashMap;
 
 use super::evidence::Evidence;
 use super::{Promise, Verdict};
-use crate::history::{Call, Fault, FaultKind, Outcome, SECOND, Seen};
-use crate::layout::{is_note, name_of, site_of};
+use crate::history::{Call, Fault, FaultKind, Op, Outcome, SECOND, Seen};
+use crate::layout::{ROOT, is_note, name_of, site_of};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     let mut left_home: HashMap<&str, &Call> = HashMap::new();
@@ -16,6 +17,11 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
             names.iter().for_each(|name| _ = left_home.entry(name).or_insert(call));
         }
     }
+    let unsent = evidence.calls.iter().filter_map(|call| match (&call.op, &call.outcome) {
+        (Op::Unsent, Outcome::Names(paths)) => Some((call, paths)),
+        _ => None,
+    });
+    let unsent: Vec<_> = unsent.collect();
     let mut notes: Vec<_> = evidence.saves.values().flatten().collect();
     notes.retain(|saved| is_note(&saved.save.path) && saved.call.acknowledged());
 
@@ -23,9 +29,17 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
         for saved in &notes {
             let found = survey.tree.get(&saved.save.path).and_then(|entry| entry.seen);
             let witness = left_home.get(name_of(&saved.save.path)).copied();
-            let endangered = evidence.forgotten(saved.call).is_some();
+            let can_be_rescued = !unsent.is_empty()
+                && unsent.iter().all(|(call, paths)| {
+                    call.site() == saved.call.site() && paths.contains(&format!("{ROOT}/{}", saved.save.path))
+                });
+            verdict.count("notes left to rescue", usize::from(can_be_rescued && found.is_none()));
+            let endangered = evidence.endangered(saved.call).is_some() || can_be_rescued;
             verdict.count("notes that had left a lost site", usize::from(endangered && witness.is_some()));
-            verdict.count("notes lost with their disks", usize::from(endangered && found.is_none()));
+            verdict.count(
+                "notes lost with their disks",
+                usize::from(endangered && !can_be_rescued && found.is_none()),
+            );
             if found != Some(Seen::Whole(saved.save.version)) && (witness.is_some() || !endangered) {
                 let calls: Vec<_> = [saved.call].into_iter().chain(witness).collect();
                 verdict.accuse(Promise::NoLostSave, format!("in the end a note is {found:?}"), &calls);

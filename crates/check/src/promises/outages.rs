@@ -25,7 +25,8 @@ impl<'a> Condition<'a> {
         Self { node, size: history.fleet.size_of(site_of(node)), disabled, full }
     }
 
-    fn lacks_majority(&self) -> bool {
+    /// Too many of the site's nodes are away or full.
+    pub fn lacks_majority(&self) -> bool {
         2 * self.disabled.union(&self.full).count() >= self.size
     }
 
@@ -65,6 +66,29 @@ pub fn longest_without(
         Some(*stretch)
     });
     stretches.max().unwrap_or(0)
+}
+
+/// For how much of `from..to` there was no excuse.
+pub fn total_without(history: &History, from: Micros, to: Micros, excuse: impl Fn(Micros) -> bool) -> Micros {
+    let pieces = pieces(history.faults(), from, to).into_iter();
+    pieces.filter(|(start, _)| !excuse(*start)).map(|(start, end)| end - start).sum()
+}
+
+/// The first moment of `from..to` by which there had been no excuse for so long.
+pub fn first_without(
+    history: &History,
+    from: Micros,
+    to: Micros,
+    length: Micros,
+    excuse: impl Fn(Micros) -> bool,
+) -> Option<Micros> {
+    let mut since = from;
+    pieces(history.faults(), from, to.max(from)).into_iter().find_map(|(start, end)| {
+        if excuse(start) {
+            since = end;
+        }
+        (since + length <= end).then_some(since + length)
+    })
 }
 
 /// Whether `test` held for the node at this moment.

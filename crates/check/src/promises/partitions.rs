@@ -13,13 +13,21 @@ const DIGESTED: Micros = 5 * SECOND;
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     let sites: Vec<_> = evidence.fleet.0.iter().map(|site| site.name.as_str()).collect();
     for cut in evidence.faults().iter().filter(|fault| fault.kind == FaultKind::Partition) {
-        let apart = sites.iter().copied().filter(|site| cut.hits(site) != cut.hits(evidence.fleet.primary()));
+        let primary = evidence.primaries(cut.began, cut.began)[0];
+        let apart = sites.iter().copied().filter(|site| cut.hits(site) != cut.hits(primary));
         let calm: Vec<_> =
             apart.filter(|site| is_calm(evidence, cut, site, cut.in_force + LONG_ENOUGH)).collect();
+        let mut judged = 0;
         for (from, to) in calm.iter().flat_map(|from| calm.iter().map(move |to| (from, to))) {
             if from != to && cut.lifted - cut.in_force >= LONG_ENOUGH * evidence.slowness {
-                check_sharing(evidence, cut, from, to, verdict);
+                judged += usize::from(check_sharing(evidence, cut, from, to, verdict));
             }
+        }
+        let is_for_this = |finale: &Fault| {
+            finale.kind == FaultKind::PrimaryAway && (finale.began..=finale.over).contains(&cut.in_force)
+        };
+        if judged == 0 && evidence.slowness == 1 && evidence.faults().iter().any(is_for_this) {
+            verdict.accuse(Promise::Exercised, "the primary was away, but no sharing could be judged", &[]);
         }
         if let [site] = &cut.targets[..]
             && is_calm(evidence, cut, site, cut.in_force + DIGESTED)
@@ -30,11 +38,12 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
 }
 
 fn is_calm(evidence: &Evidence, cut: &Fault, site: &str, until: Micros) -> bool {
-    let is_harmless = |kind: FaultKind| kind == FaultKind::Clock || kind.is_chore();
-    evidence.faults().iter().filter(|other| *other != cut && !is_harmless(other.kind)).all(|other| {
-        let concerned = other.targets.iter().any(|it| site_of(it) == site);
-        !concerned || other.over + DIGESTED < cut.in_force || other.began > until
-    })
+    let mut others = evidence.faults().iter().filter(|other| *other != cut && !other.kind.is_harmless());
+    !evidence.is_retired(site, until)
+        && others.all(|other| {
+            let concerned = other.targets.iter().any(|it| site_of(it) == site);
+            !concerned || other.over + DIGESTED < cut.in_force || other.began > until
+        })
 }
 
 /// The reads that a site made during the cut and that found a whole version, each with its save.
@@ -51,17 +60,20 @@ fn reads<'a>(
     })
 }
 
-fn check_sharing(evidence: &Evidence, cut: &Fault, from: &str, to: &str, verdict: &mut Verdict) {
+/// Returns whether there was anything to judge by.
+fn check_sharing(evidence: &Evidence, cut: &Fault, from: &str, to: &str, verdict: &mut Verdict) -> bool {
     // A hoarder's cut can outlast the other clients, and a site where nobody looks reads nothing.
     let late = cut.in_force + LONG_ENOUGH..cut.lifted;
     if !evidence.calls.iter().any(|call| call.site() == to && late.contains(&call.start)) {
-        return;
+        verdict.count("pairs of sites where nobody looked", 1);
+        return false;
     }
     verdict.count("pairs of sites without the primary", 1);
     if !reads(evidence, cut, to).any(|(_, save)| save.site() == from && save.start > cut.in_force) {
         let claim = format!("from {} on, {to} read nothing new from {from}", verdict.time(cut.in_force));
         verdict.accuse(Promise::SharingWithoutPrimary, claim, &[]);
     }
+    true
 }
 
 /// With nothing arriving, a shared document shows the site's last save, however stale its editor was.
@@ -69,6 +81,9 @@ fn check_alone(evidence: &Evidence, cut: &Fault, site: &str, verdict: &mut Verdi
     for (read, shown) in
         reads(evidence, cut, site).filter(|(read, _)| Area::of(read.op.path()) == Area::Shared)
     {
+        if evidence.bundle_crosses(cut, cut.in_force, read.end) {
+            continue;
+        }
         let mut own = evidence.saves_of(read.op.path()).iter().map(|saved| saved.call).filter(|save| {
             save.site() == site
                 && save.acknowledged()

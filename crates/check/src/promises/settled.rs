@@ -1,11 +1,12 @@
 //! The shape of the tree, at all times, and its sameness in the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use super::evidence::{Evidence, LOST_RACE, Survey};
 use super::{Promise, Verdict};
-use crate::history::{Call, Conflict, Op, Outcome};
-use crate::layout::{Area, RECOVERED, ROOT, file_key, is_conflict_copy};
+use crate::history::{Call, Conflict, NEVER, Op, Outcome, Seen, Version};
+use crate::layout::{Area, QUARANTINE, RECOVERED, ROOT, file_key, is_conflict_copy, site_of};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     check_names(evidence, verdict);
@@ -18,18 +19,13 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
     let made = |call: &&Call| matches!(call.op, Op::MakeDir(_)) && !call.failed_with(LOST_RACE);
     let directories = evidence.calls.iter().filter(made).count();
     let check_path = |path: &str, call: &Call, verdict: &mut Verdict| match Area::of(path) {
-        Area::Own(_)
-            if is_conflict_copy(path) && !(call.op == Op::Survey && evidence.may_be_doubled(path)) =>
-        {
-            verdict.accuse(
-                Promise::NoNeedlessConflict,
-                format!("only one site writes beside {path}"),
-                &[call],
-            );
-        }
         Area::Tree if path.matches('/').count() > directories + 1 => {
             verdict.accuse(Promise::ValidTree, "a path has more directories than were ever made", &[call]);
         }
+        _ if path.starts_with(QUARANTINE)
+            && evidence.calls.iter().any(|it| matches!(it.op, Op::Meddle(..) | Op::Fuzz(..))) => {}
+        // A fuzzer may save through a handle whose directory the fleet has forgotten.
+        _ if path.starts_with(RECOVERED) && evidence.forgets_by(NEVER) => {}
         _ if path.starts_with("../") => {
             verdict.accuse(Promise::ValidTree, format!("nobody made {path}"), &[call])
         }
@@ -42,9 +38,13 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
         if names.iter().collect::<BTreeSet<_>>().len() < names.len() {
             verdict.accuse(Promise::ValidTree, "a listing has a name twice", &[call]);
         }
-        names.iter().for_each(|name| check_path(&format!("{}/{name}", call.op.path()), call, verdict));
+        let paths = Vec::from_iter(names.iter().map(|name| format!("{}/{name}", call.op.path())));
+        paths.iter().for_each(|path| check_path(path, call, verdict));
+        check_copies(evidence, call, paths.iter().map(|path| (path.as_str(), None)), verdict);
     }
     for survey in evidence.final_trees() {
+        let files = survey.tree.iter().map(|(path, entry)| (path.as_str(), entry.seen));
+        check_copies(evidence, survey.call, files, verdict);
         for (path, entry) in survey.tree {
             check_path(path, survey.call, verdict);
             if entry.repeats > 0 {
@@ -54,21 +54,80 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
     }
 }
 
-/// `Recovered/` is for a save whose directory the log has never heard of, and no client makes one.
+/// The rewrites of a document that had been cut off by the time of a look. Each may leave a copy.
+fn unfinished(evidence: &Evidence, path: &str, look: &Call) -> Vec<Version> {
+    let saves = evidence.saves_of(path).iter();
+    let unfinished = saves.filter(|saved| saved.is_unfinished() && saved.call.start < look.end);
+    unfinished.map(|saved| saved.save.version).collect()
+}
+
+/// Where only one site writes, each conflict copy among `files` needs a cause of its own. A survey also
+/// says what the copy holds, which must be what that cause would leave.
+fn check_copies<'a>(
+    evidence: &Evidence,
+    look: &Call,
+    files: impl Iterator<Item = (&'a str, Option<Seen>)>,
+    verdict: &mut Verdict,
+) {
+    let mut copies = Vec::from_iter(files.filter(|(path, _)| {
+        matches!(Area::of(path), Area::Own(_) | Area::Archive) && is_conflict_copy(path)
+    }));
+    // Those that name their version choose first.
+    copies.sort_by_key(|(_, seen)| version_in(*seen).is_none());
+    let mut causes = BTreeMap::new();
+    for (path, seen) in copies {
+        let (rewrites, doubled) = causes
+            .entry((file_key(path), Path::new(path).extension()))
+            .or_insert_with(|| (unfinished(evidence, path, look), evidence.doubled_changes(path, look)));
+        let may_hold = |version| version_in(seen).is_none_or(|held| held == version);
+        let explains = |change: &&Call| match &change.op {
+            // Under a backup's name is the version that the save replaced.
+            Op::Save(save) if Path::new(&save.path).extension() != Path::new(path).extension() => {
+                save.parent.is_some_and(may_hold)
+            }
+            Op::Save(save) => may_hold(save.version),
+            _ => version_in(seen).is_none(),
+        };
+        if let Some(rewrite) = rewrites.iter().position(|version| may_hold(*version)) {
+            rewrites.swap_remove(rewrite);
+        } else if doubled.iter().any(explains) {
+            doubled.clear();
+        } else {
+            verdict.accuse(
+                Promise::NoNeedlessConflict,
+                format!("only one site writes beside {path}"),
+                &[look],
+            );
+        }
+    }
+}
+
+fn version_in(seen: Option<Seen>) -> Option<Version> {
+    match seen? {
+        Seen::Whole(version) | Seen::Torn(Some(version)) => Some(version),
+        _ => None,
+    }
+}
+
+/// `Recovered/` is for a save whose directory the log has never heard of, and only a fuzzer makes one.
+/// `Quarantine/` is for what fuzzers and tenants move about, and neither makes a [`Op::Save`].
 fn check_recovered(evidence: &Evidence, survey: &Survey, verdict: &mut Verdict) {
-    for (path, version) in survey.versions().filter(|(path, _)| path.starts_with(RECOVERED)) {
+    for (path, version) in survey.versions() {
         let calls = Vec::from_iter(evidence.by_version.get(&version).map(|saved| saved.call));
-        verdict.accuse(
-            Promise::ValidTree,
-            format!("a save had a place of its own, yet is at {path}"),
-            &calls,
-        );
+        if path.starts_with(RECOVERED) || path.starts_with(QUARANTINE) && !calls.is_empty() {
+            verdict.accuse(
+                Promise::ValidTree,
+                format!("a save had a place of its own, yet is at {path}"),
+                &calls,
+            );
+        }
     }
 }
 
 fn check_sameness(evidence: &Evidence, verdict: &mut Verdict) {
     let mut unsurveyed = evidence.fleet.nodes();
     unsurveyed.retain(|node| evidence.surveys.iter().all(|survey| *survey.call.node != **node));
+    unsurveyed.retain(|node| !evidence.is_retired(site_of(node), NEVER));
     if !unsurveyed.is_empty() {
         verdict.accuse(Promise::Convergence, format!("no final tree was read at {unsurveyed:?}"), &[]);
     }
@@ -108,7 +167,17 @@ fn check_records(evidence: &Evidence, verdict: &mut Verdict) {
         let path = record.path.trim_start_matches('/');
         path.strip_prefix(ROOT).unwrap_or(path).trim_start_matches('/').to_owned()
     };
-    let needless = |path: &str| matches!(Area::of(path), Area::Own(_)) && !evidence.may_be_doubled(path);
+    // The lines of a log are one draft, however many they are.
+    let doubled = |path: &str| {
+        let mut changes = evidence.doubled_changes(path, call);
+        changes.dedup_by(|a, b| matches!((&a.op, &b.op), (Op::Append(..), Op::Append(..))));
+        changes.len()
+    };
+    let needless = |path: &str| {
+        matches!(Area::of(path), Area::Own(_) | Area::Archive)
+            && records.iter().filter(|record| file_key(&inside(record)) == file_key(path)).count()
+                > unfinished(evidence, path, call).len() + doubled(path)
+    };
     if let Some(record) = records.iter().find(|record| needless(&inside(record))) {
         verdict.accuse(
             Promise::NoNeedlessConflict,

@@ -26,7 +26,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
                 Area::Shared => check_shared(evidence, survey, &places, saves, verdict),
                 Area::Tree if key == "tree" => check_untouched(survey, &places, saves, verdict),
                 Area::Tree => check_moved(evidence, survey, &places, saves, changes, verdict),
-                Area::Own(_) | Area::Other => {}
+                _ => {}
             }
         }
     }
@@ -77,7 +77,7 @@ fn check_shared<'a>(
             verdict.accuse(Promise::NoLostSave, claim, &calls);
         }
     }
-    let mut may_be_doubled = evidence.may_be_doubled(&saves[0].save.path);
+    let mut may_be_doubled = evidence.may_be_doubled(&saves[0].save.path, survey.call);
     for saved in saves.iter().filter(|saved| unravelled.is_none() && under_real_name(saved) > 0) {
         let (version, paths) = (saved.save.version, paths(saved));
         verdict.count("conflict copies", paths.iter().filter(|path| is_conflict_copy(path)).count());
@@ -163,7 +163,8 @@ fn check_moved(
     } else {
         edits.max(1)
     };
-    if remaining.len() > most && (remaining.len() > most + 1 || !evidence.may_be_doubled(&saves[0].save.path))
+    if remaining.len() > most
+        && (remaining.len() > most + 1 || !evidence.may_be_doubled(&saves[0].save.path, survey.call))
     {
         let claim = format!("at most {most} versions of a file should remain, but there are {remaining:?}");
         verdict.accuse(Promise::NoNeedlessConflict, claim, &story());

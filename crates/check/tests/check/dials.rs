@@ -81,3 +81,39 @@ fn a_committed_name_is_at_the_primary() {
         });
     }
 }
+
+#[test]
+fn a_clerk_that_is_started_again_carries_on_from_the_last() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        story.call(9.0, "ship-1", Op::Turn(DIAL.into(), 8), Outcome::Done).client = "second".into();
+        turn(story);
+        ends_at(story, if guilty { 7 } else { 8 });
+    });
+}
+
+#[test]
+fn changes_arrive_out_of_order_only_while_a_state_is_adopted() {
+    const STOCK: &str = "own/ship/dials/1-stock";
+    only_if_guilty(ValidTree, |story, guilty| {
+        story.fault(FaultKind::Takeover, &["tug"], 2.0, if guilty { 5.5 } else { 7.0 });
+        story.call(5.0, "ship-1", Op::Turn(STOCK.into(), 7), Outcome::Done);
+        story.call(6.0, "shore-1", Op::Items(STOCK.into()), Outcome::Items(vec![]));
+        story.holds(STOCK, &[7]);
+    });
+}
+
+#[test]
+fn a_site_never_loses_sight_of_its_own_stock() {
+    const STOCK: &str = "own/ship/dials/1-stock";
+    only_if_guilty(ValidTree, |story, guilty| {
+        story.fault(FaultKind::Takeover, &["tug"], 2.0, 9.0);
+        story.call(5.0, "ship-1", Op::Turn(STOCK.into(), 7), Outcome::Done);
+        story.holds(STOCK, &[7]);
+        story.call(
+            6.0,
+            if guilty { "ship-2" } else { "shore-1" },
+            Op::Items(STOCK.into()),
+            Outcome::Items(vec![]),
+        );
+    });
+}

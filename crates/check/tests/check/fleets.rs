@@ -1,9 +1,10 @@
 //! Short runs against real fleets.
 
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::{Child, Command};
-use std::{fs, thread};
+use std::process::{self, Child, Command};
+use std::{env, fs, thread};
 
 use hawser_e2e::{PATIENCE, Site, Topology, fleet, hawser_binary, privileged, sh};
 
@@ -11,11 +12,25 @@ const CHECKER: &str = env!("CARGO_BIN_EXE_hawser-check");
 
 /// Whether the run passed, and what it printed. A run that fails keeps its evidence.
 fn run(hawser: &Path, name: &str, options: &str) -> (bool, String) {
-    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("check").join(name);
+    // Not under `target/`, which the clients' other users may be unable to reach.
+    let out = env::temp_dir().join(format!("hawser-check-{name}-{}", process::id()));
     let mut run = Command::new(CHECKER);
-    run.arg("run").arg("--hawser").arg(hawser).arg("--out").arg(out).args(options.split(' '));
+    run.arg("run").arg("--hawser").arg(hawser).arg("--out").arg(&out).args(options.split(' '));
     let output = run.output().unwrap();
+    if output.status.success() {
+        fs::remove_dir_all(out).unwrap();
+    }
     (output.status.success(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned())
+}
+
+/// The real limits on waiting need cores that other tests do not take.
+fn slowness() -> u8 {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    if cores < 8 {
+        // Not `eprintln!`, which the test harness would hide.
+        _ = writeln!(io::stderr(), "With only {cores} cores, the limits on waiting are six times as long.");
+    }
+    if cores < 8 { 6 } else { 1 }
 }
 
 #[test]
@@ -23,11 +38,20 @@ fn short_seeds_keep_every_promise() {
     if !privileged() {
         return;
     }
-    // Tests share the machine, so these catch a call that hangs but not one that is slow.
     let roomy = thread::available_parallelism().is_ok_and(|cores| cores.get() >= 16);
     let size = if roomy { "--sites 4 --jobs 3" } else { "--sites 2" };
-    let options = format!("--seeds 1..3 --seconds 30 --slowness 6 {size}");
+    let options = format!("--seeds 1..3 --seconds 30 --finales 1 --slowness {} {size}", slowness());
     let (passed, account) = run(&hawser_binary(), "seeds", &options);
+    assert!(passed, "{account}");
+}
+
+#[test]
+fn random_calls_at_three_sites_upset_nothing() {
+    if !privileged() {
+        return;
+    }
+    let options = "--fuzz --seconds 25 --sites 3 --nodes 1 --faults partition,flap,kill,forget";
+    let (passed, account) = run(&hawser_binary(), "fuzz", &format!("{options} --slowness {}", slowness()));
     assert!(passed, "{account}");
 }
 

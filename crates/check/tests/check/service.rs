@@ -108,3 +108,23 @@ fn a_full_disk_is_no_reason_to_wait() {
         story.save_own_twice(Pattern::Fsync).end = micros(if guilty { 16.0 } else { 14.0 });
     });
 }
+
+#[test]
+fn a_save_succeeds_as_soon_as_there_is_room() {
+    only_if_guilty(NoRefusal, |story, guilty| {
+        story.fault(FullDisk, &["ship-1"], 2.0, if guilty { 4.99 } else { 5.01 });
+        story.save_own_twice(Pattern::Fsync).outcome = failure(ENOSPC);
+    });
+}
+
+#[test]
+fn an_alarm_has_a_cause_and_ends_with_it() {
+    let causes = [("forked", Takeover, "tug"), ("no-majority", Pause, "ship-2")];
+    for (kind, cause, target) in causes {
+        only_if_guilty(NoFalseAlarm, |story, guilty| {
+            story.fault(cause, &[target], 4.0, if guilty { 6.0 } else { 19.0 });
+            let alarms = vec![Alarm { kind: kind.into(), ..Alarm::default() }];
+            story.call(20.0, "ship-1", Op::Status, Outcome::Status(Status { alarms, ..Status::default() }));
+        });
+    }
+}

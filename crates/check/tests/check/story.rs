@@ -120,6 +120,12 @@ impl Story {
         self.tree.insert(path.into(), entry);
     }
 
+    /// What a collection, a log or a dial holds in the end.
+    pub fn holds(&mut self, path: &str, items: &[u64]) {
+        let items = Some(items.iter().copied().map(Some).collect());
+        self.tree.insert(path.into(), Entry { items, ..Entry::default() });
+    }
+
     pub fn survey(&mut self, node: &str) {
         self.call(900.0, node, Op::Survey, Outcome::Tree(self.tree.clone()));
     }
@@ -134,6 +140,10 @@ impl Story {
         }
         let verdict = judge(&self.history, 1);
         assert_eq!(verdict.broken(), promises, "\n{verdict}");
+
+        self.history.calls.sort_by(|a, b| b.client.cmp(&a.client));
+        let verdict = judge(&self.history, 1);
+        assert_eq!(verdict.broken(), promises, "with the clients in another order\n{verdict}");
     }
 }
 

@@ -144,3 +144,46 @@ fn trees_end_equal_and_committed() {
         }
     });
 }
+
+#[test]
+fn only_a_rewrite_that_was_cut_off_leaves_an_unfinished_copy() {
+    let copy = "own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg";
+    for (pattern, promises) in [(Truncate, &[][..]), (Replace, &[WholeVersions, NoNeedlessConflict])] {
+        let mut story = Story::new();
+        story.save_own_twice(pattern).outcome = Outcome::Unknown;
+        story.ends_with(OWN, 1);
+        story
+            .tree
+            .insert(copy.into(), Entry { seen: Some(Seen::Torn(Some(Version(2)))), ..Entry::default() });
+        story.breaks(promises);
+    }
+}
+
+#[test]
+fn a_rewrite_that_was_cut_off_explains_one_copy_and_one_record() {
+    let copy = |tag| format!("own/ship/1-0/plan (conflict from ship 2027-01-04 {tag}).dwg");
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save_own_twice(Truncate).outcome = Outcome::Unknown;
+        story.ends_with(OWN, 1);
+        story.ends_with(&copy("k3f9"), if guilty { 1 } else { 2 });
+    });
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save_own_twice(Truncate).outcome = Outcome::Unknown;
+        let record = |tag| Conflict {
+            kind: "create-create".into(),
+            path: format!("check/{OWN}"),
+            copy_path: Some(copy(tag)),
+            site: "ship".into(),
+        };
+        let records = ["k3f9", "m2x7"][..1 + usize::from(guilty)].iter().copied().map(record).collect();
+        story.call(901.0, "ship-1", Op::Conflicts, Outcome::Conflicts(records));
+    });
+}
+
+#[test]
+fn no_ordinary_save_ends_in_quarantine() {
+    only_if_guilty(ValidTree, |story, guilty| {
+        story.call(1.0, "tug-1", Op::Fuzz("fuzz/a".into(), Syscall::Rename, "rename".into()), Outcome::Done);
+        story.ends_with("../Quarantine/1/first", if guilty { 2000 } else { 77 });
+    });
+}

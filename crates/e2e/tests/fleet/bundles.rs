@@ -10,7 +10,7 @@ use hawser_e2e::{
 };
 
 /// Runs `hawser bundle`, and returns what it said.
-fn bundle(lab: &Lab, at: &str, words: &str, disks: &[&Path]) -> Result<String, String> {
+pub fn bundle(lab: &Lab, at: &str, words: &str, disks: &[&Path]) -> Result<String, String> {
     let disks = disks.iter().map(|disk| disk.to_str().unwrap());
     let args: Vec<&str> = ["bundle"].into_iter().chain(words.split(' ')).chain(disks).collect();
     let output = lab.hawser_within(at, &args, PATIENCE).unwrap();

@@ -2,9 +2,16 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::ffi::OsStrExt;
 
-use hawser_e2e::{Lab, Link, Site, Topology, converge, fleet, listing, noise, privileged, seal, sh};
+use hawser_e2e::{
+    Lab, Link, Site, Topology, converge, eventually, fleet, hawser_binary, listing, noise, privileged, seal,
+    sh,
+};
+
+use crate::by_hand::{Machine, assert_refused, free_address, run};
 
 /// Only loopback has it, so it is used from inside the node's own machine.
 const PORT: &str = "7480";
@@ -74,7 +81,41 @@ fn the_console_is_on_loopback_and_tells_a_stranger_nothing() {
     let sockets =
         String::from_utf8(lab.command("bergen", "ss").arg("-Hltn").output().unwrap().stdout).unwrap();
     assert!(sockets.contains("127.0.0.1:7480 ") && sockets.matches(PORT).count() == 1, "{sockets}");
-    assert_eq!(sh(lab.data_dir("bergen"), "stat -c %a console"), "600\n");
+    let mut user = lab.command("bergen", "setpriv");
+    user.args(["--reuid=7001", "--regid=7001", "--clear-groups"])
+        .arg(hawser_binary())
+        .args(["console", "--data"]);
+    assert_refused(run(user.arg(lab.data_dir("bergen"))), "only root");
     assert!(!lab.hawser("skarv", &["console"]).unwrap().status.success());
     browse(&lab, "stranger");
+}
+
+#[test]
+fn whoever_takes_the_port_gains_no_key_and_stops_no_node() {
+    if !privileged() {
+        return;
+    }
+    let (mut bergen, address) = (Machine::primary("bergen"), free_address());
+    let key = |node: &Machine| node.ok(&["console"]).trim().rsplit('=').next().unwrap().to_owned();
+    let opens = |key: &str| {
+        let (mut stream, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
+        write!(stream, "GET /api/status HTTP/1.1\r\nAuthorization: Bearer {key}\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer.starts_with("HTTP/1.1 200")
+    };
+    bergen.signal("TERM");
+    bergen.serve_with(&["--http", &address]);
+    let overheard = key(&bergen);
+    assert!(opens(&overheard));
+
+    bergen.signal("KILL");
+    let squatter = TcpListener::bind(&address).unwrap();
+    assert!(!bergen.hawser(&["console"]).status.success());
+    bergen.serve_with(&["--http", &address]);
+    assert_eq!(bergen.json(&["status"])["alarms"][0]["kind"], "console-port-taken");
+    assert_refused(bergen.hawser(&["console"]), "cannot listen");
+
+    drop(squatter);
+    eventually("the alarm to stop", || bergen.json(&["status"])["alarms"][0].is_null());
+    assert!(opens(&key(&bergen)) && !opens(&overheard));
 }

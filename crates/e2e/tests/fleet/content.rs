@@ -146,13 +146,22 @@ fn an_edit_crosses_as_a_delta_however_it_is_saved() {
     let (shore, mut bytes) = (lab.mount("bergen"), noise(1, 20 * MIB));
     fs::write(shore.join("model"), &bytes).unwrap();
     converge(&lab);
-    for (seed, script) in
-        [(2, "cat new > model; rm new"), (3, "mv new model"), (4, "mv model model.bak; mv new model")]
-    {
+    let scripts = ["cat new > model; rm new", "mv new model", "mv model model.bak; mv new model"];
+    let cases =
+        ["stopped", "cut off", "connected"].into_iter().flat_map(|ship| scripts.map(|script| (ship, script)));
+    for (seed, (ship, script)) in (2..).zip(cases) {
         let before = lab.wire("skarv").received_bytes;
-        // A short cut would only delay the entries, and they would then arrive one by one. The first
-        // announces `new` as a file of its own, which has no base.
-        lab.stop("skarv").unwrap();
+        match ship {
+            "stopped" => lab.stop("skarv").unwrap(),
+            // A short cut would only delay the entries, and they would then arrive one by one.
+            "cut off" => {
+                lab.cut("skarv").unwrap();
+                let is_alone =
+                    |site: &&str| lab.status(site).unwrap().peers.iter().all(|peer| !peer.connected);
+                eventually("the link to be given up", || ["bergen", "skarv"].iter().all(is_alone));
+            }
+            _ => {}
+        }
         for place in 1..20 {
             bytes.splice(place * MIB..place * MIB, noise(seed * 100 + place as u64, 1000));
         }
@@ -160,10 +169,44 @@ fn an_edit_crosses_as_a_delta_however_it_is_saved() {
         sh(&shore, script);
         // Or the removal of `new` would still be a draft, and `new` a file to fetch.
         seal(&lab, "bergen");
-        lab.start("skarv").unwrap();
+        lab.heal("skarv").and_then(|()| lab.start("skarv")).unwrap();
         converge(&lab);
-        // Whole chunks would come to well over a megabyte.
+        // A connected site may hear of `new` as a file of its own, and fetch the changed chunks whole: about
+        // 100 KB for each place.
+        let most = if ship == "connected" { 4 * MIB as u64 } else { 200_000 };
         let received = lab.wire("skarv").received_bytes - before;
-        assert!(received < 200_000, "`{script}` cost {received} bytes");
+        assert!(received < most, "`{script}` cost a site that was {ship} {received} bytes");
+    }
+}
+
+#[test]
+fn a_new_file_is_incoming_before_it_is_shown_to_those_who_could_find_it() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site::new("skarv").link(Link::new(1.0, 20, 0.0))]));
+    let paths = ["lines", "hull/frames/12", "private/pay"];
+    hawser_e2e::sh(lab.mount("bergen"), "mkdir -p hull/frames; mkdir -m 700 private");
+    for (seed, path) in paths.iter().enumerate() {
+        fs::write(lab.mount("bergen").join(path), noise(seed as u64, 20 * MIB)).unwrap();
+    }
+    for path in paths {
+        eventually("word of the file", || lab.path_status("skarv", path).is_ok_and(|it| it.incoming));
+        assert!(!lab.mount("skarv").join(path).exists());
+    }
+    let told = |path: &str| {
+        let mut user = lab.command("skarv", "setpriv");
+        user.args(["--reuid=7001", "--regid=7001", "--clear-groups"]).arg(hawser_e2e::hawser_binary());
+        let output = crate::by_hand::run(user.args(["status", path, "--data"]).arg(lab.data_dir("skarv")));
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    for (path, answer) in [
+        ("hull/frames/12", "incoming"),
+        ("hull/12", "no such file"),
+        ("lines/x", "no such file"),
+        ("private/pay", "permission denied"),
+        ("private/other", "permission denied"),
+    ] {
+        assert!(told(path).contains(answer), "{}", told(path));
     }
 }

@@ -163,3 +163,18 @@ fn a_site_sheds_a_node_and_recovers_from_losing_its_majority() {
     assert_eq!(fs::read_to_string(first.mount.join("hull")).unwrap(), "lines");
     fs::write(first.mount.join("keel"), "plates").unwrap();
 }
+
+#[test]
+fn the_tree_is_not_mounted_over_its_own_data() {
+    if !privileged() {
+        return;
+    }
+    let mut bergen = Machine::primary("bergen");
+    bergen.signal("TERM");
+    let link = bergen.data.with_file_name("link");
+    std::os::unix::fs::symlink(&bergen.data, &link).unwrap();
+    for mount in [&bergen.data, &bergen.data.join("tree"), bergen.data.parent().unwrap(), &link] {
+        assert_refused(bergen.hawser(&["serve", "--mount", mount.to_str().unwrap()]), "overlaps the data");
+    }
+    bergen.serve();
+}

@@ -220,3 +220,34 @@ fn what_the_kernel_had_cached_gives_way_to_another_sites_changes() {
     assert_eq!(fs::metadata(aboard.join("mode")).unwrap().mode() & 0o777, 0o600);
     assert_eq!(listing(&aboard), ["hull.dwg = NEW", "link = 3", "mode = 3", "moved/inner = 1", "new = "]);
 }
+
+#[test]
+fn a_read_counts_although_another_program_has_just_read_the_same_pages() {
+    let Some(lab) = two_sites() else { return };
+    let mut editor = hawser_e2e::Program::start(lab.mount("vessel"));
+    editor.run("open('hull.dwg').read()");
+    from_shore(&lab, "echo seen > hull.dwg");
+    editor.run("file = open('hull.dwg')");
+    sh(lab.mount("vessel"), "cat hull.dwg");
+    editor.run("file.read(); file.close(); file = open('hull.dwg', 'w'); file.write('mine'); file.close()");
+    assert_ends_with(&lab, &["hull.dwg = mine"]);
+}
+
+#[test]
+fn opening_the_new_version_without_reading_it_is_not_seeing_it() {
+    let ways = [
+        "open('hull.dwg', 'r+').close(); file = open('hull.dwg', 'w')",
+        "open('hull.dwg', 'r').close(); file = open('hull.dwg', 'w')",
+        "file = open('hull.dwg', 'r+'); file.truncate(0)",
+        "file = open('hull.dwg', 'a'); file.truncate(0)",
+        "file = open('hull.dwg', 'a+'); os.write(file.fileno(), b'more'); file.truncate(0)",
+    ];
+    for way in ways {
+        let Some(lab) = two_sites() else { return };
+        let mut editor = hawser_e2e::Program::start(lab.mount("vessel"));
+        editor.run("open('hull.dwg').read()");
+        from_shore(&lab, "echo unseen > hull.dwg");
+        editor.run(&format!("{way}; file.write('mine'); file.close()"));
+        assert_ends_with(&lab, &BOTH_VERSIONS);
+    }
+}

@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, sh};
+use hawser_e2e::{
+    Lab, PATIENCE, Program, Site, Topology, converge, eventually, fleet, noise, privileged, sh,
+};
 
 const MIB: usize = 1 << 20;
 const DISK_MIB: u64 = 192;
@@ -15,7 +18,7 @@ const DISK_MIB: u64 = 192;
 const USABLE_MIB: usize = 120;
 const FILE_MIB: usize = 4;
 
-fn small(name: &str) -> Site {
+pub fn small(name: &str) -> Site {
     Site::new(name).disk_mib(DISK_MIB)
 }
 
@@ -53,9 +56,29 @@ fn assert_intact(mount: &Path, numbers: std::ops::Range<usize>) {
     }
 }
 
-/// Removing it is not enough: a program that another test is just starting may still have it open.
-fn make_room(filler: &Path) {
-    File::create(filler).and_then(|_| fs::remove_file(filler)).unwrap();
+fn free_blocks(disk: &Path) -> u64 {
+    rustix::fs::statvfs(disk).map(|disk| disk.f_bfree * disk.f_frsize / 512).unwrap()
+}
+
+/// Removes a filler, and returns whether the disk has most of its blocks back.
+fn remove_filler(filler: &Path, remove: impl FnOnce()) -> impl Fn() -> bool {
+    let disk = filler.parent().unwrap();
+    let enough = free_blocks(disk) + fs::metadata(filler).unwrap().blocks() / 2;
+    remove();
+    move || free_blocks(disk) >= enough
+}
+
+/// Gives a filler's room back at once, so that any later `ENOSPC` is Hawser's. Removing it is not enough for
+/// that: a program that another test is just starting may still have it open.
+pub fn make_room(filler: &Path) {
+    let has_room =
+        remove_filler(filler, || File::create(filler).and_then(|_| fs::remove_file(filler)).unwrap());
+    assert!(has_room(), "the filler's room did not come back");
+}
+
+/// Removes a filler as an administrator would, and waits for the file system alone.
+fn await_room(filler: &Path) {
+    eventually("the filler's room", remove_filler(filler, || fs::remove_file(filler).unwrap()));
 }
 
 fn remove(mount: &Path, numbers: std::ops::Range<usize>) {
@@ -67,7 +90,7 @@ fn free_mib(mount: &Path) -> usize {
 }
 
 /// Takes every last block of the node's disk, as another program might.
-fn fill_from_outside(lab: &Lab, node: &str) {
+pub fn fill_from_outside(lab: &Lab, node: &str) {
     let mut filler = File::create(lab.disk_dir(node).join("filler")).unwrap();
     for piece in [MIB, 4096] {
         while filler.write_all(&vec![1; piece]).is_ok() {}
@@ -303,7 +326,7 @@ fn a_node_reads_deletes_and_restarts_beside_a_program_that_never_stops_filling()
             assert_eq!(fs::read_dir(&at).unwrap().count(), 5);
         });
     });
-    make_room(&lab.disk_dir("bergen").join("filler"));
+    await_room(&lab.disk_dir("bergen").join("filler"));
     save(&mount.join("10"), &numbered(10)).unwrap();
     assert_eq!(lab.crashed(), Vec::<String>::new());
 }
@@ -340,7 +363,7 @@ fn a_node_follows_its_site_beside_a_program_that_never_stops_filling() {
             }
         });
     });
-    make_room(&lab.disk_dir(&full).join("filler"));
+    await_room(&lab.disk_dir(&full).join("filler"));
     save(&lab.mount(&full).join("4"), &numbered(4)).unwrap();
     converge(&lab);
     assert_eq!(lab.crashed(), Vec::<String>::new());
@@ -570,4 +593,62 @@ fn a_save_is_refused_when_one_node_is_full_and_so_is_the_replacement_for_another
     save(&lab.mount(&leader).join("1"), &numbered(1)).unwrap();
     converge(&lab);
     assert_intact(&lab.mount(&others[0]), 0..2);
+}
+
+#[test]
+fn memory_that_programs_share_through_a_file_does_not_go_back_when_the_disk_fills() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let mount = lab.mount("bergen");
+    save(&mount.join("table"), &[b'0'; 4096]).unwrap();
+    let map =
+        "file = open('table', 'r+b'); memory = mmap.mmap(file.fileno(), 0); fcntl.lockf(file, fcntl.LOCK_SH)";
+    let [mut stays, mut leaves] = [(); 2].map(|()| Program::start(&mount));
+    stays.run(map);
+    leaves.run(map);
+    fill_from_outside(&lab, "bergen-1");
+    leaves.run("memory[:3] = b'new'\ntry: memory.flush()\nexcept OSError: pass");
+    leaves.run("fcntl.lockf(file, fcntl.LOCK_UN)");
+    drop(leaves);
+    assert_eq!(sh(&mount, "head -c 4 table"), "new0");
+    assert_eq!(stays.run("print(memory[:4].decode())"), "new0");
+    make_room(&lab.disk_dir("bergen").join("filler"));
+    stays.run("os.fsync(os.open('table', os.O_RDONLY))");
+    drop(stays);
+    lab.restart("bergen").unwrap();
+    assert_eq!(sh(&mount, "head -c 4 table"), "new0");
+}
+
+#[test]
+fn writes_that_were_taken_up_to_the_last_byte_of_room_are_saved() {
+    use std::os::unix::fs::FileExt;
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let (mount, path) = (lab.mount("bergen"), lab.mount("bergen").join("model"));
+    let mut expected = noise(1, MIB);
+    save(&path, &expected).unwrap();
+    fs::write(lab.disk_dir("bergen").join("filler"), noise(2, (free_mib(&mount) - 3) * MIB)).unwrap();
+    // Saving these costs more than their bytes, since the chunks around them are made again.
+    let file = File::options().write(true).open(&path).unwrap();
+    for offset in (0..MIB).step_by(MIB / 4) {
+        file.write_all_at(b"patch", offset as u64).unwrap();
+        expected[offset..][..5].copy_from_slice(b"patch");
+    }
+    for piece in noise(3, 16 * MIB).chunks(4096) {
+        match file.write_all_at(piece, expected.len() as u64) {
+            Ok(()) => expected.extend(piece),
+            refused => {
+                assert_full(refused);
+                break;
+            }
+        }
+    }
+    file.sync_all().unwrap();
+    drop(file);
+    lab.restart("bergen").unwrap();
+    assert!(fs::read(&path).unwrap() == expected && expected.len() < 17 * MIB);
 }

@@ -131,3 +131,90 @@ fn imported_access_lists_are_enforced_and_one_that_cannot_be_read_stops_the_impo
     }
     assert!(!lab.mount("skarv").join("text/team").exists());
 }
+
+#[test]
+fn the_nodes_own_data_is_not_imported_by_any_name() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["shore"]);
+    let old = tempfile::tempdir_in(lab.data_dir("shore").parent().unwrap()).unwrap();
+    let fails = |script: &str, why: &str| {
+        let output = import(&lab, "shore", old.path(), script);
+        assert!(output.status.code() == Some(1) && errors(&output).contains(why), "{}", errors(&output));
+    };
+    fails("$import $HAWSER_DATA", "own data");
+    fails("$import $HAWSER_DATA/content/packs", "own data");
+    fails(
+        "mkdir work; ln $HAWSER_DATA/identity work/notes; $import work",
+        "notes: it is this node's own data",
+    );
+    fails(
+        "mkdir other; : > other/file; ln -s other link; chown -h 7001 link; $import link/",
+        "another user's link",
+    );
+    assert_eq!(sh(lab.mount("shore"), "ls"), "");
+    assert!(import(&lab, "shore", old.path(), "chown -h 0 link; $import link").status.success());
+    assert_eq!(sh(lab.mount("shore"), "ls"), "file\n");
+}
+
+#[test]
+fn private_files_go_only_into_a_directory_that_is_as_private() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    sh(old.path(), "mkdir -m 700 pay; echo 1 > pay/salaries; mkdir many; cd many; seq 300 | xargs touch");
+    assert!(import(&lab, "shore", old.path(), "$import pay --to new/pay").status.success());
+    assert_eq!(sh(lab.mount("shore"), "stat -c %a new new/pay"), "755\n700\n");
+
+    // The directory is in the tree before the stream goes on to its file, and is moved away in between.
+    for (to, stand_in) in [("moved", ":"), ("swapped", "install -d -o 7001 $there")] {
+        let script = format!(
+            "there={}/{to}/pay; tar c -b1 --no-recursion pay many/* > first
+            {{ head -c -1024 first; for _ in $(seq 600); do [ -d $there ] || sleep 0.1; done
+              mv $there $there.old; {stand_in}
+              tar c pay/salaries; }} | $import - --to {to}",
+            lab.mount("shore").display()
+        );
+        let output = import(&lab, "shore", old.path(), &script);
+        assert!(errors(&output).contains("salaries: a directory above it"), "{}", errors(&output));
+        assert_eq!(sh(lab.mount("shore").join(to), "find -name salaries"), "");
+    }
+}
+
+#[test]
+fn a_tar_header_without_end_is_refused() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    for kind in ["L", "K", "x"] {
+        let header = format!(
+            "import sys, tarfile; it = tarfile.TarInfo('a'); it.type, it.size = b'{kind}', 1 << 40; \
+             sys.stdout.buffer.write(it.tobuf(tarfile.GNU_FORMAT))"
+        );
+        let script = format!("{{ /usr/bin/python3 -c \"{header}\"; head -c 64M /dev/zero; }} | $import -");
+        let output = import(&lab, "shore", old.path(), &script);
+        assert!(errors(&output).contains("larger than 8 MiB"), "{}", errors(&output));
+    }
+}
+
+#[test]
+fn no_name_can_drive_the_terminal() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    let name = "-\x1b]0;title\x07\u{9b}2J\u{202e}\x7f\rname";
+    std::fs::write(old.path().join(name), "one").unwrap();
+    std::fs::write(lab.mount("shore").join(name), "other").unwrap();
+    let script = "hawser=${import% *}; $import .; $hawser status *; $hawser status ./*/x
+        for verb in status history; do $hawser $verb ./*; $hawser $verb --json ./*; done";
+    let output = import(&lab, "shore", old.path(), script);
+    let said = errors(&output) + str::from_utf8(&output.stdout).unwrap();
+    assert!(said.matches("name").count() >= 6, "{said:?}");
+    assert!(said.chars().all(|letter| letter == '\n' || (' '..='~').contains(&letter)), "{said:?}");
+    let json = lab.path_status("shore", name).unwrap();
+    assert_eq!(json.path, name);
+}

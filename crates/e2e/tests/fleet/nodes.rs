@@ -245,6 +245,51 @@ fn a_forgetful_node_makes_no_majority_with_one_that_lags() {
     });
 }
 
+/// The primary, since no other site could invite its new node.
+#[test]
+fn a_site_that_restarts_without_one_of_its_disks_carries_on_once_that_is_replaced() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_with("shore", 3);
+    fs::write(lab.mount("shore-3").join("drawing"), noise(1, 100_000)).unwrap();
+    for (lost, restarted) in [("shore-3", &["shore-2"][..]), ("shore-1", &["shore-2", "shore-3"])] {
+        lab.wipe(lost).unwrap();
+        restarted.iter().for_each(|node| lab.kill(node).unwrap());
+        restarted.iter().for_each(|node| lab.launch(node).unwrap());
+        // The first token may be from before the loss was noticed.
+        eventually("the new disk to join", || lab.launch(lost).is_ok());
+        lab.start("shore").unwrap();
+        assert!(fs::read(lab.mount(lost).join("drawing")).unwrap() == noise(1, 100_000));
+    }
+    converge(&lab);
+    assert_eq!(lab.status("shore").unwrap().nodes.len(), 3);
+}
+
+#[test]
+fn a_token_from_a_site_without_a_majority_works_once_and_only_where_it_was_issued() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_with("vessel", 3);
+    ["vessel-2", "vessel-3"].into_iter().for_each(|node| lab.wipe(node).unwrap());
+    eventually("the loss to be noticed", || {
+        hawser(&lab, "vessel-1", &["node", "list"]).1.matches("down").count() == 2
+    });
+    let invite = || lab.hawser("vessel-1", &["invite", "--site", "vessel"]).unwrap().stdout;
+    let join = |node: &str, token: &[u8]| {
+        let (data, listen) = (lab.data_dir(node), lab.address(node).to_string());
+        let token = str::from_utf8(token).unwrap().trim();
+        hawser(&lab, node, &["join", "--data", data.to_str().unwrap(), "--listen", &listen, "--token", token])
+    };
+    let (token, unused) = (invite(), invite());
+    assert!(join("vessel-2", &token).0);
+    assert!(join("vessel-3", &token).1.contains("already been used"));
+    lab.kill("vessel-1").unwrap();
+    lab.launch("vessel-1").unwrap();
+    eventually("a refusal", || join("vessel-3", &unused).1.contains("has restarted"));
+}
+
 #[test]
 fn five_nodes_survive_two_faults_at_once() {
     if !privileged() {

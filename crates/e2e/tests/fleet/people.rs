@@ -5,13 +5,14 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use hawser_e2e::{
-    Lab, Link, converge, eventually, fleet_of, hawser_binary, listing, noise, privileged, seal, sh,
+    Lab, Link, Site, Topology, converge, eventually, fleet, fleet_of, hawser_binary, listing, noise,
+    privileged, seal, sh,
 };
 use serde_json::{Value, json};
 
 /// Runs a script in a mount. `hawser` is on its path, and `guest` runs a command as an ordinary user.
 #[track_caller]
-fn run(lab: &Lab, site: &str, script: &str) -> String {
+pub fn run(lab: &Lab, site: &str, script: &str) -> String {
     // The build directory may be closed to other users.
     let bin = lab.dir().join("bin");
     if fs::create_dir(&bin).is_ok() {
@@ -40,7 +41,7 @@ fn put_to_sea(lab: &Lab) {
 }
 
 /// Both sites start from `before`, and then work while they are apart.
-fn apart(before: &str, ashore: &str, aboard: &str) -> Lab {
+pub fn apart(before: &str, ashore: &str, aboard: &str) -> Lab {
     let lab = fleet_of(&["bergen", "skarv"]);
     run(&lab, "bergen", before);
     converge(&lab);
@@ -228,17 +229,47 @@ fn status_says_what_is_late_and_why() {
 }
 
 #[test]
+fn a_file_is_restored_from_the_directory_that_has_only_just_been_removed() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen"]);
+    for script in ["mkdir a; echo older > a/f", "rm -r a", "mkdir a; echo newer > a/f"] {
+        run(&lab, "bergen", script);
+        seal(&lab, "bergen");
+    }
+    assert_eq!(run(&lab, "bergen", "rm -r a; hawser restore a/f >&2; cat a/f"), "newer\n");
+}
+
+#[test]
+fn what_was_deleted_last_is_restored_whatever_the_clock_said() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology { adjustable_clocks: true, ..Topology::new([Site::new("bergen")]) });
+    for (text, offset_seconds) in [("first", 0), ("second", -3600), ("third", -3600)] {
+        lab.set_clock("bergen", offset_seconds).unwrap();
+        run(&lab, "bergen", &format!("echo {text} > f"));
+        seal(&lab, "bergen");
+        assert_eq!(
+            run(&lab, "bergen", "rm f; hawser restore f > /dev/null 2>&1; cat f"),
+            format!("{text}\n")
+        );
+    }
+}
+
+#[test]
 fn a_user_learns_and_does_no_more_than_the_mount_allows() {
     if !privileged() {
         return;
     }
     let lab = apart(
         "mkdir -m 700 secret; mkdir -m 755 public; mkdir -m 777 shared; mkdir -m 1777 sticky
-        echo old | tee {secret,public,shared,sticky}/plan public/moved secret/gone shared/{tool,private}
+        echo old | tee {secret,public,shared,sticky}/plan public/taken secret/{moved,gone} shared/{tool,private}
         mkdir -m 700 shared/closed; echo old > shared/closed/bid; chmod 4777 shared/tool; chmod 600 shared/private",
-        "echo ashore | tee {secret,public,shared,sticky}/plan; mv public/moved shared
+        "echo ashore | tee {secret,public,shared,sticky}/plan; mv secret/moved public/taken shared
         rm -r secret/gone shared/{tool,private,closed}",
-        "echo aboard | tee {secret,public,shared,sticky}/plan; mv public/moved secret/hideout",
+        "echo aboard | tee {secret,public,shared,sticky}/plan; mv secret/moved secret/hideout; mv public/taken secret",
     );
     lab.cut("skarv").unwrap();
     let old =
@@ -263,6 +294,7 @@ fn a_user_learns_and_does_no_more_than_the_mount_allows() {
             refused 'no conflict' guest hawser resolve --id {hidden} --keep copy
             for path in public/plan sticky/plan; do for keep in original copy both; do
                 refused 'permission denied' guest hawser resolve $path --keep $keep; done; done
+            [ -e secret/taken ]; for path in {{public,shared}}/taken; do refused 'no such file' guest hawser history $path; done
             refused 'is gone' guest hawser resolve shared/moved --redo
             for json in '' --json; do
                 guest hawser conflicts $json; guest hawser status $json; guest hawser status . $json
@@ -276,7 +308,7 @@ fn a_user_learns_and_does_no_more_than_the_mount_allows() {
     let total =
         |who: &str| report(&lab, "skarv", &format!("{who} hawser status ."))["beneath"]["total"].clone();
     assert_eq!(json!([total("guest")["tentative"], total("guest")["conflicts"]]), json!([0, 4]));
-    assert_eq!(json!([total("")["tentative"], total("")["conflicts"]]), json!([1, 5]));
+    assert_eq!(json!([total("")["tentative"], total("")["conflicts"]]), json!([1, 6]));
 
     let done = run(
         &lab,

@@ -200,11 +200,27 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
     ["oslo", "bergen"].iter().for_each(|site| await_refusal(&lab, site));
     assert!(!lab.mount("oslo").join("later").exists());
 
-    let (list, archive) = (lab.dir().join("unsent"), lab.dir().join("rescued"));
-    fs::write(&list, succeeded(run(&lab, "skarv", "site unsent -0"))).unwrap();
-    fs::create_dir(&archive).unwrap();
-    sh(lab.mount("skarv"), &format!("tar c --null -T {} | tar x -C {}", list.display(), archive.display()));
-    succeeded(run(&lab, "bergen", &format!("import {} --to rescued", archive.display())));
+    // A directory's list keeps one user out, its mode keeps out all but the group, and the file is open to all.
+    let long = "n".repeat(150);
+    sh(
+        lab.mount("skarv"),
+        &format!(
+            "install -d -m 750 -g 7000 crew; setfacl -m u:7002:--- crew; mkdir crew/{long}
+        echo secret > crew/{long}/pay; setfattr -n user.a=b -v c crew/{long}/pay; ln -s {long}/pay crew/link"
+        ),
+    );
+    let archive = lab.dir().join("rescued.tar").display().to_string();
+    succeeded(run(&lab, "skarv", &format!("site rescue {archive}")));
+    let import = format!(
+        "tar tf {archive}; '{}' import - --to rescued < {archive}",
+        hawser_e2e::hawser_binary().display()
+    );
+    sh(lab.mount("bergen"), &import);
+    let readers = "for user in 7001:7000 7002:7000 7003:7003; do
+        setpriv --reuid=${user%:*} --regid=${user#*:} --clear-groups cat rescued/crew/link 2>/dev/null || echo no; done";
+    assert_eq!(sh(lab.mount("bergen"), readers), "secret\nno\nno\n");
+    let crew = |root: std::path::PathBuf| hawser_e2e::snapshot(root.join("crew"));
+    assert_eq!(crew(lab.mount("bergen").join("rescued")), crew(lab.mount("skarv")));
     assert!(fs::read(lab.mount("bergen").join("rescued/survey")).unwrap() == unsent);
     assert!(holds(&lab, "bergen", "rescued/later", 2));
 }

@@ -188,3 +188,42 @@ async fn rewrite(mut from: LaneReceiver, to: LaneSender, lying: &AtomicBool) -> 
         to.send(std::mem::take(packer.get_mut()).into()).await.ok()?;
     }
 }
+
+#[test]
+fn a_revocation_voids_the_tokens_for_that_site_and_no_others() {
+    if !privileged() {
+        return;
+    }
+    let bergen = Machine::primary("bergen");
+    let mut skarv = bergen.enrol("skarv");
+    skarv.signal("TERM");
+    let rekey = |token: &str| skarv.hawser(&["rekey", "--token", token]);
+    let unrelated = bergen.invite("oslo");
+    for _revocation in 0..2 {
+        let (to_join, to_rekey) = (bergen.invite("skarv"), bergen.invite("skarv"));
+        bergen.ok(&["site", "revoke", "skarv", "--yes"]);
+        assert_refused(Machine::blank().join(&to_join), "were revoked");
+        assert_refused(rekey(&to_rekey), "were revoked");
+        succeeded(rekey(&bergen.invite("skarv")));
+    }
+    succeeded(Machine::blank().join(&unrelated));
+    skarv.serve();
+    succeeded(Machine::blank().join(&skarv.invite("skarv")));
+}
+
+#[test]
+fn a_stranger_cannot_fill_the_log() {
+    if !privileged() {
+        return;
+    }
+    let bergen = Machine::primary("bergen");
+    let (token, runtime) = (bergen.invite("skarv").parse().unwrap(), Runtime::new().unwrap());
+    let before = bergen.log().lines().count();
+    for _ in 0..300 {
+        runtime.block_on(hawser_net::ask_to_join(&token, &bergen.address, b"nonsense")).unwrap();
+        TcpStream::connect(&bergen.address).unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    }
+    let log = bergen.log();
+    assert!(log.contains("refused a request to join") && log.contains("keeps recurring"), "{log}");
+    assert!(log.lines().count() < before + 100, "{log}");
+}

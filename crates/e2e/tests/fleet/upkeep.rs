@@ -165,3 +165,51 @@ fn verify_finds_a_damaged_site_log_and_a_restart_repairs_it() {
     lab.restart("bergen-2").unwrap();
     verify(&lab, "bergen-1", "0s", 0);
 }
+
+#[test]
+fn known_damage_raises_an_alarm_until_it_is_repaired() {
+    if !privileged() {
+        return;
+    }
+    let skarv = Site { serve_args: vec!["--http".into(), "7480".into()], ..Site::new("skarv") };
+    let lab = fleet(Topology::new([Site::new("bergen"), skarv]));
+    fs::create_dir(lab.mount("bergen").join("hull")).unwrap();
+    for (seed, name) in ["hull/lines", "replaced", "sound"].iter().enumerate() {
+        fs::write(lab.mount("bergen").join(name), noise(seed as u64, MIB)).unwrap();
+    }
+    converge(&lab);
+    let alarms = || lab.status("skarv").unwrap().raw["alarms"].as_array().unwrap().clone();
+    let said = |args: &[&str]| String::from_utf8(lab.hawser("skarv", args).unwrap().stdout).unwrap();
+    let page = |name: &str| {
+        let url = format!("localhost:7480/{name}");
+        let curl =
+            lab.command("skarv", "curl").args(["-s", "--noproxy", "*", "-w%{http_code}", &url]).output();
+        String::from_utf8(curl.unwrap().stdout).unwrap()
+    };
+    let is_only = |kind: &str, paths: &[&str]| matches!(&alarms()[..], [it] if it["kind"] == kind && it["paths"].as_array().unwrap() == paths);
+    assert_eq!((alarms().len(), page("health").as_str()), (0, "ok\n200"));
+
+    lab.cut("skarv").unwrap();
+    rot(&lab, "skarv", 1);
+    verify(&lab, "skarv", "0s", 1);
+    eventually("the file to be named", || is_only("damaged-files", &["replaced"]));
+    fs::write(lab.mount("skarv").join("replaced"), "anew").unwrap();
+    eventually("only its past to be damaged", || is_only("damaged-history", &[]));
+    assert_eq!(page("health"), "ok\n200");
+
+    rot(&lab, "skarv", 0);
+    verify(&lab, "skarv", "0s", 1);
+    eventually("the file to be named", || is_only("damaged-files", &["hull/lines"]));
+    lab.restart("skarv").unwrap();
+    eventually("it to be named after a restart", || is_only("damaged-files", &["hull/lines"]));
+    assert!(said(&["status"]).contains("ALARM"));
+    for (path, is_damaged) in [("hull/lines", true), ("hull", true), ("sound", false)] {
+        assert_eq!(said(&["status", path]).contains("damaged"), is_damaged, "{path}");
+    }
+    assert_eq!([page("health"), page("ready")], ["damaged-files\n503", "ok\n200"]);
+    assert!(page("metrics").contains("hawser_alarms{kind=\"damaged-files\"} 1"));
+
+    lab.heal("skarv").unwrap();
+    eventually("the repair", || page("health") == "ok\n200");
+    assert!(!said(&["status", "hull/lines"]).contains("damaged"));
+}

@@ -43,7 +43,9 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
+    .union(InitFlags::FUSE_HAS_SYNCFS)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
 
 pub(super) struct Adapter {
     pub fs: FileSystem,
@@ -85,7 +87,7 @@ impl Adapter {
         reply: R,
         answer: impl FnOnce(R, T) + Send + 'static,
     ) {
-        self.calls.run(req.request_id(), nature, work, drop, move |result| match result {
+        self.calls.run(req, nature, work, drop, move |result| match result {
             Ok(value) => answer(reply, value),
             Err(error) => reply.fail(error),
         })
@@ -177,6 +179,9 @@ impl fuser::Filesystem for Adapter {
             |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
         config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
         self.bypass_is_coherent = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        if !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
+            tracing::info!("this kernel does not pass syncfs on to the mount, so only fsync hastens a save");
+        }
         config.set_max_background(MAX_BACKGROUND).expect("any limit but zero is taken");
         Ok(())
     }
@@ -194,7 +199,7 @@ impl fuser::Filesystem for Adapter {
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
         let work = async move { fs.lookup_for(Some(caller), ino(parent), &name).await };
         let (cache, reading) = (self.cache.clone(), self.cache.begin());
-        self.calls.run(req.request_id(), Query, work, drop, move |found| match found {
+        self.calls.run(req, Query, work, drop, move |found| match found {
             Ok(metadata) => {
                 let entry = entry(&directories, place, &metadata);
                 // Under a second id nothing is lent, so `stat` asks again and gets the true inode number.
@@ -382,7 +387,7 @@ impl fuser::Filesystem for Adapter {
             }
             Err(error) => reply.error(errno(error)),
         };
-        self.calls.run(req.request_id(), Change, work, self.discard(), answer)
+        self.calls.run(req, Change, work, self.discard(), answer)
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
@@ -434,7 +439,10 @@ impl fuser::Filesystem for Adapter {
         let sync = is_uncached && flags.0 & libc::O_DSYNC != 0;
         let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
         let work = async move {
-            fs.edit(handle, edit, drop_set_id).await?;
+            match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                true => fs.write_back(handle, edit).await?,
+                false => fs.edit(handle, edit, drop_set_id).await?,
+            }
             if sync { fs.sync(handle).await } else { Ok(()) }
         };
         self.run(req, Irrevocable, work, reply, move |reply, ()| reply.written(len))
@@ -486,6 +494,11 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Change, work, reply, done)
     }
 
+    fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
+        let fs = self.fs.clone();
+        self.run(req, Query, async move { fs.save_all().await }, reply, done)
+    }
+
     fn release(
         &self,
         req: &Request,
@@ -507,7 +520,7 @@ impl fuser::Filesystem for Adapter {
 
     fn readdir(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
         let (fs, caller) = (self.fs.clone(), caller(req));
-        let work = async move { Ok((fs.read_dir(HandleId(fh.0), offset).await?, fs)) };
+        let work = async move { Ok((fs.read_dir(caller, HandleId(fh.0), offset).await?, fs)) };
         self.run(req, Query, work, reply, move |mut reply, (page, fs)| {
             for (next, item) in page.items() {
                 if reply.add(
@@ -644,7 +657,7 @@ impl fuser::Filesystem for Adapter {
         req: &Request,
         id: INodeNo,
         fh: FileHandle,
-        owner: LockOwner,
+        _: LockOwner,
         kind: LockType,
         pid: u32,
         wait: bool,
@@ -653,7 +666,8 @@ impl fuser::Filesystem for Adapter {
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Flock,
-            owner: owner.0,
+            // The kernel's name for the owner is soon used again.
+            owner: fh.0,
             pid,
             range: 0..=u64::MAX,
         };

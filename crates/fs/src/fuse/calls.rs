@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use fuser::RequestId;
-use hawser_site::Site;
+use fuser::{Request, RequestId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Errno, Result};
+use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -41,7 +40,7 @@ pub(super) enum Nature {
 /// The calls in progress. The kernel bounds their number: one a thread, and its background limit.
 #[derive(Clone)]
 pub(super) struct Calls {
-    site: Site,
+    fs: FileSystem,
     runtime: Handle,
     waiting: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
     /// Changes that still run though their callers have left. New calls wait for them, so that an
@@ -50,15 +49,15 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub fn new(site: Site) -> Self {
-        Self { site, runtime: Handle::current(), waiting: Arc::default(), stragglers: watch::Sender::new(0) }
+    pub fn new(fs: FileSystem) -> Self {
+        Self { fs, runtime: Handle::current(), waiting: Arc::default(), stragglers: watch::Sender::new(0) }
     }
 
     /// Runs `work`, and hands its result to `answer`, or else `EINTR`. A result that comes too late
     /// goes to `discard`.
     pub fn run<T: Send + 'static>(
         &self,
-        id: RequestId,
+        request: &Request,
         nature: Nature,
         work: impl Future<Output = Result<T>> + Send + 'static,
         discard: impl FnOnce(T) + Send + 'static,
@@ -72,6 +71,7 @@ impl Calls {
             return answer(result);
         }
 
+        let (id, thread, began) = (request.request_id(), request.pid(), self.fs.0.site.stopwatch());
         let (calls, signal) = (self.clone(), Arc::new(Notify::new()));
         self.waiting.lock().insert(id, signal.clone());
         self.runtime.spawn(async move {
@@ -90,6 +90,9 @@ impl Calls {
                 else => None,
             };
             calls.waiting.lock().remove(&id);
+            if nature != Nature::LockWait {
+                calls.fs.0.writers.lock().kept_waiting(thread, began..calls.fs.0.site.stopwatch());
+            }
             match result {
                 Some(result) => answer(result),
                 None if begun && matches!(nature, Nature::Change | Nature::Irrevocable) => {
@@ -119,7 +122,10 @@ impl Calls {
         if nature == Nature::LockWait {
             return;
         }
-        while timeout_at(patient_until.max(Instant::now() + SILENCE), self.site.confirmed()).await.is_ok() {
+        while timeout_at(patient_until.max(Instant::now() + SILENCE), self.fs.0.site.confirmed())
+            .await
+            .is_ok()
+        {
             tokio::time::sleep(SILENCE / 4).await;
         }
     }

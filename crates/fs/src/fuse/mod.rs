@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{BackgroundSession, Config, INodeNo, MountOption, Session, SessionACL, SessionUnmounter};
 use hawser_site::{Cache, Site};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::UnmountFlags;
@@ -74,6 +74,7 @@ pub enum MountError {
 /// A mounted tree. Call [`Mount::unmount`] to end it; dropping it unmounts too, but blocks the thread.
 pub struct Mount {
     fs: FileSystem,
+    cache: Arc<KernelCache>,
     mountpoint: PathBuf,
     session: BackgroundSession,
     unmounter: SessionUnmounter,
@@ -88,11 +89,11 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
     let lender = Arc::downgrade(&cache);
-    fs.0.on_discard
+    fs.0.on_resize
         .get_or_init(|| Box::new(move |ino| lender.upgrade().iter().for_each(|cache| cache.take_back(ino))));
     let adapter = Adapter {
         fs: fs.clone(),
-        calls: Calls::new(site),
+        calls: Calls::new(fs.clone()),
         bypass_is_coherent: false,
         cache: cache.clone(),
         directories: Arc::default(),
@@ -114,25 +115,46 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         cache.notifier.get_or_init(|| session.notifier());
         let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
+        if let Ok(device) = device_of(&mountpoint) {
+            fs.0.device.get_or_init(|| device);
+        }
         let setting =
             early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
         if let Err(error) = setting.and_then(|mut setting| setting.write_all(READ_AHEAD_KIB.as_bytes())) {
             tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
         }
-        Ok(Mount { fs, mountpoint, session, unmounter, ended })
+        Ok(Mount { fs, cache, mountpoint, session, unmounter, ended })
     });
     mounting.await.expect("mounting does not panic")
 }
 
 impl Mount {
-    /// Detaches the tree, even if programs are using it. What they have written and not saved is
-    /// dropped: it may be half of a file.
-    pub async fn unmount(self) -> Result<(), MountError> {
-        let Self { fs, mountpoint, session, mut unmounter, .. } = self;
-        let deadline = Instant::now() + LAST_RELEASES;
+    /// The tree that is mounted.
+    pub fn file_system(&self) -> &FileSystem {
+        &self.fs
+    }
+
+    /// Saves all that programs have written, and takes no more: later writes wait until this process ends.
+    pub async fn save_for_good(&self) -> Result<(), Errno> {
+        let (fs, deadline) = (&self.fs, Instant::now() + LAST_RELEASES);
         while fs.is_busy() && Instant::now() < deadline {
             sleep(LAST_RELEASES / 100).await;
         }
+        // The kernel writes the pages of a mapping back before it drops them.
+        for handle in fs.0.handles.those(|handle| handle.could_be_mapped()) {
+            let (cache, id) = (self.cache.clone(), INodeNo(handle.file.ino.0));
+            // This process could not end while the kernel waited for it, as it would without a majority.
+            fs.0.site.confirmed().await;
+            // It fails only if the mount is gone.
+            drop(spawn_blocking(move || cache.take_back_all(id)).await);
+        }
+        std::mem::forget(fs.pause_writes().await);
+        fs.save_all().await
+    }
+
+    /// Detaches the tree, even if programs are using it. What has not been saved by then is lost.
+    pub async fn unmount(self) -> Result<(), MountError> {
+        let Self { mountpoint, session, mut unmounter, .. } = self;
         let detached = spawn_blocking(move || unmounter.unmount()).await;
         // The session lasts while any program has a file open, and dropping it waits for that.
         thread::spawn(move || drop(session));
@@ -169,10 +191,14 @@ fn config(data_dir: &Path, is_shared: bool) -> Config {
 
 /// The kernel's 128 KiB keep one processor busy at most. Only root may ask for more.
 fn read_ahead_setting(mountpoint: &Path) -> io::Result<File> {
+    let (major, minor) = device_of(mountpoint)?;
+    File::options().write(true).open(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"))
+}
+
+fn device_of(mountpoint: &Path) -> io::Result<(u32, u32)> {
     // Asking the node could wait for a majority.
     let root = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", root.stx_dev_major, root.stx_dev_minor);
-    File::options().write(true).open(setting)
+    Ok((root.stx_dev_major, root.stx_dev_minor))
 }
 
 fn may_allow_others() -> bool {

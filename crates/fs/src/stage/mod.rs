@@ -141,6 +141,21 @@ impl Stage {
         Ok(())
     }
 
+    /// Like [`Self::apply`], but a write needs no room on the disk for as long as it fits in memory.
+    pub fn apply_without_room(&mut self, edit: &Edit) -> Result<()> {
+        match (self.apply(edit), edit) {
+            (Err(hawser_content::Error::Full), &Edit::Write { offset, ref data })
+                if self.allowance.take(data.len()) =>
+            {
+                self.settle();
+                self.extents.insert(offset, Extent::Memory(data.clone()));
+                self.end = self.end.max(offset + data.len() as u64);
+                Ok(())
+            }
+            (applied, _) => applied,
+        }
+    }
+
     /// About how much more of the disk saving it will take.
     pub fn room_needed(&self) -> u64 {
         self.seam_bytes + self.allowance.taken_bytes() as u64

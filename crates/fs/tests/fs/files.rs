@@ -1,4 +1,6 @@
-use hawser_fs::{Edit, Errno, Seek, SetMetadata};
+use std::time::{Duration, Instant};
+
+use hawser_fs::{Edit, Errno, Seek, SetMetadata, UNFINISHED_XATTR};
 use hawser_model::{Attrs, Body, Content, Name, Time};
 use hawser_site::testing::{Group, until};
 use hawser_tree::{At, Call, Ino, RenameMode, Save};
@@ -57,16 +59,7 @@ async fn a_hold_that_no_handle_answers_for_ends_and_one_in_use_does_not() {
     let (stray, open) = (node.put("stray", "old").await, node.put("open", "old").await);
     node.close(node.open_name("open", REWRITE).await, NOBODY).await.unwrap();
     let (content, mtime, held_by) = (Content::EMPTY, Time::default(), Some(site.node()));
-    let save = Save {
-        ino: stray,
-        content,
-        mtime,
-        built_on: None,
-        basis: None,
-        held_by,
-        reclaim: false,
-        last_shown: None,
-    };
+    let save = Save { held_by, ..Save::new(stray, content, mtime) };
     site.call(0, Call::Save(save)).await.unwrap();
 
     let at = At { dir: Ino::ROOT, name: Name::new("never saved").unwrap() };
@@ -160,4 +153,82 @@ async fn a_terabyte_of_holes_is_cheap_and_can_be_skipped() {
     assert!((FAR - (1 << 20)..=FAR).contains(&node.seek(handle, hole, Seek::Data).await.unwrap()));
     assert_eq!(node.seek(handle, FAR + 3, Seek::Data).await, Err(Errno::NXIO));
     assert_eq!(node.edit(handle, Edit::Truncate(u64::MAX), false).await, Err(Errno::FBIG));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_only_grows_is_let_through_after_ten_minutes_as_unfinished_and_a_rewrite_never() {
+    let (group, [node]) = site().await;
+    let rewritten = node.put("rewritten", "whole").await;
+    let rewriter = node.open_name("rewritten", REWRITE).await;
+    let opened = node.create(USER, Ino::ROOT, b"recording", 0o644, REWRITE).await.unwrap();
+    let (recording, recorder) = (opened.metadata.ino, opened.handle);
+    let is_held = |file| group.site(0).view().tree().writing(file).is_some();
+    let is_unfinished =
+        || group.site(0).view().tree().stat(recording).unwrap().attrs.xattrs.contains_key(UNFINISHED_XATTR);
+
+    for (offset, minutes, is_let_through) in [(0, 1, false), (1, 9, false), (2, 11, true)] {
+        node.write(rewriter, offset, "x").await;
+        node.write(recorder, offset, "x").await;
+        node.autosave_as_of(Instant::now() + Duration::from_secs(60 * minutes)).await;
+        assert_eq!(node.unsaved().await, []);
+        assert_eq!(
+            (is_held(rewritten), is_held(recording)),
+            (true, !is_let_through),
+            "after {minutes} minutes"
+        );
+        assert_eq!(is_unfinished(), is_let_through);
+    }
+    assert_eq!(node.xattr_names(USER, recording).await.unwrap(), b"");
+    node.finish(recorder).await;
+    assert!(!is_unfinished());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saving_all_makes_open_files_durable_and_keeps_them_from_other_sites() {
+    let (group, [node, other]) = site().await;
+    let log = node.put("log", "one ").await;
+    node.append(node.open_name("log", APPEND).await, "two").await;
+    assert_eq!(node.unsaved().await, [log]);
+    node.save_all().await.unwrap();
+    assert_eq!((other.get("log").await, node.unsaved().await), ("one two".into(), Vec::new()));
+    assert!(group.site(0).view().tree().writing(log).is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_whose_children_never_stop_closing_its_output_is_still_rewriting_it() {
+    let (group, [node]) = site().await;
+    node.put("report", "old").await;
+    let script = node.open_name("report", REWRITE).await;
+    for offset in 0..8 {
+        node.write(script, offset, "x").await;
+        node.close(script, NOBODY).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let site = group.site(0);
+    site.execute(hawser_replica::Command::NodeGone(site.node())).await.unwrap();
+    assert_eq!((node.get("report").await, node.names().await.len()), ("old".into(), 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_close_is_a_whole_version_unless_the_file_stays_open_after_it() {
+    let (group, [node]) = site().await;
+    for name in ["script", "closed"] {
+        node.put(name, "old").await;
+    }
+    let (script, closed) = (node.open_name("script", REWRITE).await, node.open_name("closed", REWRITE).await);
+    node.close(script, NOBODY).await.unwrap();
+    node.write(closed, 0, "new").await;
+    node.autosave_as_of(Instant::now() + Duration::from_secs(60)).await;
+    node.write(script, 0, "half").await;
+    for handle in [script, closed] {
+        node.close(handle, NOBODY).await.unwrap();
+    }
+    let site = group.site(0);
+    site.execute(hawser_replica::Command::NodeGone(site.node())).await.unwrap();
+    let names = node.names().await;
+    assert_eq!(names.len(), 3, "{names:?}");
+    assert_eq!(
+        [node.get("closed").await, node.get("script").await, node.get(&names[2]).await],
+        ["new", "old", "half"]
+    );
 }

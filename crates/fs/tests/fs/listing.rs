@@ -9,7 +9,7 @@ use crate::support::*;
 async fn names(node: &Node, handle: HandleId, mut offset: u64) -> Vec<String> {
     let mut names = Vec::new();
     loop {
-        let listing = node.read_dir(handle, offset).await.unwrap();
+        let listing = node.read_dir(USER, handle, offset).await.unwrap();
         let Some((last, _)) = listing.items().last() else { return names };
         names.extend(listing.items().map(|(_, item)| String::from_utf8(item.name.clone()).unwrap()));
         offset = last;
@@ -30,7 +30,7 @@ async fn a_listing_is_the_directory_at_one_moment_however_it_changes_meanwhile()
 
     let handle = node.open_dir(Ino::ROOT);
     let mut listed = Vec::new();
-    for (_, item) in node.read_dir(handle, 0).await.unwrap().items().take(100) {
+    for (_, item) in node.read_dir(USER, handle, 0).await.unwrap().items().take(100) {
         listed.push(String::from_utf8(item.name.clone()).unwrap());
     }
     for (from, to) in [("f0001", "z"), ("f2400", "a")] {

@@ -44,7 +44,7 @@ impl Node {
 
     /// In order, and without the dots.
     pub async fn names(&self) -> Vec<String> {
-        let listing = self.read_dir(self.open_dir(Ino::ROOT), 0).await.unwrap();
+        let listing = self.read_dir(USER, self.open_dir(Ino::ROOT), 0).await.unwrap();
         let names = listing.items().skip(2).map(|(_, item)| String::from_utf8(item.name.clone()).unwrap());
         names.collect::<BTreeSet<_>>().into_iter().collect()
     }

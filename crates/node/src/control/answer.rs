@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hawser_site::{POISON_DIR, Poison, Sort};
 use hawser_wan::Waiting;
 use tokio::sync::watch;
 
@@ -9,7 +10,7 @@ use super::{Request, Response};
 use crate::access::Caller;
 use crate::serve::{Node, Starting};
 
-const READ_BYTES: usize = 4 << 20;
+pub(super) const READ_BYTES: usize = 4 << 20;
 
 const STARTING: &str = "the node is starting, or looking for the other nodes of its site";
 
@@ -41,7 +42,7 @@ pub(super) async fn answer(
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
             let node = serving()?;
-            node.wan.wait(&sites, goal, progress).await.map_err(text)?;
+            node.wait(caller, (&sites, goal), progress).await.map_err(text)?;
             Ok(Response::Done)
         }
         Request::Fetch(path) => {
@@ -63,8 +64,13 @@ pub(super) async fn answer(
             serving()?.restore(caller, &path, &what, progress).await.map(Response::Restored)
         }
         _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
-        Request::Import { .. } | Request::Bundle(_) | Request::Verify { .. } => {
+        Request::Import { .. } | Request::Bundle(_) | Request::Verify { .. } | Request::Rescue => {
             unreachable!("these have conversations of their own")
+        }
+        Request::Console => {
+            let console = opened()?.console.as_ref();
+            let none = "this node has no console\nhint: give `hawser serve` --http PORT";
+            console.ok_or(none)?.address().map(Response::Console)
         }
         Request::Invite { site, lifetime } => {
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
@@ -74,10 +80,8 @@ pub(super) async fn answer(
         Request::Fleet { order, confirmed } => {
             serving()?.order_fleet(order, confirmed).await.map(Response::Consequences)
         }
-        Request::Unsent => {
-            let rows = serving()?.fresh().await?;
-            Ok(Response::Paths(tokio::task::block_in_place(|| rows.tree().unsent().collect())))
-        }
+        Request::Unsent => serving()?.unsent().await.map(Response::Paths),
+        Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.site.log().plan_recovery().await.map(Response::Plan).map_err(text),
         Request::Recover(plan) => {
             opened()?.site.log().recover(&plan).await.map(|()| Response::Done).map_err(text)
@@ -86,6 +90,25 @@ pub(super) async fn answer(
 }
 
 impl Node {
+    async fn poison(&self, clear: bool) -> Result<Vec<String>, String> {
+        self.fresh().await?;
+        let describe = |Poison { id, sort, at, .. }: Poison| {
+            let what = match sort {
+                Sort::Call(uid) => format!("a call by user {uid}"),
+                Sort::Intake => "taking in another site's changes".to_owned(),
+                Sort::Landing => "showing a version that had arrived".to_owned(),
+                Sort::Sealing => "passing a save on to other sites".to_owned(),
+                Sort::Upkeep => "upkeep".to_owned(),
+            };
+            format!("{at}  {what}; kept in {}.txt", self.data.join(POISON_DIR).join(id.to_string()).display())
+        };
+        let lines = self.site.poison().into_iter().map(describe).collect();
+        if clear {
+            self.site.clear_poison().await;
+        }
+        Ok(lines)
+    }
+
     async fn remove_node(&self, which: &str) -> Result<(), String> {
         let mut named = self.members().filter(|node| node.address == which || node.id.to_string() == which);
         let node = match (named.next(), named.next()) {
@@ -104,6 +127,6 @@ impl Node {
     }
 }
 
-fn text(error: impl ToString) -> String {
+pub(super) fn text(error: impl ToString) -> String {
     error.to_string()
 }

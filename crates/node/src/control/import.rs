@@ -60,7 +60,7 @@ async fn import(
     };
     let owner = (caller.uid, caller.groups.last().copied().unwrap_or_default());
     let outcome = hawser_import::import(&node.site, source, to, owner, progress).await;
-    outcome
-        .map(|()| Response::Done)
-        .map_err(|error| format!("{error}\nhint: run it again to carry on where it stopped"))
+    outcome.map(|()| Response::Done).map_err(|error| {
+        format!("{error}\nhint: once that is mended, run it again to carry on where it stopped")
+    })
 }

@@ -7,6 +7,7 @@ mod answer;
 mod bundle;
 mod client;
 mod import;
+mod rescue;
 mod socket;
 mod verify;
 
@@ -70,6 +71,8 @@ pub enum Request {
     },
     /// Answered with any number of [`Response::Waiting`], then [`Response::Restored`].
     Restore(Vec<Name>, Restore),
+    /// For administrators. Answered with [`Response::Console`].
+    Console,
     /// For administrators. Answered with [`Response::Token`].
     Invite {
         /// The site that the new node is to belong to.
@@ -93,6 +96,13 @@ pub enum Request {
     },
     /// For administrators: the files that are here and not at the primary. Answered with [`Response::Paths`].
     Unsent,
+    /// For administrators: those files as a tar stream. Answered with any number of [`Response::Bytes`], then [`Response::Done`].
+    Rescue,
+    /// For administrators. Answered with [`Response::Poison`].
+    Poison {
+        /// Also empties the list.
+        clear: bool,
+    },
     /// For administrators. Answered with [`Response::Plan`].
     PlanRecovery,
     /// For administrators: carries on without the nodes that this plan gives up.
@@ -143,6 +153,10 @@ pub enum Response {
     Consequences(String),
     /// Some files.
     Paths(Vec<Vec<Name>>),
+    /// The address that opens the console, signed in.
+    Console(String),
+    /// The commands that have been skipped, each in words.
+    Poison(Vec<String>),
     /// An invitation.
     Token(String),
     /// What a recovery would do, and what it may lose.

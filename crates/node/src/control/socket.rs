@@ -86,6 +86,7 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
         Ok(Request::Verify { patience }) => {
             return super::verify::converse(stream, &caller, &node, patience).await;
         }
+        Ok(Request::Rescue) => return super::rescue::converse(stream, &caller, &node).await,
         other => other,
     };
     let (mut reader, mut writer) = stream.split();

@@ -49,7 +49,12 @@ async fn require(State(credential): State<Credential>, request: Request, next: N
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
-    (StatusCode::UNAUTHORIZED, challenge, "That is not this node's credential.").into_response()
+    (
+        StatusCode::UNAUTHORIZED,
+        challenge,
+        "That is not this node's credential. It has a new one after each start.",
+    )
+        .into_response()
 }
 
 fn ready(node: &Starting) -> Result<&Node, Failure> {

@@ -36,6 +36,7 @@ struct Item {
     state: State,
     incoming: bool,
     conflict: bool,
+    damaged: bool,
     beneath: Option<Unfinished>,
 }
 
@@ -46,15 +47,19 @@ fn encode(bytes: &[u8]) -> String {
 impl Node {
     /// The names that sort after `from`.
     pub(super) async fn listing(&self, path: &[Name], from: &[u8]) -> Result<Listing, String> {
-        let rows = self.fresh().await?;
+        let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
         let list = || {
             let (view, log) = (rows.tree(), rows.log());
             let dir = Caller::ROOT.resolve(&view, path)?;
             let after = (!from.is_empty()).then(|| Cursor(view.genesis().names.key(from).into_owned()));
             let page = view.list(dir, after.as_ref(), NAMES_PER_PAGE)?;
-            let children =
-                self.beneath(&Caller::ROOT, &rows, dir).into_iter().flat_map(|beneath| beneath.children);
+            let children = self
+                .beneath(&Caller::ROOT, &rows, &unsaved, dir)
+                .into_iter()
+                .flat_map(|beneath| beneath.children);
             let unfinished: HashMap<_, _> = children.map(|child| (child.name, child.unfinished)).collect();
+            let damaged = self.site.damage().paths;
+            let damaged = Vec::from_iter(damaged.iter().filter_map(|file| file.strip_prefix(path)?.first()));
             let describe = |Listed { name, ino, kind }: Listed| {
                 let item = view.stat(ino)?;
                 Ok(Item {
@@ -63,9 +68,14 @@ impl Node {
                     size: item.body.bytes_apart().map_or(0, |content| content.size),
                     modified: item.mtime.to_string(),
                     site: site_name(&view, item.author),
-                    state: if log.is_committed(ino)? { State::Committed } else { State::Tentative },
+                    state: if log.is_committed(ino)? && !unsaved.contains(&ino) {
+                        State::Committed
+                    } else {
+                        State::Tentative
+                    },
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
+                    damaged: damaged.contains(&&name),
                     beneath: unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory),
                     name: name.to_string(),
                 })

@@ -6,16 +6,36 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
+use strum::VariantArray;
 
-use crate::SiteReport;
 use crate::access::Caller;
 use crate::serve::Starting;
+use crate::{AlarmKind, SiteReport};
 
 pub(super) fn routes(node: Starting) -> Router {
-    Router::new().route("/health", get(health)).route("/metrics", get(metrics)).with_state(node)
+    Router::new()
+        .route("/health", get(health))
+        .route("/ready", get(ready))
+        .route("/metrics", get(metrics))
+        .with_state(node)
 }
 
-async fn health(State(node): State<Starting>) -> (StatusCode, &'static str) {
+/// For monitoring: fails while there is an alarm that needs somebody, and gives the kinds.
+async fn health(State(node): State<Starting>) -> (StatusCode, String) {
+    let Some(node) = node.get().filter(|node| node.is_serving()) else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned());
+    };
+    let kinds = node.site_report(&Caller::ANYBODY).await.alarms.into_iter().map(|alarm| alarm.kind);
+    let lines: String = kinds.filter(|kind| kind.is_unhealthy()).map(|kind| format!("{kind}\n")).collect();
+    if lines.is_empty() {
+        (StatusCode::OK, "ok\n".to_owned())
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, lines)
+    }
+}
+
+/// For failing over: one damaged file must not take every node of a site out of service.
+async fn ready(State(node): State<Starting>) -> (StatusCode, &'static str) {
     match node.get().filter(|node| node.is_serving()) {
         Some(node) if node.fresh().await.is_ok() => (StatusCode::OK, "ok\n"),
         Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "no majority\n"),
@@ -47,6 +67,9 @@ fn gauges(report: &SiteReport) -> String {
     ] {
         gauge(name, vec![(String::new(), value)]);
     }
+    let raised = |kind| report.alarms.iter().filter(|alarm| alarm.kind == kind).count() as u64;
+    let kinds = AlarmKind::VARIANTS.iter();
+    gauge("alarms", kinds.map(|&kind| (format!("{{kind=\"{kind}\"}}"), raised(kind))).collect());
     let peers = || report.peers.iter().map(|peer| (format!("{{site=\"{}\"}}", peer.site), peer));
     gauge("peer_connected", peers().map(|(labels, peer)| (labels, peer.connected.into())).collect());
     gauge("peer_on_demand", peers().map(|(labels, peer)| (labels, peer.on_demand.into())).collect());

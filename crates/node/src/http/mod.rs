@@ -1,6 +1,7 @@
 //! `--http`: the console and its API for administrators, and a health check and metrics for anybody.
 
 mod api;
+mod console;
 mod credential;
 mod listing;
 mod metrics;
@@ -17,8 +18,8 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 
 use crate::serve::Starting;
-pub(crate) use credential::Credential;
-pub use credential::console_address;
+pub use console::Console;
+use credential::Credential;
 use samples::Samples;
 
 macro_rules! asset {
@@ -43,7 +44,7 @@ const ASSETS: [(&str, &str, &str); 8] = [
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
                       require-trusted-types-for 'script'";
 
-pub(crate) async fn serve(listener: TcpListener, credential: Credential, node: Starting) {
+async fn serve(listener: TcpListener, credential: Credential, node: Starting) {
     let samples = Arc::new(Samples::default());
     let routes = ASSETS.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
         routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)))

@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 use super::Credential;
 
@@ -22,14 +23,14 @@ const STRANGER_LIMIT: Duration = Duration::from_secs(30);
 /// Several times the longest path, percent-encoded.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 
-/// Runs until it is dropped.
+/// Runs until it is dropped. Strangers' connections end with it, since the next to hold the port may learn the credential.
 pub(super) async fn accept_all(listener: TcpListener, credential: Credential, routes: Router) {
-    let mut unproven = Unproven::default();
+    let (mut unproven, mut strangers) = (Unproven::default(), JoinSet::new());
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let task = tokio::spawn(admit(stream, credential, routes.clone()));
-                unproven.add(from.ip(), task.abort_handle());
+                while strangers.try_join_next().is_some() {}
+                unproven.add(from.ip(), strangers.spawn(admit(stream, credential, routes.clone())));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections to the HTTP port");
@@ -69,16 +70,15 @@ mod tests {
 
     /// A port whose one page answers once for each permit, the credential, and word of each request.
     async fn port(permits: Arc<Semaphore>) -> (std::net::SocketAddr, String, Arc<Notify>) {
-        let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, asked) = (listener.local_addr().unwrap(), Arc::new(Notify::new()));
-        let (credential, tell) = (Credential::establish(dir.path(), address), asked.clone());
+        let ((credential, key), tell) = (Credential::random(), asked.clone());
         let page = async move || {
             tell.notify_one();
             permits.acquire().await.unwrap().forget();
             "done"
         };
         tokio::spawn(accept_all(listener, credential, Router::new().route("/", get(page))));
-        let key = crate::console_address(dir.path()).unwrap().rsplit('=').next().unwrap().to_owned();
         (address, key, asked)
     }
 

@@ -1,7 +1,11 @@
-//! Two sites that have the same commits, and nothing else, must show the same tree.
+//! Two sites that have the same commits must have the same tree.
 //!
-//! Every status of a site in that state has its digest. A site and the primary seldom need a status, so they
-//! also send one when the commits have rested for a while.
+//! Every site compares its committed state with the one that a primary has signed, as commits arrive, and says
+//! in its status if they differ. That goes on however busy it is.
+//!
+//! What is shown can be compared only between sites that have nothing besides those commits. Every status of
+//! such a site has its tree's digest. A site and the primary seldom need a status, so they also send one when
+//! the commits have rested for a while.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +28,7 @@ impl Log<'_> {
         let totals = self.view.totals();
         let is_settled = self.head.tentative_entries == 0
             && totals.incoming_files == 0
+            && totals.frozen == 0
             && !self.view.has_drafts()
             && !self.is_adopting();
         is_settled.then_some(totals.digest)
@@ -31,9 +36,15 @@ impl Log<'_> {
 }
 
 impl Exchange {
-    /// The sites that had another tree than this one, when both last had the same commits and nothing else.
-    pub fn diverged(&self) -> impl Iterator<Item = SiteId> {
-        self.diverged.iter().copied()
+    /// The sites that had another tree than this one, when both last had the same commits.
+    pub fn diverged(&self, log: &Log) -> BTreeSet<SiteId> {
+        let has_said_so =
+            |peer: &Peer| log.is_primary() && peer.heard.as_ref().is_some_and(|heard| heard.has_diverged);
+        let others = self.peers.iter().filter(|(_, peer)| has_said_so(peer)).map(|(site, _)| *site);
+        others
+            .chain(log.head.has_diverged.then(|| log.view.primary()))
+            .chain(self.diverged.iter().copied())
+            .collect()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::batch::{Batch, CommitRun, Commits, Load, Run, Salvage, TARGET_ENTRIES
 use crate::chain::Statement;
 use crate::log::segment::{self, Entries, Held, Reader};
 use crate::log::{OriginRow, RunRow};
-use crate::{Chain, Log, Signature, Term, Vector};
+use crate::{Claim, Log, Point, Signature, Vector};
 
 /// What a site signs with.
 #[derive(Clone, Copy)]
@@ -23,11 +23,6 @@ pub struct Keys<'a> {
 }
 
 impl Keys<'_> {
-    pub(super) fn sign_commits(self, log: &Log, csn: Csn, chain: Chain) -> Option<(Signature, Term)> {
-        let term = log.head.term;
-        Some((Statement::Commits(csn, chain, term).sign(log.view.genesis().fleet, self.authority?), term))
-    }
-
     /// Another site's entries need this only if this site had committed them, and has taken that back.
     fn sign_entries(self, log: &Log, last: &Held) -> Option<(Signature, Option<Salvage>)> {
         let fleet = log.view.genesis().fleet;
@@ -64,7 +59,7 @@ impl Feed {
 
     /// The next batch, unless the peer has everything.
     pub fn next(&mut self, log: &Log, keys: Keys) -> Option<Batch> {
-        if self.csn < log.csn() && self.csn < log.floor() {
+        if self.csn < log.csn() && self.csn < log.floor() || log.is_adopting() {
             return None;
         }
         let mut load = Load::default();
@@ -75,7 +70,7 @@ impl Feed {
 
     fn commits(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Option<Commits> {
         let first = Csn(self.csn.0.checked_add(1)?);
-        let (entries, last) = next_commits(log, first, keys.authority.is_some(), load)?;
+        let (entries, Claim { signature, state, term, .. }) = next_commits(log, first, keys.authority, load)?;
         self.csn = Csn(self.csn.0 + entries.len() as u64);
         let mut runs = Vec::<CommitRun>::new();
         for held in entries {
@@ -91,8 +86,7 @@ impl Feed {
                 self.held.insert(id);
             }
         }
-        let (signature, term) = last.signature.or_else(|| keys.sign_commits(log, self.csn, last.chain))?;
-        Some(Commits { first, runs, signature, term })
+        Some(Commits { first, runs, signature, state, term })
     }
 
     fn tentative(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Vec<Run> {
@@ -130,17 +124,17 @@ impl Feed {
     }
 }
 
-/// The entries for one batch of commits, and the segment that ends it, where this site has a signature or can sign.
+/// The entries for one batch of commits, which ends where this site has a signature or can sign.
 ///
 /// The receiver keeps only that signature, so it can pass all of this on only in one piece. Hence
 /// entries count even if it holds them already, and a relay stops short of the target if it can:
 /// by going past it, each relay in a chain could leave a longer piece than the one before.
-fn next_commits(
+pub(crate) fn next_commits(
     log: &Log,
     first: Csn,
-    can_sign: bool,
+    authority: Option<&SigningKey>,
     load: &mut Load,
-) -> Option<(Vec<Held>, segment::Commits)> {
+) -> Option<(Vec<Held>, Claim)> {
     if first > log.csn() {
         return None;
     }
@@ -148,7 +142,7 @@ fn next_commits(
     let (mut ids, mut ends) = (Vec::new(), Vec::new());
     for (before, segment) in segment::Commits::scan(log.rows, first) {
         ids.extend(segment.entries().skip(first.0.saturating_sub(before.0 + 1) as usize));
-        ends.extend((can_sign || segment.signature.is_some()).then_some((ids.len(), segment)));
+        ends.extend((authority.is_some() || segment.signature.is_some()).then_some((ids.len(), segment)));
         if ids.len() as u64 >= TARGET_ENTRIES && !ends.is_empty() {
             break;
         }
@@ -168,5 +162,6 @@ fn next_commits(
     }
     let (count, last) = ends.into_iter().rfind(|(count, _)| *count <= entries.len())?;
     entries.truncate(count);
-    Some((entries, last))
+    let end = Point { csn: Csn(first.0 - 1 + count as u64), chain: last.chain };
+    Some((entries, log.claim_at(end, last.state, last.signature, authority)?))
 }

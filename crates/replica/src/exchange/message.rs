@@ -4,7 +4,8 @@ use hawser_model::{Csn, Tenure};
 use hawser_tree::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Chain, Signature, Term, Vector, transfer};
+use super::Stance;
+use crate::{Batch, Chain, Claim, Term, Vector, transfer};
 
 /// No honest message is longer, encoded. Most are under 16 KiB, but one entry can pass 1 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -29,23 +30,17 @@ pub enum Message {
     Question(transfer::Question),
     /// To your question.
     Answer(transfer::Answer),
-    /// Our commit logs differ, and this is mine.
-    Forked(Claim),
-    /// Mine prevails. This is its chain at some points, newest first, so that you can find where yours parts.
-    Landmarks(Vec<(Csn, Chain)>),
-}
-
-/// Where a site's commit log ends, with the proof.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// Its highest CSN.
-    pub csn: Csn,
-    /// Its commit chain there.
-    pub chain: Chain,
-    /// A primary's signature on those.
-    pub signature: Option<(Signature, Term)>,
-    /// The lowest CSN to which it could return.
-    pub floor: Csn,
+    /// Our logs cannot be joined, so one of us must adopt the other's state. Sent again when it changes.
+    Rift {
+        /// Mine.
+        stance: Stance,
+        /// Our commits differ.
+        is_fork: bool,
+    },
+    /// There is a later primary than you know of.
+    Tenure(Claim),
+    /// I have dropped a link to you for this reason, or that is over.
+    Refused(Option<String>),
 }
 
 /// What a site has.
@@ -65,6 +60,8 @@ pub struct Status {
     pub floor: Csn,
     /// Its tree's, if that shows all that its commits give and nothing else.
     pub digest: Option<Digest>,
+    /// Its committed state is not the one that a primary has signed.
+    pub has_diverged: bool,
     /// Whom it takes for the primary.
     pub tenure: Option<Tenure>,
     /// It has a link to that site, which agrees.

@@ -10,24 +10,28 @@
 
 mod audit;
 mod feed;
-mod fork;
+mod impasse;
 mod lacking;
 mod message;
+mod rift;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Csn, SiteId};
+use hawser_model::{Csn, SiteId, Tenure};
 use hawser_tree::Regime;
 
+pub(crate) use feed::next_commits;
+pub use impasse::Impasse;
 pub use lacking::Lacking;
-pub use message::{Claim, MAX_MESSAGE_BYTES, Message, Status};
+pub use message::{MAX_MESSAGE_BYTES, Message, Status};
+pub use rift::Stance;
 
-use crate::{Batch, Command, Log, Term, Vector};
+use crate::{Batch, Claim, Command, Log, Vector};
 use feed::Feed;
 pub use feed::Keys;
-use fork::Fork;
+use rift::Rift;
 
 /// A site that returns gets its links back one by one. Pulling from the first to come up would
 /// make a dozen offices fetch the same backlog from one vessel, so they wait this long for the primary's.
@@ -55,9 +59,13 @@ pub struct Exchange {
     authority: Option<SigningKey>,
     /// As it was when this first spoke.
     footing: Option<Footing>,
+    /// It has let a message pass while it was silent, so its links are of no use even if the cause of that goes.
+    has_ignored: bool,
     started: Duration,
     peers: BTreeMap<SiteId, Peer>,
-    forks: BTreeSet<SiteId>,
+    refusals: BTreeMap<SiteId, impasse::Refusal>,
+    /// Of a later primary than the site knew of.
+    proof: Option<Claim>,
     diverged: BTreeSet<SiteId>,
     primary_lags: bool,
 }
@@ -77,9 +85,7 @@ pub struct Arrears {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Footing {
     regime: Regime,
-    fence: Term,
-    /// `None` while it is rising.
-    taken_back: Option<u64>,
+    adoptions: u64,
 }
 
 /// Why a link should be dropped.
@@ -108,7 +114,14 @@ struct Peer {
     claims: BTreeSet<News>,
     /// It has sent what we had already, as it does after a bundle has come another way.
     is_behind_on_us: bool,
-    fork: Option<Fork>,
+    rift: Option<Rift>,
+    /// The latest tenure that it has been given proof of.
+    shown: Option<Tenure>,
+    /// It has said that it refuses what this site sends, and has been told the same.
+    has_complained: bool,
+    knows_complaint: bool,
+    /// Its batches are being ignored.
+    is_paused: bool,
     /// Our CSN, and since when it has been that.
     resting: (Csn, Duration),
     /// When it was last told our digest.
@@ -133,14 +146,16 @@ enum News {
 impl Exchange {
     /// No links yet. `key` is the site's, and `now` is by a monotonic clock with any zero.
     pub fn new(key: SigningKey, now: Duration) -> Self {
-        let (peers, forks, diverged) = Default::default();
+        let (peers, refusals, diverged) = Default::default();
         Self {
             key,
             authority: None,
             footing: None,
+            has_ignored: false,
             started: now,
             peers,
-            forks,
+            refusals,
+            proof: None,
             diverged,
             primary_lags: false,
         }
@@ -151,26 +166,37 @@ impl Exchange {
         Self { authority, footing: Some(Footing::of(log)), ..Self::new(key, now) }
     }
 
-    /// Whether the primary or the members have changed, or commits have been taken back.
+    /// Whether the primary or the members have changed, or this site has closed a rift.
     pub fn is_outdated(&self, log: &Log) -> bool {
         self.footing.is_some_and(|footing| footing != Footing::of(log))
+            || !log.is_adopting()
+                && (self.has_ignored || self.peers.values().any(|peer| peer.has_caught_up(log)))
     }
 
     fn is_silent(&self, log: &Log) -> bool {
-        log.head.retreat.is_some() || self.is_outdated(log)
+        log.is_adopting() || self.is_outdated(log)
+    }
+
+    /// The key that signs commits, if this site has it.
+    pub fn authority(&self, log: &Log) -> Option<&SigningKey> {
+        let is_founder = log.view.site() == log.view.genesis().primary.id;
+        self.authority.as_ref().or(is_founder.then_some(&self.key))
     }
 
     /// What the site should execute next, besides the batches. `effort` is as for [`Command::Ingest`].
     pub fn duty(&self, now: Duration, log: &Log, effort: u64) -> Option<Command> {
-        if log.head.retreat.is_some() {
-            Some(Command::Retreat { effort })
-        } else if self.is_outdated(log) {
+        if self.is_silent(log) {
             None
-        } else if self.epoch_is_due(now, log) {
-            Some(Command::OpenEpoch { effort })
+        } else if let Some(proof) = self
+            .proof
+            .filter(|proof| proof.term.tenure > log.latest_tenure())
+            .or_else(|| log.proof_to_resume())
+        {
+            Some(Command::Recognise(proof))
+        } else if log.needs_tending() {
+            Some(Command::Tend)
         } else {
-            let verdict = self.peers.values().find_map(|peer| peer.fork.as_ref()?.verdict(log));
-            verdict.or_else(|| log.needs_tending().then_some(Command::Tend))
+            self.epoch_is_due(now, log).then_some(Command::OpenEpoch { effort })
         }
     }
 
@@ -198,28 +224,37 @@ impl Exchange {
         message: Message,
     ) -> Result<Option<Batch>, ExchangeError> {
         let is_silent = self.is_silent(log);
+        self.has_ignored |= is_silent;
         let Some(peer) = self.peers.get_mut(&site).filter(|_| !is_silent) else {
             return Ok(None);
         };
         match message {
-            Message::Forked(claim) => peer.fork.get_or_insert_default().handle_claim(log, claim),
-            Message::Landmarks(landmarks) => {
-                peer.fork.iter_mut().for_each(|fork| fork.handle_landmarks(log, &landmarks))
+            Message::Rift { stance, is_fork } => {
+                let rift = peer.rift.get_or_insert_default();
+                (rift.theirs, rift.is_fork) = (Some(stance), rift.is_fork || is_fork);
             }
-            _ if peer.fork.is_some() => {}
+            Message::Tenure(proof) if !proof.is_signed(log.view.genesis()) => {
+                return Err(ExchangeError::Protocol);
+            }
+            Message::Tenure(proof) => {
+                self.proof = self.proof.filter(|known| known.term > proof.term).or(Some(proof))
+            }
+            Message::Refused(reason) => {
+                self.handle_complaint(site, reason);
+                return Ok(None);
+            }
+            _ if peer.rift.is_some() => {}
             Message::Status(status) => {
+                // All that a primary lacks is of another order, unless it has been replaced and has committed nothing since.
                 let is_ahead = log.is_committing() && status.csn > log.csn();
-                let forked = log.chain_at(status.csn).map_or(is_ahead, |chain| chain != status.chain);
-                // Only a claim can prove a new primary to a site that will never get the entry.
-                let tenure = status.term.tenure;
-                let is_stranded = status.floor > log.csn()
-                    && tenure > log.view.regime().tenure
-                    && tenure.site != log.view.site()
-                    && !log.view.has_authority(site);
-                if forked || is_stranded {
-                    peer.fork = Some(Fork::default());
-                } else if status.csn <= log.csn() {
-                    self.forks.remove(&site);
+                let is_fork = log
+                    .chain_at(status.csn)
+                    .map_or(is_ahead && status.term.tenure <= log.view.regime().tenure, |chain| {
+                        chain != status.chain
+                    });
+                let is_behind = status.floor > log.csn();
+                if is_fork || is_ahead || is_behind {
+                    peer.rift = Some(Rift::new(is_fork, is_behind));
                 }
                 peer.was_ahead = status.csn > log.csn();
                 peer.hear(status)?;
@@ -241,9 +276,8 @@ impl Exchange {
             }
             Message::CaughtUp(_) | Message::Question(_) | Message::Answer(_) => {}
         }
-        if peer.fork.is_some() {
+        if peer.rift.is_some() {
             peer.claims.clear();
-            self.forks.insert(site);
         }
         Ok(None)
     }
@@ -252,6 +286,10 @@ impl Exchange {
     pub fn poll_message(&mut self, now: Duration, log: &Log, site: SiteId) -> Option<Message> {
         if self.is_silent(log) {
             return None;
+        }
+        self.peers.get_mut(&site)?.compare_last_status(log);
+        if let Some(complaint) = self.poll_complaint(log, site) {
+            return Some(complaint);
         }
         let is_founder = log.view.site() == log.view.genesis().primary.id;
         let keys =
@@ -262,17 +300,14 @@ impl Exchange {
             && self
                 .peers
                 .get(&primary)
-                .is_some_and(|peer| peer.heard.as_ref().filter(agrees).is_some() && peer.fork.is_none());
+                .is_some_and(|peer| peer.heard.as_ref().filter(agrees).is_some() && peer.rift.is_none());
         let claimed: BTreeSet<News> =
             self.peers.values().flat_map(|peer| peer.claims.iter().copied()).collect();
         let peer = self.peers.get_mut(&site)?;
-        if peer.turns_out_forked(log) {
-            peer.claims.clear();
-            peer.fork.get_or_insert_default();
-            self.forks.insert(site);
-        }
-        if let Some(fork) = &mut peer.fork {
-            return fork.poll_message(log, keys);
+        if let Some(proof) = peer.proof_to_show(log, keys) {
+            return Some(Message::Tenure(proof));
+        } else if let Some(rift) = peer.rift.as_mut().filter(|_| peer.told.is_some()) {
+            return rift.poll_message(log, site);
         }
         peer.audit(now, log, site, &mut self.diverged);
         let quiet =
@@ -280,7 +315,7 @@ impl Exchange {
         let follow = site == primary || log.is_primary();
         let may_pull = peer.pulling.is_none()
             && !quiet
-            && !peer.is_astray(log)
+            && peer.rift.is_none()
             && (follow || now >= peer.connected + PRIMARY_FIRST);
         let news = if may_pull { peer.news(log) } else { None };
         let news = news.filter(|news| (follow || !news.is_empty()) && news.is_disjoint(&claimed));
@@ -303,47 +338,37 @@ impl Exchange {
 
     /// Whether this is a primary that has started cold, and has adopted any longer commit log within reach.
     fn epoch_is_due(&self, now: Duration, log: &Log) -> bool {
-        if !log.is_primary() || log.is_committing() {
+        if !log.is_primary() || log.is_committing() || log.has_lost_authority() {
             return false;
         }
         let heard = |site: &SiteId| self.peers.get(site).and_then(|peer| peer.heard.as_ref());
         let all_heard =
             || log.view.members().iter().all(|m| m.id == log.view.site() || heard(&m.id).is_some());
-        let mut sound = self.peers.values().filter(|peer| peer.fork.is_none() && !peer.is_astray(log));
-        sound.all(|peer| peer.heard.as_ref().is_none_or(|heard| heard.csn <= log.csn()))
-            && (now >= self.started + ADOPTION_WAIT || all_heard())
+        let has_more = |peer: &Peer| match &peer.rift {
+            Some(rift) => rift.theirs.is_none() || rift.is_lost(log),
+            // One that knows of another primary has yet to pass on the entry.
+            None => peer.heard.as_ref().is_some_and(|heard| {
+                heard.csn > log.csn()
+                    || heard.tenure > Some(log.view.regime().tenure) && !log.held().covers(&heard.held)
+            }),
+        };
+        !self.peers.values().any(has_more) && (now >= self.started + ADOPTION_WAIT || all_heard())
     }
 
-    /// Signs the end of the commits in `answer`, which was made from `log`, if this site can and no other has.
-    pub fn vouch(&self, log: &Log, answer: &mut crate::transfer::Answer) {
-        if let crate::transfer::Answer::Summit(Some(summit)) = answer {
-            let is_founder = log.view.site() == log.view.genesis().primary.id;
-            let keys = Keys {
-                site: &self.key,
-                authority: self.authority.as_ref().or(is_founder.then_some(&self.key)),
-            };
-            summit.signature = summit.signature.or_else(|| keys.sign_commits(log, log.csn(), log.head.chain));
-        }
+    /// Whether this site has to adopt the state of some peer.
+    pub fn is_giving_way(&self, log: &Log) -> bool {
+        self.peers.values().any(|peer| peer.prevails(log))
     }
 
-    /// Whether some peer's log no longer goes back far enough for this site.
-    pub fn is_left_behind(&self, log: &Log) -> bool {
-        self.peers.values().flat_map(|peer| &peer.heard).any(|heard| heard.floor > log.csn())
-    }
-
-    /// Whether to catch up by a [`crate::transfer`] from `site`, whose log no longer goes back far enough.
-    ///
-    /// A state bears no signature, so it is taken only from the primary. A primary that has been restored has
-    /// to trust whoever is ahead of it.
-    pub fn needs_transfer(&self, log: &Log, site: SiteId) -> bool {
-        let heard =
-            self.peers.get(&site).filter(|peer| peer.fork.is_none()).and_then(|peer| peer.heard.as_ref());
-        // A former primary will do, unless this site knows of a later term. An adopted state cannot be taken back.
-        let is_current = heard.is_some_and(|heard| heard.term >= log.head.term.max(log.head.fence));
-        heard.is_some_and(|heard| heard.floor > log.csn())
-            && !log.is_committing()
-            && !self.is_silent(log)
-            && (log.is_primary() || site == log.view.primary() || log.view.has_authority(site) && is_current)
+    /// Whether to begin a [`crate::transfer`] from `site`. Any peer that prevails will do, but the primary's
+    /// state is the latest, and a site that has it needs no second transfer.
+    pub fn needs_transfer(&self, now: Duration, log: &Log, site: SiteId) -> bool {
+        let (prevailing, primary) =
+            (|site| self.peers.get(&site).filter(|peer| peer.prevails(log)), log.view.primary());
+        let is_best = |peer: &Peer| {
+            site == primary || prevailing(primary).is_none() && now >= peer.connected + PRIMARY_FIRST
+        };
+        prevailing(site).is_some_and(is_best) && !self.is_silent(log)
     }
 
     /// What the link to `site` has still to carry, once the peer has said what it holds.
@@ -362,33 +387,46 @@ impl Exchange {
             is_committing: heard.committing,
         })
     }
-
-    /// The sites whose commit log has been found to differ from this one's. Nothing is exchanged until one gives way.
-    pub fn forks(&self) -> impl Iterator<Item = SiteId> {
-        self.forks.iter().copied()
-    }
 }
 
 impl Footing {
     fn of(log: &Log) -> Self {
-        let taken_back = log.head.retreat.is_none().then_some(log.head.taken_back);
-        Self { regime: log.view.regime(), fence: log.head.fence, taken_back }
+        Self { regime: log.view.regime(), adoptions: log.head.adoptions }
     }
 }
 
 impl Peer {
     /// Compares its last status with the log, once that is long enough.
-    fn turns_out_forked(&mut self, log: &Log) -> bool {
+    fn compare_last_status(&mut self, log: &Log) {
         let Some(heard) = self.heard.as_ref().filter(|heard| self.was_ahead && heard.csn <= log.csn()) else {
-            return false;
+            return;
         };
         self.was_ahead = false;
-        log.chain_at(heard.csn).is_some_and(|chain| chain != heard.chain)
+        if log.chain_at(heard.csn).is_some_and(|chain| chain != heard.chain) {
+            self.rift.get_or_insert_default().is_fork = true;
+            self.claims.clear();
+        }
     }
 
-    /// Whether its further commits may be the very ones that this site has given up.
-    fn is_astray(&self, log: &Log) -> bool {
-        self.heard.as_ref().is_some_and(|heard| heard.term < log.head.fence && heard.csn > log.csn())
+    fn prevails(&self, log: &Log) -> bool {
+        self.rift.as_ref().is_some_and(|rift| rift.is_lost(log))
+    }
+
+    /// Whether this site was older than the peer's log, and has since got that far from another's.
+    fn has_caught_up(&self, log: &Log) -> bool {
+        self.rift.as_ref().is_some_and(|rift| rift.is_behind)
+            && self.heard.as_ref().is_some_and(|heard| heard.floor <= log.csn())
+    }
+
+    /// The entry that began a tenure may be lost, or be beyond a rift. A signature in that tenure does as well.
+    fn proof_to_show(&mut self, log: &Log, keys: Keys) -> Option<Claim> {
+        let known = self.heard.as_ref()?.tenure.max(self.shown);
+        if known >= Some(log.head.fence.max(log.head.term).tenure) {
+            return None;
+        }
+        self.shown = Some(log.head.fence.max(log.head.term).tenure);
+        let proofs = log.proof_of_tenure().into_iter().chain(log.claim(keys.authority));
+        proofs.max_by_key(|proof| proof.term).filter(|proof| Some(proof.term.tenure) > known)
     }
 
     fn hear(&mut self, mut status: Status) -> Result<(), ExchangeError> {
@@ -408,26 +446,23 @@ impl Peer {
     /// What the peer has and this site lacks, once it has said.
     fn news(&self, log: &Log) -> Option<BTreeSet<News>> {
         let (heard, held) = (self.heard.as_ref()?, log.held());
-        if heard.floor > log.csn() {
-            return Some(BTreeSet::new());
-        }
+
         let entries = heard.held.beyond(&held).map(|head| News::EntriesOf(head.origin.site));
         Some(entries.chain((heard.csn > log.csn()).then_some(News::Commits)).collect())
     }
 
-    /// Whether either side would otherwise wait for commits that have left the other's log.
+    /// Whether the peer would otherwise wait for commits that have left this log.
     fn has_gap_to_tell(&self, log: &Log) -> bool {
-        let (Some((told, _)), Some(heard)) = (&self.told, &self.heard) else { return false };
-        let is_left_behind = || told.floor <= self.feed.csn && self.feed.csn < log.floor();
-        told.csn < heard.floor && heard.floor <= log.csn()
-            || self.serving.is_some() && self.feed.csn < log.csn() && is_left_behind()
+        let Some((told, _)) = self.told.as_ref().filter(|_| self.serving.is_some()) else { return false };
+        told.floor <= self.feed.csn && self.feed.csn < log.csn() && self.feed.csn < log.floor()
     }
 
     /// A status, if the site's role or term has changed, or if its log has and that is `wanted`.
     fn tell(&mut self, now: Duration, log: &Log, reaches_primary: bool, wanted: bool) -> Option<Status> {
         let (told, committing) = (self.told.as_ref().map(|(told, _)| told), log.is_committing());
         let same_role = told.is_some_and(|told| {
-            (told.reaches_primary, told.committing, told.term) == (reaches_primary, committing, log.head.term)
+            (told.reaches_primary, told.committing, told.term, told.has_diverged)
+                == (reaches_primary, committing, log.head.term, log.head.has_diverged)
         });
         let same_role = same_role && !self.has_gap_to_tell(log) && !self.has_digest_to_tell(now, log);
         if same_role && !wanted {
@@ -449,6 +484,7 @@ impl Peer {
             held: advanced,
             floor: log.floor(),
             digest,
+            has_diverged: log.head.has_diverged,
             reaches_primary,
             committing,
         };

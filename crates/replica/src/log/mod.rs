@@ -6,13 +6,14 @@
 pub(crate) mod segment;
 pub(crate) mod tail;
 
-use hawser_model::{Csn, Entry, EntryId, Lamport, ObjectId, Origin};
+use ed25519_dalek::SigningKey;
+use hawser_model::{Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Tenure};
 use hawser_tree::View;
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Floor;
-use crate::{Batch, Chain, Salvage, Signature, Term, Vector};
+use crate::{Batch, Chain, Claim, Point, Salvage, Signature, StateHash, Sum, Term, Vector};
 use segment::{Commits, Entries, Reader};
 
 pub(crate) const HEAD_KEY: &[u8] = b"log";
@@ -27,21 +28,23 @@ pub(crate) struct Head {
     pub chain: Chain,
     /// In which the last commit was signed, or will be.
     pub term: Term,
-    /// The greatest term to which this site has given way.
+    /// The greatest term that this site has had proof of. As the primary, it opens a greater one.
     pub fence: Term,
-    /// While it takes commits back, how many it will keep.
-    pub retreat: Option<Csn>,
+    /// Its committed state was not the one that a primary had signed, when the two were last compared.
+    pub has_diverged: bool,
+    /// How often it has adopted another site's state.
+    pub adoptions: u64,
     /// How many commits it has ever taken back.
     pub taken_back: u64,
     /// How far the primary has come in comparing what it holds with what it is said to.
     pub surveyed: Option<ObjectId>,
     pub epoch: u64,
+    /// The greatest tenure whose primary has opened an epoch, and so has said which bytes it lacks.
+    pub opened_in: Option<Tenure>,
     /// This is the primary site, and its epoch is open.
     pub committing: bool,
     /// The greatest timestamp held.
     pub lamport: Lamport,
-    /// The greatest of a committed entry.
-    pub committed_lamport: Lamport,
     /// The last commit that was not only about reclaiming.
     pub last_change: Csn,
     pub tentative_entries: u64,
@@ -55,14 +58,21 @@ pub(crate) struct Head {
 pub(crate) struct OriginRow {
     pub held: u64,
     pub committed: u64,
-    /// Of the last entry held.
-    pub lamport: Lamport,
-    /// After the last entry held.
-    pub chain: Chain,
-    /// No version that it has made has a greater serial.
-    pub serial: u64,
+    /// After the last entry held, and after the last committed.
+    pub tip: Tip,
+    pub committed_tip: Tip,
     /// None of its versions with a greater serial has been forgotten.
     pub forgotten: u64,
+}
+
+/// What an origin's entries up to some point come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tip {
+    /// Of the last.
+    pub lamport: Lamport,
+    pub chain: Chain,
+    /// No version that they make has a greater serial.
+    pub serial: u64,
 }
 
 /// Tentative entries of one origin that arrived together.
@@ -121,6 +131,11 @@ impl<'a> Log<'a> {
         self.head.taken_back
     }
 
+    /// In which the last commit was signed.
+    pub fn term(&self) -> Term {
+        self.head.term
+    }
+
     /// The hash of all its commits.
     pub fn chain(&self) -> Chain {
         self.head.chain
@@ -159,9 +174,36 @@ impl<'a> Log<'a> {
             && lasts.all(|last| last.id.seq <= OriginRow::load(self.rows, last.id.origin).held)
     }
 
+    /// Whether the commits pass through `point`, as far as the log goes back.
+    pub(crate) fn has(&self, point: Point) -> bool {
+        self.chain_at(point.csn) == Some(point.chain)
+    }
+
+    /// A primary's word on the last commit. A site that has the `authority` gives its own, with the state that it has.
+    pub(crate) fn claim(&self, authority: Option<&SigningKey>) -> Option<Claim> {
+        if authority.is_some() {
+            return self.claim_at(self.head.end(), Some(Sum::load(self.rows).hash()), None, authority);
+        }
+        let floor = || Floor::load(self.rows).claim.filter(|claim| claim.point == self.head.end());
+        Commits::ending_at(self.rows, self.csn())
+            .map_or_else(floor, |last| self.claim_at(self.head.end(), last.state, last.signature, None))
+    }
+
+    /// Like [`Self::claim`], for a point at which this site may have `kept` a signature.
+    pub(crate) fn claim_at(
+        &self,
+        point: Point,
+        state: Option<StateHash>,
+        kept: Option<(Signature, Term)>,
+        authority: Option<&SigningKey>,
+    ) -> Option<Claim> {
+        let anew = || Some(Claim::sign(self.view.genesis().fleet, authority?, point, state, self.head.term));
+        kept.map(|(signature, term)| Claim { point, state, term, signature }).or_else(anew)
+    }
+
     /// The commit chain after `csn`, if the log is that long and goes back that far.
     pub(crate) fn chain_at(&self, csn: Csn) -> Option<Chain> {
-        let floor = Some(Floor::load(self.rows)).filter(|floor| floor.csn <= csn)?;
+        let floor = Some(Floor::load(self.rows).point).filter(|floor| floor.csn <= csn)?;
         let at_end = |csn| match csn {
             _ if csn == floor.csn => Some(floor.chain),
             _ => Commits::ending_at(self.rows, csn).map(|segment| segment.chain),
@@ -184,12 +226,30 @@ impl<'a> Log<'a> {
 }
 
 impl Head {
+    /// Where the commits end.
+    pub fn end(&self) -> Point {
+        Point { csn: self.csn, chain: self.chain }
+    }
+
     pub fn load(rows: &dyn Rows) -> Self {
         load(rows, Table::Meta, HEAD_KEY).unwrap_or_default()
     }
 }
 
+impl Tip {
+    /// After one more entry, which leaves the origin's chain at `chain`.
+    pub fn with(self, entry: &Entry, chain: Chain) -> Self {
+        let serials = entry.ops.iter().filter_map(Op::made).map(|made| made.version.serial);
+        Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max) }
+    }
+}
+
 impl OriginRow {
+    /// As it would be without the tentative entries.
+    pub fn as_committed(self) -> Self {
+        Self { held: self.committed, tip: self.committed_tip, ..self }
+    }
+
     pub fn load(rows: &dyn Rows, origin: Origin) -> Self {
         load(rows, Table::Origins, Key::new().origin(origin)).unwrap_or_default()
     }

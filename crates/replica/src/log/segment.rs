@@ -11,10 +11,10 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Load;
-use crate::{Chain, Signature, Term};
+use crate::{Chain, Signature, StateHash, Term};
 
 /// Consecutive entries of one origin.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entries {
     /// The origin's chain before the first.
     pub chain: Chain,
@@ -28,7 +28,8 @@ pub(crate) struct Entries {
 pub(crate) struct Held {
     pub id: EntryId,
     pub encoded: Bytes,
-    /// Its origin's chain after it.
+    /// Its origin's chain before it, and after it.
+    pub before: Chain,
     pub chain: Chain,
     /// See [`Entries::run`].
     pub run: Option<u64>,
@@ -43,8 +44,8 @@ pub(crate) struct Commits {
     pub chain: Chain,
     /// If a batch ended here. The primary stores none of its own, since it can sign again.
     pub signature: Option<(Signature, Term)>,
-    /// When this site heard of them, by its own clock, which only ever delays reclaiming.
-    pub seconds: i64,
+    /// See [`crate::Claim::state`].
+    pub state: Option<StateHash>,
 }
 
 /// Reads given entries, whose origins may alternate, and no segment more than once.
@@ -70,26 +71,12 @@ impl Entries {
             let Self { mut chain, run, encoded } = decode_row(Table::Log, &value);
             let first = Key::split_number(Key::split_origin(&key).1).0 + 1 - encoded.len() as u64;
             let entries = encoded.into_iter().zip(first..).map(move |(encoded, seq)| {
+                let before = chain;
                 chain = chain.with_entry(&encoded);
-                Held { id: EntryId { origin, seq }, encoded, chain, run }
+                Held { id: EntryId { origin, seq }, encoded, before, chain, run }
             });
             entries.filter(move |held| held.id.seq >= from.seq)
         })
-    }
-
-    /// The origin's chain before an entry that is held.
-    pub fn chain_before(rows: &dyn Rows, id: EntryId) -> Chain {
-        let mut segments =
-            rows.scan(Table::Log, Key::new().origin(id.origin).as_ref(), Self::key(id).as_ref());
-        let (key, value) = segments.next().expect("the entry is held");
-        let Self { chain, encoded, .. } = decode_row(Table::Log, &value);
-        let from_it_on = Key::split_number(Key::split_origin(&key).1).0 + 1 - id.seq;
-        encoded
-            .iter()
-            .rev()
-            .skip(from_it_on as usize)
-            .rev()
-            .fold(chain, |chain, entry| chain.with_entry(entry))
     }
 
     /// Deletes the segments that end among `count` entries from `first` on.
@@ -101,25 +88,41 @@ impl Entries {
         keys.iter().for_each(|key| txn.delete(Table::Log, key));
     }
 
-    /// Has the entries from `first` to `last` belong to `run`, and cuts segments where need be.
+    /// Has the entries from `first` to `last` belong to `run`.
     pub fn move_to_run(txn: &mut Txn, first: EntryId, last: u64, run: u64) {
-        let mut next = first;
-        while next.seq <= last {
-            let prefix = Key::new().origin(first.origin);
-            let row = txn.scan(Table::Log, prefix.as_ref(), Self::key(next).as_ref()).next();
-            let (key, value) = row.unwrap_or_else(|| panic!("entry {next} is missing from the log"));
-            let Self { mut chain, run: old, encoded } = decode_row(Table::Log, &value);
-            next.seq = Key::split_number(Key::split_origin(&key).1).0 + 1;
-            let numbered: Vec<_> = (next.seq - encoded.len() as u64..).zip(encoded).collect();
-            let is_moved = |(seq, _): &(u64, Bytes)| (first.seq..=last).contains(seq);
-            for piece in numbered.chunk_by(|a, b| is_moved(a) == is_moved(b)) {
-                let encoded: Vec<_> = piece.iter().map(|(_, encoded)| encoded.clone()).collect();
-                let after = encoded.iter().fold(chain, |chain, entry| chain.with_entry(entry));
-                let run = if is_moved(&piece[0]) { Some(run) } else { old };
-                Self { chain, run, encoded }.store(txn, EntryId { seq: piece[piece.len() - 1].0, ..first });
-                chain = after;
+        for (end, piece) in Self::cut_out(txn, first, last) {
+            Self { run: Some(run), ..piece }.store(txn, end);
+        }
+    }
+
+    /// Deletes exactly those of the entries from `first` to `last` that are held. Returns how many.
+    pub fn remove(txn: &mut Txn, first: EntryId, last: u64) -> u64 {
+        Self::cut_out(txn, first, last).iter().map(|(_, piece)| piece.encoded.len() as u64).sum()
+    }
+
+    /// Takes those entries out of their segments, and returns each piece with its last entry.
+    fn cut_out(txn: &mut Txn, first: EntryId, last: u64) -> Vec<(EntryId, Self)> {
+        let rows = txn.scan(Table::Log, Key::new().origin(first.origin).as_ref(), Self::key(first).as_ref());
+        let segments = rows.map(|(key, value)| {
+            let (end, segment) =
+                (Key::split_number(Key::split_origin(&key).1).0, decode_row::<Self>(Table::Log, &value));
+            (end + 1 - segment.encoded.len() as u64, key, segment)
+        });
+        let segments: Vec<_> = segments.take_while(|(start, ..)| first.seq.max(*start) <= last).collect();
+        let (mut pieces, is_inside) =
+            (Vec::new(), |(seq, _): &(u64, Bytes)| (first.seq..=last).contains(seq));
+        for (start, key, Self { mut chain, run, encoded }) in segments {
+            txn.delete(Table::Log, key);
+            for piece in Vec::from_iter((start..).zip(encoded)).chunk_by(|a, b| is_inside(a) == is_inside(b))
+            {
+                let end = EntryId { seq: piece[piece.len() - 1].0, ..first };
+                let segment =
+                    Self { chain, run, encoded: piece.iter().map(|(_, entry)| entry.clone()).collect() };
+                chain = segment.encoded.iter().fold(chain, |chain, entry| chain.with_entry(entry));
+                if is_inside(&piece[0]) { pieces.push((end, segment)) } else { segment.store(txn, end) }
             }
         }
+        pieces
     }
 
     fn key(id: EntryId) -> Key {

@@ -2,22 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Csn, Entry, EntryId, Op, Origin, Time, VersionId, codec};
+use hawser_model::{Csn, Entry, EntryId, ObjectId, Origin, VersionId, codec};
 use hawser_tree::storage::{Key, Rows, Table, Txn};
 
 use super::OriginRow;
 use super::segment::{Commits, Entries, Held};
 use crate::batch::Load;
-use crate::{Chain, Signature, Term};
+use crate::charter::Charter;
+use crate::sum::Addend;
+use crate::transfer::stamps;
+use crate::{Chain, Claim, Point, Sum};
 
 /// What has been added since the last [`Self::flush`]. Until then it is not in the rows.
 #[derive(Default)]
 pub(crate) struct Tail {
     origins: BTreeMap<Origin, Growth>,
     commits: Option<(Commits, Load, Csn)>,
+    /// The next commit goes in the same segment as the last.
+    is_joined: bool,
+    /// The commit chain at the last commit in each bucket of objects.
+    stamps: BTreeMap<ObjectId, Chain>,
+    /// What the commits have changed. It is left for [`crate::writer::Writer::finish`].
+    pub sum: Sum,
 }
 
 struct Growth {
+    stored: OriginRow,
     row: OriginRow,
     entries: Option<(Entries, Load)>,
 }
@@ -30,32 +40,40 @@ impl Tail {
     /// Adds the next entry of its origin.
     pub fn hold(&mut self, txn: &mut Txn, entry: &Entry, run: Option<u64>) -> Held {
         let (id, encoded) = (entry.id, bytes::Bytes::from(codec::encode(entry)));
-        let Growth { row, entries } = self.growth(txn, id.origin);
+        let Growth { row, entries, .. } = self.growth(txn, id.origin);
         if let Some((ended, _)) = entries.take_if(|(entries, load)| entries.run != run || load.is_full()) {
             ended.store(txn, EntryId { seq: row.held, ..id });
         }
-        let begin = || (Entries { chain: row.chain, run, encoded: Vec::new() }, Load::default());
+        let begin = || (Entries { chain: row.tip.chain, run, encoded: Vec::new() }, Load::default());
         let (entries, load) = entries.get_or_insert_with(begin);
         load.add(&encoded);
         entries.encoded.push(encoded.clone());
 
-        let serials = entry.ops.iter().filter_map(Op::made).map(|made| made.version.serial);
-        let (chain, serial) = (row.chain.with_entry(&encoded), serials.fold(row.serial, u64::max));
-        *row = OriginRow { held: id.seq, lamport: entry.lamport, chain, serial, ..*row };
-        Held { id, encoded, chain, run }
+        let (before, chain) = (row.tip.chain, row.tip.chain.with_entry(&encoded));
+        (row.held, row.tip) = (id.seq, row.tip.with(entry, chain));
+        Held { id, encoded, before, chain, run }
     }
 
-    /// Adds the next commit, after which the commit chain is `chain`.
-    pub fn commit(&mut self, txn: &mut Txn, held: &Held, csn: Csn, chain: Chain, now: Time) {
-        self.growth(txn, held.id.origin).row.committed = held.id.seq;
+    /// Adds the next commit, after which the commits end at `end`.
+    pub fn commit(&mut self, txn: &mut Txn, entry: &Entry, held: &Held, end: Point) {
+        let row = &mut self.growth(txn, held.id.origin).row;
+        (row.committed, row.committed_tip) = (held.id.seq, row.committed_tip.with(entry, held.chain));
+        self.stamps.extend(entry.ops.iter().map(|op| (stamps::bucket_of(op.seen.object), end.chain)));
+        Charter::note_commit(txn, &mut self.sum, entry);
         // The primary ends its batches only between segments, so one may not be larger than a batch.
-        if let Some((ended, _, last)) = self.commits.take_if(|(_, load, _)| load.is_full()) {
+        let may_end = !std::mem::take(&mut self.is_joined);
+        if let Some((ended, _, last)) = self.commits.take_if(|(_, load, _)| may_end && load.is_full()) {
             ended.store(txn, last);
         }
         let (commits, load, last) = self.commits.get_or_insert_default();
-        commits.push(held.id, chain);
+        commits.push(held.id, end.chain);
         load.add(&held.encoded);
-        (*last, commits.seconds) = (csn, now.parts().0);
+        *last = end.csn;
+    }
+
+    /// Lets no segment, and so no batch, end before the next commit.
+    pub fn keep_with_next(&mut self) {
+        self.is_joined = true;
     }
 
     /// Notes that a commit has `version` forgotten.
@@ -64,20 +82,29 @@ impl Tail {
         row.forgotten = row.forgotten.max(version.serial);
     }
 
-    /// Notes that an entry, and all later ones of its origin, are no longer committed.
-    pub fn uncommit(&mut self, rows: &dyn Rows, id: EntryId) {
-        self.growth(rows, id.origin).row.committed = id.seq - 1;
+    /// Keeps the primary's signature on the last commit added.
+    pub fn sign(&mut self, Claim { state, term, signature, .. }: Claim) {
+        let (last, ..) = self.commits.as_mut().expect("something has been committed");
+        (last.signature, last.state) = (Some((signature, term)), state);
     }
 
-    /// Keeps the primary's signature on the last commit added.
-    pub fn sign(&mut self, signature: Signature, term: Term) {
-        self.commits.as_mut().expect("something has been committed").0.signature = Some((signature, term));
+    /// Makes sure that the commit at `csn` can be read.
+    pub fn flush_up_to(&mut self, txn: &mut Txn, csn: Csn) {
+        if self.commits.as_ref().is_some_and(|(commits, _, last)| csn.0 > last.0 - commits.count()) {
+            self.flush(txn);
+        }
     }
 
     pub fn flush(&mut self, txn: &mut Txn) {
-        let Self { origins, commits } = std::mem::take(self);
-        commits.into_iter().for_each(|(commits, _, last)| commits.store(txn, last));
-        for (origin, Growth { row, entries }) in origins {
+        self.commits.take().into_iter().for_each(|(commits, _, last)| commits.store(txn, last));
+        std::mem::take(&mut self.stamps)
+            .into_iter()
+            .for_each(|(bucket, chain)| stamps::store(txn, bucket, chain));
+        for (origin, Growth { stored, row, entries }) in std::mem::take(&mut self.origins) {
+            if stored.as_committed() != row.as_committed() {
+                self.sum.subtract(Addend::origin(origin, stored));
+                self.sum.add(Addend::origin(origin, row));
+            }
             txn.put(Table::Origins, Key::new().origin(origin), &row);
             entries
                 .into_iter()
@@ -86,8 +113,9 @@ impl Tail {
     }
 
     fn growth(&mut self, rows: &dyn Rows, origin: Origin) -> &mut Growth {
-        self.origins
-            .entry(origin)
-            .or_insert_with(|| Growth { row: OriginRow::load(rows, origin), entries: None })
+        self.origins.entry(origin).or_insert_with(|| {
+            let row = OriginRow::load(rows, origin);
+            Growth { stored: row, row, entries: None }
+        })
     }
 }

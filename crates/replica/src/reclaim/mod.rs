@@ -7,8 +7,9 @@
 //!    it has those forgotten without looking at the tree.
 //! 3. Each site *sweeps* its log up to where the primary has truncated.
 //!
-//! A clock can only delay this. A site that turns out to be older than the log needs a [`crate::transfer`].
+//! A site that turns out to be older than the log needs a [`crate::transfer`].
 
+mod ages;
 mod pledge;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,16 +20,15 @@ use hawser_tree::Tree;
 use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use ages::Ages;
+
 use crate::log::segment::{Commits, Entries, Reader};
-use crate::replay::Images;
+
 use crate::writer::Writer;
-use crate::{Chain, Command, Log, Signature, Term, transfer};
+use crate::{Chain, Claim, Command, Log, Point, transfer};
 
 const AGREED_KEY: &[u8] = b"reclaim";
 const FLOOR_KEY: &[u8] = b"floor";
-
-/// The primary truncates at most this often in one retention period: hourly, by default.
-const ROUNDS: u64 = 720;
 
 /// Reclaiming an entry takes about as long as redoing this many operations.
 const EFFORT_PER_ENTRY: u64 = 2;
@@ -36,20 +36,17 @@ const EFFORT_PER_ENTRY: u64 = 2;
 /// What the commits say about reclaiming.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Agreed {
-    acknowledged: BTreeMap<SiteId, (Csn, Chain)>,
-    truncated: Csn,
+    pub acknowledged: BTreeMap<SiteId, Point>,
+    pub truncated: Point,
 }
 
 /// Where this site's log begins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Floor {
     /// It has the commits after this one.
-    pub csn: Csn,
-    pub chain: Chain,
+    pub point: Point,
     /// The primary's there, if this site has one.
-    pub signature: Option<(Signature, Term)>,
-    /// No row is left of the commits up to this one. It lags only after a transfer.
-    pub swept: Csn,
+    pub claim: Option<Claim>,
 }
 
 impl Agreed {
@@ -75,12 +72,14 @@ impl Floor {
 impl Log<'_> {
     /// The last commit that has left this log. A peer that lacks it cannot catch up from here.
     pub fn floor(&self) -> Csn {
-        Floor::load(self.rows).csn
+        Floor::load(self.rows).point.csn
     }
 
     /// The last commit that has left this log or is about to, and so cannot be taken back.
-    pub fn point_of_no_return(&self) -> Csn {
-        Agreed::load(self.rows).truncated.min(self.csn()).max(self.floor())
+    pub fn truncated(&self) -> Point {
+        std::cmp::max_by_key(Agreed::load(self.rows).truncated, Floor::load(self.rows).point, |point| {
+            point.csn
+        })
     }
 
     /// What there is to do in the background at `now`. Ask again when it is done.
@@ -88,7 +87,8 @@ impl Log<'_> {
         if self.is_adopting() {
             return Some(Command::Ingest { batches: Vec::new(), effort });
         }
-        let is_due = self.next_pledge(now).is_some()
+        let is_due = self.next_ages(now).is_some()
+            || self.next_pledge(now).is_some()
             || self.truncatable(now).next().is_some()
             || self.sweepable().next().is_some()
             || transfer::is_abandoned(self.rows);
@@ -108,33 +108,27 @@ impl Log<'_> {
     }
 
     fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {
-        agreed.acknowledged.get(&site).filter(|at| self.counts(**at)).map_or(Csn(0), |(csn, _)| *csn)
+        agreed.acknowledged.get(&site).filter(|at| self.counts(**at)).map_or(Csn(0), |at| at.csn)
     }
 
     /// A commit can be taken back, and then what was said of it counts for nothing.
-    fn counts(&self, (csn, chain): (Csn, Chain)) -> bool {
-        csn < self.floor() || self.chain_at(csn) == Some(chain)
+    fn counts(&self, at: Point) -> bool {
+        at.csn < self.floor() || self.has(at)
     }
 
     /// Whether a site that is `done` so far has owed an acknowledgement for `span`. None is owed for others.
     fn has_owed(&self, done: Csn, span: Duration, now: Time) -> bool {
-        let next = || Commits::scan(self.rows, done.next()).next();
-        done < self.head.last_change
-            && (done < self.floor() || next().is_some_and(|(_, next)| is_older(&next, span, now.parts().0)))
+        done < self.head.last_change && (done < self.floor() || self.has_aged_since(done, span, now))
     }
 
     /// The commits that the primary may truncate, a segment at a time.
     fn truncatable(&self, now: Time) -> impl Iterator<Item = Vec<(Csn, EntryId)>> {
-        let (agreed, retention) = (Agreed::load(self.rows), self.view.retention());
-        let (from, seconds) = (agreed.truncated.max(self.floor()), now.parts().0);
-        let round = seconds - seconds.rem_euclid((retention.as_secs() / ROUNDS).max(1) as i64);
-        let segments = self.is_committing().then(|| Commits::scan(self.rows, from.next()));
-        let mut horizon = None;
+        let (agreed, from) = (Agreed::load(self.rows), self.truncated().csn);
+        let aged = if self.is_committing() { self.aged(self.view.retention(), now) } else { from };
+        let members = (aged > from).then(|| self.view.members()).into_iter().flatten();
+        let horizon = members.map(|member| self.acknowledged(&agreed, member.id).min(aged)).min();
+        let segments = (horizon > Some(from)).then(|| Commits::scan(self.rows, from.next()));
         segments.into_iter().flatten().map_while(move |(before, segment)| {
-            is_older(&segment, retention, round).then_some(())?;
-            let members = || self.view.members().into_iter();
-            let horizon =
-                *horizon.get_or_insert_with(|| members().map(|m| self.acknowledged(&agreed, m.id)).min());
             let commits = (before.0 + 1..).map(Csn).zip(segment.entries());
             let commits: Vec<_> = commits.filter(|(csn, _)| *csn > from && Some(*csn) <= horizon).collect();
             (!commits.is_empty()).then_some(commits)
@@ -143,9 +137,8 @@ impl Log<'_> {
 
     /// The segments that may go, each with its last CSN.
     fn sweepable(&self) -> impl Iterator<Item = (Csn, Commits)> {
-        let floor = Floor::load(self.rows);
-        let end = Agreed::load(self.rows).truncated.max(floor.csn);
-        let segments = (floor.swept < end).then(|| Commits::scan(self.rows, floor.swept.next()));
+        let (floor, end) = (self.floor(), self.truncated().csn);
+        let segments = (floor < end).then(|| Commits::scan(self.rows, floor.next()));
         let ends = segments.into_iter().flatten().map(|(before, it)| (Csn(before.0 + it.count()), it));
         ends.take_while(move |(last, _)| *last <= end)
     }
@@ -187,11 +180,6 @@ impl Log<'_> {
     }
 }
 
-fn is_older(segment: &Commits, span: Duration, now: i64) -> bool {
-    span.is_zero()
-        || u64::try_from(now.saturating_sub(segment.seconds)).is_ok_and(|age| age >= span.as_secs())
-}
-
 /// Executes [`Command::Reclaim`].
 pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
     let (now, limit) = (tree.now(), effort.div_ceil(EFFORT_PER_ENTRY));
@@ -203,6 +191,7 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
     }
     // A slice of each, so that none can starve the others. The log is read before anything is added to it.
     sweep(tree, limit);
+    Log::new(tree.rows()).next_ages(now).into_iter().for_each(|ages| ages.store(tree.txn()));
     let pledge = Log::new(tree.rows()).next_pledge(now);
     truncate(tree, writer, limit);
     pledge.into_iter().for_each(|pledge| pledge.store(tree, writer));
@@ -225,8 +214,9 @@ fn truncate(tree: &mut Tree, writer: &mut Writer, limit: u64) {
             break;
         }
     }
+    let Chain(chain) = log.chain_at(last).expect("it has just been read");
     writer.write_all(tree, &ops);
-    writer.write(tree, 0, Vec::new(), Some(FleetChange::Truncate(last)));
+    writer.write(tree, 0, Vec::new(), Some(FleetChange::Truncate { csn: last, chain }));
 }
 
 fn sweep(tree: &mut Tree, limit: u64) {
@@ -236,35 +226,33 @@ fn sweep(tree: &mut Tree, limit: u64) {
         count - segment.count() < limit
     };
     let segments: Vec<_> = Log::new(tree.rows()).sweepable().take_while(has_room).collect();
-    let mut floor = Floor::load(tree.rows());
-    if let Some(((first, segment), (last, _))) = segments.first().zip(segments.last()) {
-        Images::discard(tree.txn(), Csn(first.0 + 1 - segment.count()), *last);
-    }
-    for (last, segment) in segments {
+    for (csn, segment) in segments {
         segment.stretches().for_each(|(first, count)| Entries::delete(tree.txn(), first, count));
-        tree.txn().delete(Table::Commits, Key::new().number(last.0));
-        if last > floor.csn {
-            (floor.csn, floor.chain, floor.signature) = (last, segment.chain, segment.signature);
-        }
-        floor.swept = last;
+        tree.txn().delete(Table::Commits, Key::new().number(csn.0));
+        let (point, state) = (Point { csn, chain: segment.chain }, segment.state);
+        let claim = segment.signature.map(|(signature, term)| Claim { point, state, term, signature });
+        Floor { point, claim }.store(tree.txn());
     }
-    floor.store(tree.txn());
 }
 
-/// Notes what `entry`, which has just been committed, says about reclaiming.
+/// Notes what `entry`, which is the next commit, says about reclaiming.
 pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
     let mut is_change = entry.fleet.is_some();
     match entry.fleet {
-        Some(FleetChange::Retain { seconds }) => tree.set_retention(seconds),
+        Some(FleetChange::Retain { seconds }) => tree.set_retention(Some(seconds)),
         Some(FleetChange::Acknowledge { csn, chain }) => {
             let mut agreed = Agreed::load(tree.rows());
-            agreed.acknowledged.insert(entry.id.origin.site, (csn, Chain(chain)));
+            agreed.acknowledged.insert(entry.id.origin.site, Point { csn, chain: Chain(chain) });
             agreed.store(tree.txn());
             is_change = false;
         }
-        Some(FleetChange::Truncate(csn)) => {
-            let agreed = Agreed::load(tree.rows());
-            Agreed { truncated: agreed.truncated.max(csn.min(writer.head.csn)), ..agreed }.store(tree.txn());
+        Some(FleetChange::Truncate { csn, chain }) => {
+            // If its first commit was taken back, it may speak of an order that is not this one.
+            writer.tail.flush_up_to(tree.txn(), csn);
+            let (truncated, agreed) = (Point { csn, chain: Chain(chain) }, Agreed::load(tree.rows()));
+            if csn > agreed.truncated.csn && Log::new(tree.rows()).counts(truncated) {
+                Agreed { truncated, ..agreed }.store(tree.txn());
+            }
             is_change = false;
         }
         _ => {}
@@ -278,8 +266,8 @@ pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
             _ => is_change = true,
         }
     }
-    writer.head.committed_lamport = writer.head.committed_lamport.max(entry.lamport);
+
     if is_change {
-        writer.head.last_change = writer.head.csn;
+        writer.head.last_change = writer.head.csn.next();
     }
 }

@@ -3,15 +3,19 @@
 //! A site is done with some commits once it shows nothing that they outdate. Until then a call may name such
 //! a version, since its successor's bytes are late or a draft is in the way. A busy site is never without
 //! incoming files, so it notes a commit, and waits only for those that it finds from then on, a slice at a time.
+//! Likewise it then waits only for the drafts that it has by that time.
+//!
+//! It does not wait for a file that a program keeps open or locked, which may be for months. That file stays
+//! as it is shown, and if it is saved after its version has been forgotten, the save is kept as a copy.
 
-use hawser_model::{Csn, FleetChange, ObjectId, Seen, Time};
-use hawser_tree::Tree;
+use hawser_model::{FleetChange, ObjectId, Seen, Time};
 use hawser_tree::storage::{Table, load};
+use hawser_tree::{DraftInfo, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::Agreed;
 use crate::writer::Writer;
-use crate::{Chain, Log};
+use crate::{Chain, Log, Point};
 
 const KEY: &[u8] = b"pledge";
 
@@ -24,10 +28,12 @@ const MAX_AWAITED: usize = 256;
 /// An acknowledgement that this site is working towards, or has logged.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Pledge {
-    at: (Csn, Chain),
+    at: Point,
     awaited: Vec<Seen>,
     /// The incoming files after this one have not been looked at.
     rest: Option<ObjectId>,
+    /// When all that it waited for had landed, by the clock of the drafts.
+    landed_ms: Option<u64>,
     is_logged: bool,
 }
 
@@ -39,29 +45,39 @@ impl Log<'_> {
         match pledge {
             Some(pledge @ Pledge { is_logged: false, .. }) => return self.go_on_with(pledge),
             // Its entry may be waiting for a commit.
-            Some(logged) if self.head.tentative_entries > 0 => done = done.max(logged.at.0),
+            Some(logged) if self.head.tentative_entries > 0 => done = done.max(logged.at.csn),
             _ => {}
         }
         let is_owed = self.has_owed(done, self.view.retention() / ACKNOWLEDGEMENTS, now);
-        is_owed.then(|| self.survey((self.head.csn, self.head.chain), None))
+        is_owed.then(|| self.survey(self.head.end(), None))
     }
 
     fn go_on_with(&self, pledge: Pledge) -> Option<Pledge> {
-        if !pledge.awaited.iter().all(|seen| self.view.is_readable(*seen)) {
+        // A version that has landed is not shown yet if a fork has come since, for which its name waits.
+        let is_shown = |seen: &Seen| self.view.is_readable(*seen) && !self.view.is_held_back(seen.object);
+        if !pledge.awaited.iter().all(is_shown) {
             return None;
         } else if pledge.rest.is_some() {
             return Some(self.survey(pledge.at, pledge.rest));
         }
-        let is_done = self.view.drafts().iter().all(|draft| !draft.masking);
-        is_done.then_some(Pledge { awaited: Vec::new(), is_logged: true, ..pledge })
+        let landed_ms = pledge.landed_ms.unwrap_or(self.view.draft_clock_ms());
+        let is_in_the_way =
+            |draft: &DraftInfo| draft.masking && draft.started_ms.is_some_and(|ms| ms <= landed_ms);
+        let is_logged = !self.view.drafts().iter().any(is_in_the_way);
+        (is_logged || pledge.landed_ms.is_none()).then_some(Pledge {
+            awaited: Vec::new(),
+            landed_ms: Some(landed_ms),
+            is_logged,
+            ..pledge
+        })
     }
 
-    fn survey(&self, at: (Csn, Chain), after: Option<ObjectId>) -> Pledge {
+    fn survey(&self, at: Point, after: Option<ObjectId>) -> Pledge {
         let mut wanted = self.view.wants(after).map(|want| want.seen).peekable();
         let mut awaited = Vec::from_iter(wanted.by_ref().take(MAX_AWAITED));
         let last = awaited.last().map(|seen| seen.object);
         awaited.extend(std::iter::from_fn(|| wanted.next_if(|fork| Some(fork.object) == last)));
-        Pledge { at, awaited, rest: wanted.next().and(last), is_logged: false }
+        Pledge { at, awaited, rest: wanted.next().and(last), landed_ms: None, is_logged: false }
     }
 }
 
@@ -69,7 +85,7 @@ impl Pledge {
     pub(super) fn store(self, tree: &mut Tree, writer: &mut Writer) {
         tree.txn().put(Table::Meta, KEY, &self);
         if self.is_logged {
-            let (csn, Chain(chain)) = self.at;
+            let Point { csn, chain: Chain(chain) } = self.at;
             writer.write(tree, 0, Vec::new(), Some(FleetChange::Acknowledge { csn, chain }));
         }
     }

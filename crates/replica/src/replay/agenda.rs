@@ -11,9 +11,8 @@ use hawser_tree::rules::{Context, Inapplicable};
 use hawser_tree::storage::{Key, Remembered, Rows, Table};
 use hawser_tree::{Part, Tree, Version};
 
-use super::undo::Before;
-use super::{Effort, Images, Replay, Unfinished, Work};
-use crate::BatchError;
+use super::{Effort, Replay, Unfinished, Work};
+use crate::{BatchError, Sum};
 
 /// A part ends with the object that takes it past this many items. Fewer are not worth a thread.
 const PART_ITEMS: u64 = 256;
@@ -37,8 +36,6 @@ enum Task {
         context: Context,
         was_tentative: bool,
     },
-    /// With the object as it was before.
-    Uncommit(Op, Context, Option<Before>),
 }
 
 /// What an entry takes for granted about a version.
@@ -55,7 +52,7 @@ struct Replayed {
     part: Part,
     /// The items that it has left, by their places in the agenda.
     on_directories: Vec<usize>,
-    folded: Result<(), Unfinished>,
+    folded: Result<Sum, Unfinished>,
 }
 
 /// The place of an item in the agenda, and what is wrong with it.
@@ -91,15 +88,6 @@ impl Agenda {
         self.add(entry, Some(csn), |op, context| Task::Commit { op, context, was_tentative });
     }
 
-    /// Makes the last committed entry, which is at `csn`, tentative again.
-    pub fn uncommit(&mut self, entry: &Entry, csn: Csn, images: &mut Images) {
-        self.0.extend(entry.ops.iter().enumerate().rev().map(|(index, op)| Item {
-            entry: entry.id,
-            object: op.seen.object,
-            task: Task::Uncommit(op.clone(), Context::new(entry, index, None), images.before(csn, index)),
-        }));
-    }
-
     fn add(&mut self, entry: &Entry, csn: Option<Csn>, task: impl Fn(Op, Context) -> Task) {
         self.0.extend(entry.ops.iter().enumerate().map(|(index, op)| Item {
             entry: entry.id,
@@ -109,20 +97,21 @@ impl Agenda {
     }
 
     /// Shows an entry that was made here. It sorts after all that is held, so there is nothing to redo.
-    pub fn show_own(self, tree: &mut Tree) {
+    pub fn show_own(self, tree: &mut Tree) -> Sum {
         let mut replay = Replay::default();
         let applied = self.0.iter().try_for_each(|item| replay.take(tree, &item.task));
         applied.expect("an entry made from what is shown applies to it");
-        replay.show(tree, Tree::replace);
+        replay.show(tree, Tree::replace)
     }
 
     /// Shows other sites' entries. `tree` must not yet differ from `rows` in any object.
+    /// Returns the change in the committed state.
     pub fn show(
         self,
         rows: &dyn Rows,
         tree: &mut Tree,
         effort: Effort,
-    ) -> Result<Result<(), Unfinished>, BatchError> {
+    ) -> Result<Result<Sum, Unfinished>, BatchError> {
         let refuse = |(place, error): Fault| BatchError::Inapplicable(self.0[place].entry, error);
         let mut order: Vec<(ObjectId, usize)> = self.0.iter().map(|item| item.object).zip(0..).collect();
         order.sort_unstable();
@@ -140,12 +129,12 @@ impl Agenda {
             outcomes[index].get_or_init(|| self.replay_files(Tree::open(&rows, now), items, share));
         });
 
-        let (mut parts, mut on_directories, mut folded) = (Vec::new(), Vec::new(), Ok(()));
+        let (mut parts, mut on_directories, mut folded) = (Vec::new(), Vec::new(), Ok(Sum::default()));
         for outcome in outcomes {
             let replayed = outcome.into_inner().expect("every part has been run").map_err(refuse)?;
             parts.push(replayed.part);
             on_directories.extend(replayed.on_directories);
-            folded = folded.and(replayed.folded);
+            folded = folded.and_then(|sum| Ok(sum.plus(replayed.folded?)));
         }
         tree.absorb(parts);
 
@@ -154,7 +143,8 @@ impl Agenda {
         for place in on_directories {
             replay.take(tree, &self.0[place].task).map_err(|error| refuse((place, error)))?;
         }
-        Ok(folded.and_then(|()| replay.fold(tree, effort)).map(|()| replay.show(tree, Tree::replace)))
+        Ok(folded
+            .and_then(|sum| replay.fold(tree, effort).map(|()| sum.plus(replay.show(tree, Tree::replace)))))
     }
 
     fn replay_files(
@@ -174,7 +164,7 @@ impl Agenda {
                         let forgotten = (*may_be_forgotten && !is_directory).then_some((false, Lamport(0)));
                         expect.check(work.find(&tree, *seen).or(forgotten)).map_err(|error| (place, error))?
                     }
-                    Task::Add(op, _) | Task::Uncommit(op, ..) | Task::Commit { op, .. } => {
+                    Task::Add(op, _) | Task::Commit { op, .. } => {
                         is_directory |=
                             matches!(&op.action, Action::Create { body, .. } if body.is_directory());
                     }
@@ -190,10 +180,9 @@ impl Agenda {
                 })?;
             }
         }
-        let folded = replay.fold_files(&mut tree, effort);
-        if folded.is_ok() {
-            replay.show(&mut tree, |tree, id, object, tentative| part.replace(tree, id, object, tentative));
-        }
+        let folded = replay.fold_files(&mut tree, effort).map(|()| {
+            replay.show(&mut tree, |tree, id, object, tentative| part.replace(tree, id, object, tentative))
+        });
         Ok(Replayed { part: part.end(tree), on_directories, folded })
     }
 }
@@ -202,7 +191,6 @@ impl Replay {
     fn take(&mut self, tree: &mut Tree, task: &Task) -> Result<(), Inapplicable> {
         match task {
             Task::Check(..) => {}
-            Task::Uncommit(op, context, before) => self.uncommit(tree, op, context, before.clone()),
             Task::Add(op, context) => self.add_tentative(tree, op, context),
             Task::Commit { op, context, was_tentative } => self.commit(tree, op, context, *was_tentative)?,
         }

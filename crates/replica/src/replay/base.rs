@@ -59,10 +59,13 @@ impl Marks {
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
                 | (Action::Move { .. }, Outcome::Applied)
         );
-        if !is_aside {
-            self.edited.retain(|(branch, origin, _)| (*branch, *origin) != (step.branch, arrival.origin));
-            self.edited.push((step.branch, arrival.origin, arrival.lamport));
-        }
+        let edited = match step.outcome {
+            _ if is_aside => 0..0,
+            Outcome::ChangedLate => 0..step.branches,
+            _ => step.branch..step.branch + 1,
+        };
+        self.edited.retain(|(branch, origin, _)| !edited.contains(branch) || *origin != arrival.origin);
+        self.edited.extend(edited.map(|branch| (branch, arrival.origin, arrival.lamport)));
     }
 
     /// Whether a save that sorts before some of the queue has the same effect on top of `shown`.

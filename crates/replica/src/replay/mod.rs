@@ -20,7 +20,6 @@ mod base;
 mod fold;
 mod moves;
 mod queue;
-mod undo;
 
 use foldhash::HashMap;
 use hawser_model::{Action, ObjectId, Op, Seen};
@@ -28,21 +27,23 @@ use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Key, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
 
-pub(crate) use adopter::Adopter;
+pub(crate) use adopter::{Adopter, Queued, TakenBack};
 pub(crate) use agenda::{Agenda, Expect};
 use base::Base;
 use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
 use queue::{Line, Rank};
-pub(crate) use undo::Images;
+
+use crate::sum::{Addend, Sum};
 
 /// The objects that a command has touched, until they are shown.
 #[derive(Default)]
 struct Replay {
     work: HashMap<ObjectId, Work>,
     moves: Moves,
-    images: Vec<undo::Image>,
+    /// Less the old committed state of each object that a commit has touched.
+    sum: Sum,
 }
 
 #[derive(Default)]
@@ -54,6 +55,8 @@ struct Work {
     had_base: bool,
     /// It has not only been read.
     changed: bool,
+    /// A commit has touched it.
+    is_committed: bool,
     stale: bool,
     fold: Option<Box<Fold>>,
 }
@@ -75,6 +78,8 @@ struct Step {
     outcome: Outcome,
     /// The branch that it named.
     branch: usize,
+    /// How many branches there are.
+    branches: usize,
     /// The directories whose places it read.
     walked: Vec<ObjectId>,
 }
@@ -109,8 +114,11 @@ impl Replay {
         was_tentative: bool,
     ) -> Result<(), Inapplicable> {
         let id = op.seen.object;
-        self.work.entry(id).or_insert_with(|| Work::load(tree, id)).changed = true;
-        self.keep_image(tree, op, context);
+        let work = self.work.entry(id).or_insert_with(|| Work::load(tree, id));
+        work.changed = true;
+        if !std::mem::replace(&mut work.is_committed, true) {
+            self.sum.subtract(Addend::object(id, work.committed()));
+        }
         let step = self.apply(tree, Layer::Committed, op, context)?;
         let work = self.work.get_mut(&id).expect("just read");
         let is_move = work.is_moved_by(op);
@@ -168,14 +176,14 @@ impl Replay {
     }
 
     /// Has the tree show the result, by means of `replace`. Stale objects must have been folded.
+    /// Returns the change in the committed state.
     fn show<'t>(
         self,
         tree: &mut Tree<'t>,
         mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Option<Object>, bool),
-    ) {
-        let Self { work, moves, images } = self;
+    ) -> Sum {
+        let Self { work, moves, mut sum } = self;
         moves.finish(tree);
-        undo::store(tree.txn(), &images);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
         work.sort_by_cached_key(|(id, _)| *id);
         for (id, work) in work {
@@ -185,8 +193,10 @@ impl Replay {
                 None if work.had_base => tree.txn().delete(Table::Bases, Key::of(id)),
                 None => {}
             }
+            sum.add(Addend::object(id, work.committed().filter(|_| work.is_committed)));
             replace(tree, id, work.shown, work.base.is_some());
         }
+        sum
     }
 
     fn apply_on_top(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
@@ -207,11 +217,13 @@ impl Replay {
         let forked = state.as_ref().filter(|object| object.branches.len() > 1);
         let branch =
             forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
-        let mut around = Around { tree, replay: self, layer, walked: Vec::new() };
+        let is_repeat = layer == Layer::Shown && context.arrival.csn.is_some();
+        let mut around = Around { tree, replay: self, layer, is_repeat, walked: Vec::new() };
         let outcome = rules::apply(&mut state, op, context, &mut around);
         let walked = around.walked;
+        let branches = state.as_ref().map_or(0, |object| object.branches.len());
         *self.state(op.seen.object, layer) = state;
-        Ok(Step { outcome: outcome?, branch, walked })
+        Ok(Step { outcome: outcome?, branch, branches, walked })
     }
 
     fn state(&mut self, id: ObjectId, layer: Layer) -> &mut Option<Object> {
@@ -241,13 +253,28 @@ impl Work {
     fn load(tree: &Tree, id: ObjectId) -> Self {
         let (shown, tentative) = tree.view().object_and_status(id);
         let base = tentative.then(|| Base::load(tree.rows(), id).expect("what is tentative has a base"));
-        Self { shown, had_base: tentative, base, changed: false, stale: false, fold: None }
+        Self {
+            shown,
+            had_base: tentative,
+            base,
+            changed: false,
+            is_committed: false,
+            stale: false,
+            fold: None,
+        }
+    }
+
+    fn committed(&self) -> Option<&Object> {
+        self.base.as_ref().map_or(self.shown.as_ref(), |base| base.object.as_ref())
     }
 
     /// Whether `op` moves this, and so could close a cycle.
     fn is_moved_by(&self, op: &Op) -> bool {
-        matches!(&op.action, Action::Move { from, to, .. } if from != to)
-            && self.shown.as_ref().is_some_and(Object::is_directory)
+        let may_move = match &op.action {
+            Action::Move { from, to, .. } => from != to,
+            other => matches!(other, Action::Guard { .. }),
+        };
+        may_move && self.shown.as_ref().is_some_and(Object::is_directory)
     }
 
     fn has_moves(&self) -> bool {
@@ -259,6 +286,8 @@ struct Around<'t, 'a> {
     tree: &'t mut Tree<'a>,
     replay: &'t Replay,
     layer: Layer,
+    /// A commit is being applied again, on top of tentative operations. Its old versions stay as the commit left them.
+    is_repeat: bool,
     walked: Vec<ObjectId>,
 }
 
@@ -268,7 +297,9 @@ impl Surroundings for Around<'_, '_> {
     }
 
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion) {
-        self.tree.keep_old_version(object, &old);
+        if !self.is_repeat {
+            self.tree.keep_old_version(object, &old);
+        }
     }
 
     fn forget_old_version(&mut self, seen: Seen) {
@@ -276,8 +307,6 @@ impl Surroundings for Around<'_, '_> {
     }
 
     fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId> {
-        // A walk round a cycle comes, sooner or later, to where it was half-way.
-        assert_ne!(self.walked.get(self.walked.len() / 2), Some(&directory), "directories form a cycle");
         self.walked.push(directory);
         self.replay.inspect(self.tree, directory, |work| match (self.layer, &work.base) {
             (Layer::Shown, _) | (_, None) => work.shown.as_ref().map(|object| object.trunk().place.parent),

@@ -44,6 +44,12 @@ impl Moves {
         at_front && self.disturbed.is_empty()
     }
 
+    /// Removes a move that an adopted state has. Earlier ones of its origin may be of directories that are adopted later.
+    pub fn retire(&mut self, tree: &mut Tree, rank: Rank) {
+        self.row(tree).queue.mix();
+        self.remove(tree, rank);
+    }
+
     pub fn disturb(&mut self, directory: ObjectId) {
         self.disturbed.push(directory);
     }

@@ -58,7 +58,7 @@ impl Line {
         }
     }
 
-    fn key(self, Rank(lamport, origin, index): Rank) -> Key {
+    pub fn key(self, Rank(lamport, origin, index): Rank) -> Key {
         self.prefix().number(lamport.0).origin(origin).number(index)
     }
 }
@@ -95,6 +95,11 @@ impl Queue {
         self.length -= 1;
         self.bounds = (self.length > 0).then_some((if at_front { rank } else { low }, high));
         at_front
+    }
+
+    /// Says that its items may leave in any order from now on.
+    pub fn mix(&mut self) {
+        self.mixed = true;
     }
 
     /// The row of its only item, if that is known without a scan.

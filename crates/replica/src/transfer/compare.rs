@@ -9,6 +9,7 @@ use hawser_model::codec;
 use hawser_tree::storage::Rows;
 use serde::{Deserialize, Serialize};
 
+use super::stamps;
 use super::state::{self, Difference, Piece, Spot};
 use crate::ExchangeError;
 
@@ -23,11 +24,21 @@ const PARTS: (u64, u64) = (8, 256);
 const LONG_PART: u64 = 1024;
 
 /// From one spot up to another, or to the end.
-type Span = (Spot, Option<Spot>);
+pub(super) type Span = (Spot, Option<Spot>);
+
+pub(super) const EVERYTHING: &[Span] = &[(Spot::FIRST, None)];
+
+/// Which sequence is compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Layer {
+    Stamps,
+    Objects,
+}
 
 /// Part of the asker's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
+    layer: Layer,
     span: Span,
     count: u64,
     digest: [u8; 16],
@@ -53,13 +64,14 @@ pub(super) struct Comparison {
 }
 
 impl Range {
-    fn of(span: Span, pieces: impl Iterator<Item = (Spot, Piece)>) -> Self {
+    fn of(layer: Layer, span: Span, pieces: impl Iterator<Item = (Spot, Piece)>) -> Self {
         let (mut hasher, mut count) = (blake3::Hasher::new(), 0);
         for piece in pieces {
             hasher.update(&codec::encode(&piece));
             count += 1;
         }
         Self {
+            layer,
             span,
             count,
             digest: *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
@@ -67,22 +79,32 @@ impl Range {
     }
 }
 
-fn within(rows: &dyn Rows, (from, to): Span, staged: bool) -> impl Iterator<Item = (Spot, Piece)> {
-    state::scan(rows, from, staged).take_while(move |(spot, _)| to.is_none_or(|to| *spot < to))
+fn within(
+    rows: &dyn Rows,
+    layer: Layer,
+    (from, to): Span,
+    staged: bool,
+) -> impl Iterator<Item = (Spot, Piece)> {
+    let pieces: Box<dyn Iterator<Item = _>> = match layer {
+        Layer::Stamps => Box::new(stamps::scan(rows, from)),
+        Layer::Objects => Box::new(state::scan(rows, from, staged)),
+    };
+    pieces.take_while(move |(spot, _)| to.is_none_or(|to| *spot < to))
 }
 
 /// The verdicts on the first few of `ranges`.
 pub(super) fn judge(rows: &dyn Rows, ranges: &[Range]) -> Vec<Verdict> {
     let (mut verdicts, mut bytes) = (Vec::new(), 0);
     for range in ranges.iter().take(MAX_RANGES) {
-        let mut ours = within(rows, range.span, false);
+        let mut ours = within(rows, range.layer, range.span, false);
         let one_more = usize::try_from(range.count).unwrap_or(usize::MAX).saturating_add(1);
-        verdicts.push(if Range::of(range.span, ours.by_ref().take(one_more)) == *range {
+        verdicts.push(if Range::of(range.layer, range.span, ours.by_ref().take(one_more)) == *range {
             Verdict::Same
         } else if range.count > 1 {
             Verdict::Differs
         } else {
-            let (mut ours, mut pieces) = (within(rows, range.span, false).peekable(), Vec::new());
+            let (mut ours, mut pieces) =
+                (within(rows, range.layer, range.span, false).peekable(), Vec::new());
             while let Some(piece) = ours.next_if(|_| bytes < ANSWER_BYTES) {
                 bytes += codec::encode(&piece).len();
                 pieces.push(piece);
@@ -98,9 +120,9 @@ pub(super) fn judge(rows: &dyn Rows, ranges: &[Range]) -> Vec<Verdict> {
 
 impl Comparison {
     /// If `staged`, differences that an earlier comparison has left here count as made.
-    pub fn new(rows: &dyn Rows, staged: bool) -> Self {
-        let all = (Spot::FIRST, None);
-        Self { open: vec![Range::of(all, within(rows, all, staged))], staged }
+    pub fn new(rows: &dyn Rows, layer: Layer, spans: &[Span], staged: bool) -> Self {
+        let range = |span: &Span| Range::of(layer, *span, within(rows, layer, *span, staged));
+        Self { open: spans.iter().rev().map(range).collect(), staged }
     }
 
     /// What to ask next. It is empty once all differences have been found.
@@ -119,7 +141,7 @@ impl Comparison {
         }
         let (mut next, mut differences) = (Vec::new(), Vec::new());
         for verdict in verdicts {
-            let range @ Range { span: (from, to), .. } = self.open.pop().expect("counted above");
+            let range @ Range { layer, span: (from, to), .. } = self.open.pop().expect("counted above");
             match verdict {
                 Verdict::Same => {}
                 Verdict::Differs if range.count > 1 => next.extend(self.split(rows, range)),
@@ -127,17 +149,20 @@ impl Comparison {
                     let spots = || theirs.iter().map(|(spot, _)| *spot).chain(rest);
                     let is_sound = spots().is_sorted_by(|a, b| a < b)
                         && spots().all(|spot| from <= spot && to.is_none_or(|to| spot < to))
-                        && theirs.iter().all(|(spot, piece)| piece.fits(*spot))
+                        && theirs.iter().all(|(spot, piece)| {
+                            piece.fits(*spot) && matches!(piece, Piece::Stamp(_)) == (layer == Layer::Stamps)
+                        })
                         && (rest.is_none() || !theirs.is_empty());
                     is_sound.then_some(()).ok_or(ExchangeError::Protocol)?;
-                    let mut ours: BTreeMap<_, _> = within(rows, (from, rest.or(to)), self.staged).collect();
+                    let mut ours: BTreeMap<_, _> =
+                        within(rows, layer, (from, rest.or(to)), self.staged).collect();
                     let new =
                         theirs.into_iter().filter(|(spot, piece)| ours.remove(spot).as_ref() != Some(piece));
                     differences.extend(new.map(|(spot, piece)| (spot, Some(piece))));
                     differences.extend(ours.into_keys().map(|spot| (spot, None)));
-                    next.extend(
-                        rest.map(|rest| Range::of((rest, to), within(rows, (rest, to), self.staged))),
-                    );
+                    next.extend(rest.map(|rest| {
+                        Range::of(layer, (rest, to), within(rows, layer, (rest, to), self.staged))
+                    }));
                 }
                 Verdict::Differs | Verdict::Has(..) => return Err(ExchangeError::Protocol),
             }
@@ -146,11 +171,11 @@ impl Comparison {
         Ok(differences)
     }
 
-    fn split(&self, rows: &dyn Rows, Range { span: (mut from, to), count, .. }: Range) -> Vec<Range> {
+    fn split(&self, rows: &dyn Rows, Range { layer, span: (mut from, to), count, .. }: Range) -> Vec<Range> {
         let size = count.div_ceil((count / LONG_PART).clamp(PARTS.0, PARTS.1));
-        let (mut pieces, mut parts) = (within(rows, (from, to), self.staged).peekable(), Vec::new());
+        let (mut pieces, mut parts) = (within(rows, layer, (from, to), self.staged).peekable(), Vec::new());
         loop {
-            let part = Range::of((from, to), pieces.by_ref().take(size as usize));
+            let part = Range::of(layer, (from, to), pieces.by_ref().take(size as usize));
             let end = pieces.peek().map(|(spot, _)| *spot);
             parts.push(Range { span: (from, end.or(to)), ..part });
             let Some(end) = end else { return parts };

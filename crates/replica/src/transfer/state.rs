@@ -2,12 +2,17 @@
 
 use std::iter::Peekable;
 
-use hawser_model::{ObjectId, VersionId};
+use hawser_model::{Body, ObjectId, Seen, VersionId, codec};
 use hawser_tree::storage::{Key, Rows, Table, decode_row};
-use hawser_tree::{Object, OldVersion, View};
+use hawser_tree::{Need, Object, OldVersion, Tree, Version, View};
 use serde::{Deserialize, Serialize};
 
+use super::stamps::{Stamp, bucket_of};
 use crate::replay::committed_state;
+use crate::sum::{Addend, Sum};
+
+/// Any further versions with the same bytes land a moment later, like those that are fetched.
+const MAX_HEIRS: usize = 16;
 
 /// A position in the state. An object comes just before its old versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,6 +29,8 @@ pub enum Piece {
     Object(Object),
     /// A version that has been superseded.
     Version(Box<OldVersion>),
+    /// That of a bucket of objects. It is never in one sequence with the other two.
+    Stamp(Stamp),
 }
 
 /// What another site has at a spot where this one has something else.
@@ -42,9 +49,14 @@ impl Spot {
 }
 
 impl Piece {
+    pub(super) fn object(&self) -> Option<&Object> {
+        if let Self::Object(object) = self { Some(object) } else { None }
+    }
+
     /// Whether the rules could have made it, as far as can be told from it alone.
     pub(super) fn fits(&self, spot: Spot) -> bool {
         match self {
+            Self::Stamp(_) => spot == Spot::of(bucket_of(spot.object)),
             Self::Version(old) => spot.version == Some(old.version.id),
             Self::Object(Object { branches }) => {
                 let mut forks = branches.iter().map(|branch| branch.fork).enumerate();
@@ -70,6 +82,53 @@ pub(super) fn staged<'r>(
     from: Spot,
 ) -> impl Iterator<Item = Difference> + use<'r> {
     rows.scan(Table::Staged, prefix, from.key().as_ref()).map(|(_, value)| decode_row(Table::Staged, &value))
+}
+
+/// The objects' part of the committed state, from reading all of them. `staged` is as for [`scan`].
+pub(crate) fn sum_of_objects(rows: &dyn Rows, staged: bool) -> Sum {
+    let mut sum = Sum::default();
+    scan(rows, Spot::FIRST, staged)
+        .for_each(|(spot, piece)| sum.add(Addend::object(spot.object, piece.object())));
+    sum
+}
+
+/// Sets a difference aside.
+pub(super) fn stage(tree: &mut Tree, difference @ (spot, piece): &Difference) {
+    tree.txn().put(Table::Staged, spot.key(), difference);
+    let versions = match piece.as_ref().filter(|_| tree.view().totals().items > 1) {
+        Some(Piece::Object(object)) => object.branches.iter().map(|branch| &branch.head).collect(),
+        Some(Piece::Version(old)) => vec![&old.version],
+        _ => Vec::new(),
+    };
+    for Version { id, body, .. } in versions {
+        let key = key_of(body).map(|key| key.version(*id));
+        key.into_iter().for_each(|key| {
+            tree.txn().put(Table::StagedBytes, key, &Seen { object: spot.object, version: *id })
+        });
+    }
+}
+
+/// The staged versions whose bytes this site has as those of `object`. A save by replacement and the settling
+/// of a conflict both hand bytes from one file to another, and those must not be out of sight in between.
+pub(super) fn sharing_bytes_with(view: &View, rows: &dyn Rows, object: ObjectId) -> Vec<Seen> {
+    let here = view
+        .retained_of(object)
+        .into_iter()
+        .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable));
+    let heads =
+        view.object(object).into_iter().flat_map(|object| object.branches).map(|branch| branch.head.body);
+    let bodies =
+        here.map(|(content, _)| Body::File(content)).chain(heads.filter(|body| body.bytes_apart().is_none()));
+    let heirs = bodies
+        .filter_map(|body| key_of(&body))
+        .flat_map(|prefix| rows.scan(Table::StagedBytes, prefix.as_ref(), prefix.as_ref()).take(MAX_HEIRS));
+    heirs.map(|(_, value)| decode_row(Table::StagedBytes, &value)).collect()
+}
+
+/// For a body that is somebody's work.
+fn key_of(body: &Body) -> Option<Key> {
+    let is_work = body.bytes_apart().is_some() || matches!(body, Body::Symlink(_));
+    is_work.then(|| Key::new().bytes(blake3::hash(&codec::encode(body)).as_bytes()))
 }
 
 fn overlay(

@@ -12,6 +12,8 @@ use crate::shown::{Node, Tree};
 pub struct Past {
     /// The inodes that they unlinked or renamed over.
     pub(super) unlinked: HashSet<Ino>,
+    /// The versions that those were, if they had merged. A member may never have shown under its own number.
+    pub(super) unlinked_versions: HashSet<Seen>,
     /// The number of each version when it last showed as a file of its own.
     numbers: HashMap<Seen, Ino>,
     /// Files that may have gone before they left their draft: with their node, or under a stale editor's save.
@@ -75,6 +77,8 @@ impl Past {
         self.left.extend(source.cloned());
         self.unlinked.extend(target.map(|node| node.item.ino));
         // Files that had merged go together.
+        self.unlinked_versions
+            .extend(target.filter(|node| node.members.len() > 1).into_iter().flat_map(|node| &node.members));
         let members = target.into_iter().flat_map(|node| &node.members);
         let numbers = members.filter_map(|member| self.numbers.get(member));
         self.unlinked.extend(numbers.filter(|ino| before.node(**ino).is_none()));

@@ -48,6 +48,11 @@ impl Holds {
         }
     }
 
+    /// Whether any node holds a file.
+    pub fn has(&self, ino: Ino) -> bool {
+        self.open.contains_key(&ino)
+    }
+
     /// The calls that would end every hold.
     pub fn releases(&self) -> impl Iterator<Item = Call> {
         self.open

@@ -12,9 +12,11 @@ pub fn names_stay(before: &Tree, after: &Tree, view: &View) -> Checked {
         let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
         // A number can pass to another member of a merged directory, while the file stays in its own.
         let is_its_own = |dir: &&Node| dir.members.iter().any(|seen| seen.object == node.item.place.parent);
-        let Some(dir) = after.node(at.dir).filter(is_its_own) else { continue };
+        if after.node(at.dir).filter(is_its_own).is_none() {
+            continue;
+        }
         let mut places = view.wants_of(node.item.seen.object).into_iter().map(|want| want.place);
-        let awaited = places.any(|place| place.parent == dir.item.seen.object && place.name == at.name);
+        let awaited = places.any(|place| place.parent == node.item.place.parent && place.name == at.name);
         // Somebody who deletes a file need not wait for an edit that revives it.
         let forked = view.object(node.item.seen.object).is_some_and(|object| object.has_forked());
         ensure!(

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Action, Body, Csn, Entry, EntryId, Op, Origin, Seen};
-use hawser_replica::Log;
+use hawser_model::{Action, Body, Csn, Entry, EntryId, ObjectId, Op, Origin, Seen, SiteId};
+use hawser_replica::{Chain, Log};
 
 use super::{Checked, Promise::OneOrder, ensure};
 
@@ -12,12 +12,19 @@ use super::{Checked, Promise::OneOrder, ensure};
 pub struct Held {
     entries: BTreeMap<Origin, u64>,
     commits: Vec<EntryId>,
+    /// The site is on its way to these, so its log is not compared until it has got there.
+    is_adopting: bool,
 }
 
 impl Held {
     /// Whether the site holds an entry.
     pub fn contains(&self, id: EntryId) -> bool {
         self.entries.get(&id.origin).is_some_and(|last| id.seq <= *last)
+    }
+
+    /// Whether neither's commits lead up to the other's.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.commits.iter().zip(&other.commits).any(|(ours, theirs)| ours != theirs)
     }
 
     /// Reads the entries of `origins` that `log` has gained since the last call.
@@ -40,37 +47,66 @@ pub struct Archive {
     entries: BTreeMap<EntryId, Entry>,
     /// Every order of commits, as a tree: for each node, and the entry committed after it, the next node.
     orders: BTreeMap<(usize, EntryId), usize>,
+    /// How many nodes there were when the fleet last settled, and how many commits it had. An order that had
+    /// gone on from those was lost with every disk that held it.
+    settled_nodes: usize,
+    settled_commits: usize,
     /// The commits of every log that a site has had, by its chain.
     ends: BTreeMap<[u8; 32], Vec<EntryId>>,
     /// A primary has been restored or replaced by force since the fleet last settled, so the order may fork.
     pub may_fork: bool,
-    /// It has.
+    /// It has, or a site has been restored to an order that was given up.
     pub has_forked: bool,
 }
 
 impl Archive {
+    /// Notes that a site has begun to adopt the state of the commits that end in `chain`.
+    pub fn adopt(&self, held: &mut Held, chain: Chain) -> Checked {
+        let adopted = self.ends.get(&chain.0);
+        let adopted = adopted.ok_or_else(|| OneOrder.broken("a site adopts commits that were never made"))?;
+        ensure!(
+            adopted.starts_with(&held.commits) || self.has_forked,
+            OneOrder,
+            "a site takes commits back for nothing"
+        );
+        (held.commits, held.is_adopting) = (adopted.clone(), true);
+        for id in adopted {
+            let last = held.entries.entry(id.origin).or_default();
+            *last = id.seq.max(*last);
+        }
+        Ok(())
+    }
+
+    /// A site that has adopted a state has its log too, and has let go of no entry.
+    fn check_adopted(&self, log: &Log, held: &Held) -> Checked {
+        let entries: BTreeMap<_, _> = log.held().heads().map(|last| (last.origin, last.seq)).collect();
+        ensure!(entries == held.entries, OneOrder, "a site holds {entries:?}, and not {:?}", held.entries);
+        ensure!(log.csn().0 as usize == held.commits.len(), OneOrder, "a site has not adopted all commits");
+
+        for (id, csn) in held.commits.iter().zip(1..).skip(log.floor().0 as usize) {
+            ensure!(log.commit_at(Csn(csn)) == Some(*id), OneOrder, "commit {csn} has not been adopted");
+            ensure!(log.entry(*id).as_ref() == self.entries.get(id), OneOrder, "{id} has not been adopted");
+        }
+        Ok(())
+    }
+
     /// Checks what a site's log has gained against what all others hold, and returns its new entries.
     pub fn absorb(&mut self, log: &Log, held: &mut Held, may_commit: bool) -> Checked<Vec<Entry>> {
-        if log.floor().0 as usize > held.commits.len() {
-            let adopted = self.ends.get(&log.chain().0);
-            let adopted =
-                adopted.ok_or_else(|| OneOrder.broken("a site has adopted commits that were never made"))?;
-            held.commits = adopted.clone();
-            for id in &held.commits {
-                let last = held.entries.entry(id.origin).or_default();
-                *last = id.seq.max(*last);
-            }
-        }
         let gained = held.advance(log, &self.origins);
         for entry in &gained {
             let first = self.entries.entry(entry.id).or_insert_with(|| entry.clone());
             ensure!(first == entry, OneOrder, "one name for two entries: {first:?} and {entry:?}");
             ensure!(entry.check().is_ok(), OneOrder, "{entry:?} is malformed: {:?}", entry.check());
         }
+        if log.is_adopting() {
+            return Ok(gained);
+        } else if std::mem::take(&mut held.is_adopting) {
+            self.check_adopted(log, held)?;
+        }
         let csn = log.csn().0 as usize;
         let had = held.commits.len();
-        ensure!(csn >= had || self.has_forked, OneOrder, "a site went back from commit {had} to {csn}");
-        held.commits.truncate(csn);
+        ensure!(csn >= had, OneOrder, "a site went back from commit {had} to {csn}");
+
         for index in held.commits.len()..csn {
             let id = log.commit_at(Csn(index as u64 + 1)).filter(|id| held.contains(*id));
             let id = id.ok_or_else(|| OneOrder.broken(format!("commit {} has no entry", index + 1)))?;
@@ -96,7 +132,13 @@ impl Archive {
         for (index, &id) in commits.iter().enumerate() {
             if !self.orders.contains_key(&(node, id)) {
                 ensure!(may_commit, OneOrder, "{id} was committed by a site that is not the primary");
-                let rival = self.orders.keys().find(|(before, _)| *before == node).map(|(_, rival)| *rival);
+                let rival = self
+                    .orders
+                    .iter()
+                    .find(|((before, _), next)| {
+                        *before == node && (**next > self.settled_nodes || index < self.settled_commits)
+                    })
+                    .map(|((_, rival), _)| *rival);
                 ensure!(
                     rival.is_none() || self.may_fork,
                     OneOrder,
@@ -109,6 +151,12 @@ impl Archive {
             node = self.orders[&(node, id)];
         }
         Ok(())
+    }
+
+    /// The fleet has settled on the commits of `held`. From now on a second order takes a new disaster.
+    pub fn settle(&mut self, held: &Held) {
+        (self.settled_nodes, self.settled_commits) = (self.orders.len(), held.commits.len());
+        (self.may_fork, self.has_forked) = (false, false);
     }
 
     /// The entries that a site knows to be committed, in their order.
@@ -126,14 +174,32 @@ impl Archive {
         })
     }
 
-    /// Forgets the entries that no site holds any more.
-    pub fn keep(&mut self, held: impl Fn(EntryId) -> bool) {
-        self.entries.retain(|id, _| held(*id));
+    /// Forgets the entries that no site holds any more, and says whether there were some.
+    pub fn keep(&mut self, held: impl Fn(EntryId) -> bool) -> bool {
+        self.entries.extract_if(.., |id, _| !held(*id)).count() > 0
+    }
+
+    /// Whether `site` holds another site's delete of `object`, or of one of its forks.
+    pub fn has_foreign_delete(&self, held: &Held, site: SiteId, object: ObjectId) -> bool {
+        let foreign =
+            self.entries.values().filter(|entry| entry.id.origin.site != site && held.contains(entry.id));
+        foreign
+            .flat_map(|entry| &entry.ops)
+            .any(|op| op.seen.object == object && matches!(op.action, Action::Delete { .. } | Action::Absorb))
     }
 
     /// Every version that has been logged.
     pub fn versions(&self) -> impl Iterator<Item = (Seen, &Body)> {
         self.entries.values().flat_map(|entry| &entry.ops).filter_map(version_made)
+    }
+
+    /// Every version that a primary has had forgotten.
+    pub fn forgotten(&self) -> impl Iterator<Item = Seen> {
+        self.entries
+            .values()
+            .flat_map(|entry| &entry.ops)
+            .filter(|op| op.action == Action::Forget)
+            .map(|op| op.seen)
     }
 
     /// How many versions hold `body`.

@@ -2,10 +2,13 @@
 
 pub mod called;
 pub mod events;
+pub mod gone;
 pub mod holds;
 pub mod late;
+pub mod locks;
 pub mod logs;
 pub mod posix;
+pub mod private;
 pub mod replacement;
 pub mod replica;
 pub mod saves;
@@ -35,6 +38,8 @@ pub enum Promise {
     Records,
     /// Other sites never see a file that is still open and was not synced.
     NoHalfWritten,
+    /// No other site changes what a locked file's name stands for.
+    LocksHold,
     /// Nothing is called committed before it is safe ashore.
     NeverEarly,
     /// Digests are equal exactly when trees are.
@@ -53,6 +58,8 @@ pub enum Promise {
     NoSupersededSave,
     /// A history without concurrency has no conflict.
     NoNeedlessConflict,
+    /// No outcome lets anybody read what was saved where they could not.
+    Private,
     /// No input makes a replica stop.
     NoPanic,
     /// No input makes a replica go round in circles.

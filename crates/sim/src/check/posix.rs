@@ -26,7 +26,7 @@ pub(super) type Inodes = BTreeMap<Ino, Inode>;
 impl Called<'_> {
     /// Checks the reply and the tree.
     pub fn check(&self) -> Checked {
-        let (mut expected, shown) = (inodes(self.before), inodes(self.after));
+        let (mut expected, mut shown) = (inodes(self.before), inodes(self.after));
         let verdict = self.model(&mut expected);
         ensure!(
             verdict == self.result.map(drop),
@@ -35,10 +35,22 @@ impl Called<'_> {
             self.call,
             self.result
         );
-        if self.unmasked || self.result.is_ok() && self.merges_on_revival() {
-            return Ok(());
+        if let Some(merged) = self.merged_on_revival() {
+            [&mut expected, &mut shown]
+                .into_iter()
+                .for_each(|inodes| inodes.retain(|ino, _| !merged.contains(ino)));
         }
-        if let Ok(Some(written)) = self.result {
+        if let Call::Release { .. } = self.call {
+            ignore_merged_times(self.before, [&mut expected, &mut shown]);
+        }
+        if self.unmasked {
+            // Other sites' changes can move or remove anything, but give no number other bytes.
+            expected.retain(|ino, _| shown.contains_key(ino));
+            shown.retain(|ino, _| expected.contains_key(ino));
+            for (ino, inode) in &mut shown {
+                *inode = Inode { body: inode.body.clone(), ..expected[ino].clone() };
+            }
+        } else if let Ok(Some(written)) = self.result {
             self.allow_for_stale_editor(written, &mut expected, &shown)?;
         }
         let Self { call, before, after, .. } = self;
@@ -62,7 +74,7 @@ impl Called<'_> {
                 let file = inodes.get_mut(&ino).ok_or(CallError::NotFound)?;
                 (file.body, file.mtime) = (Body::File(save.content), Some(save.mtime));
             }
-            Call::Release { .. } | Call::Dismiss { .. } => {}
+            Call::Release { .. } | Call::Break { .. } | Call::Dismiss { .. } => {}
             Call::Unlink(at) | Call::RemoveDir(at) => {
                 let ino = self.holder(at)?.ok_or(CallError::NotFound)?;
                 self.removable(ino, matches!(self.call, Call::RemoveDir(_)))?;
@@ -144,8 +156,16 @@ impl Called<'_> {
 
 /// Checks that no program could tell `before` from `after`.
 pub fn unchanged(before: &Tree, after: &Tree) -> Checked {
-    compare(&inodes(before), &inodes(after))
-        .map_err(|fault| Posix.broken(format!("unasked, {before} turns into {after}: {fault}")))
+    let (mut was, mut is) = (inodes(before), inodes(after));
+    ignore_merged_times(before, [&mut was, &mut is]);
+    compare(&was, &is).map_err(|fault| Posix.broken(format!("unasked, {before} turns into {after}: {fault}")))
+}
+
+/// A merged file shows the time of whichever of its members is first in the log, which sealing one can change.
+fn ignore_merged_times(tree: &Tree, both: [&mut Inodes; 2]) {
+    for (ino, inode) in both.into_iter().flatten() {
+        inode.mtime.take_if(|_| tree.node(*ino).is_some_and(|node| node.members.len() > 1));
+    }
 }
 
 fn compare(expected: &Inodes, shown: &Inodes) -> Result<(), String> {

@@ -1,6 +1,8 @@
-//! A save by replacement makes a new version of the same file.
+//! A save by replacement makes a new version of the same file, and any other rename moves the file that it names.
 
-use hawser_model::ObjectId;
+use std::collections::HashMap;
+
+use hawser_model::{ObjectId, Seen};
 use hawser_tree::{At, Call, Ino, Item, RenameMode, View};
 
 use super::called::Called;
@@ -8,9 +10,111 @@ use super::{Checked, Promise::SameFile, ensure};
 use crate::history::User;
 use crate::shown::{Node, Tree};
 
+/// How long a file stays new after it is closed.
+const NEW_MS: u64 = 2_000;
+
 /// The name that the last call at a site took from a file which other sites know by that name.
 #[derive(Clone, Default)]
 pub struct Vacated(Option<(User, At, Ino, ObjectId)>);
+
+/// The files that were created at a site, and have had no other name.
+#[derive(Clone, Default)]
+pub struct Created(HashMap<Ino, Age>);
+
+#[derive(Clone)]
+struct Age {
+    by: User,
+    since_saved_ms: u64,
+    /// `None` while it may be open.
+    since_closed_ms: Option<u64>,
+}
+
+impl Created {
+    pub fn pass(&mut self, elapsed_ms: u64) {
+        for age in self.0.values_mut() {
+            age.since_saved_ms += elapsed_ms;
+            age.since_closed_ms = age.since_closed_ms.map(|ms| ms + elapsed_ms);
+        }
+    }
+
+    /// Checks a call that succeeded. Returns whether what it puts under a name is surely a new file.
+    pub fn check(
+        &mut self,
+        user: User,
+        called: &Called,
+        is_open: impl Fn(Ino) -> bool,
+        view: &View,
+    ) -> Checked<bool> {
+        let is_new = match called.call {
+            Call::Create { .. } => {
+                let age = Age { by: user, since_saved_ms: 0, since_closed_ms: None };
+                self.0.extend(called.result.ok().flatten().map(|ino| (ino, age)));
+                true
+            }
+            Call::Save(save) => {
+                // A file that the log had dropped is created again, under another number.
+                let is_made = |ino: &Ino| {
+                    let is_first = |it: &Node| it.item.seen.object.0 == it.item.seen.version;
+                    *ino != save.ino
+                        && called.before.node(*ino).is_none()
+                        && called.after.node(*ino).is_some_and(is_first)
+                };
+                let age = Age { by: user, since_saved_ms: 0, since_closed_ms: None };
+                self.0.extend(called.result.ok().flatten().filter(is_made).map(|ino| (ino, age)));
+                let age = self.0.get_mut(&save.ino);
+                age.into_iter().for_each(|age| (age.since_saved_ms, age.since_closed_ms) = (0, None));
+                false
+            }
+            Call::Rename { from, to, mode, basis, just_closed } => {
+                let (source, target) = (called.before.holder(from), called.before.holder(to));
+                let source = source.expect("the call succeeded");
+                if target.is_some_and(|target| target.item.ino == source.item.ino) {
+                    return Ok(false);
+                }
+                let swapped = target.filter(|_| *mode == RenameMode::Exchange);
+                let ages = [Some(source), swapped].map(|node| self.0.remove(&node?.item.ino));
+                let ages = ages.map(|age| age.filter(|age| age.by == user));
+                let is_old = |age: &Age| !just_closed && age.since_closed_ms.is_some_and(|ms| ms >= NEW_MS);
+                // A merged file has several makers, and a copy is a version of the file that it is a copy of.
+                let is_plain = |node: &Node| node.members.len() == 1 && !node.item.is_copy;
+                let is_plain = is_plain(source) && swapped.is_none_or(is_plain);
+                // What a stale editor has just deleted, or renamed to a backup's name, is a target too.
+                let is_backup =
+                    |node: &Node| [".bak", ".tmp", "~"].iter().any(|end| node.path.ends_with(end));
+                let is_going = |left: &&Node| {
+                    let now = called.before.node(left.item.ino);
+                    let may_be_unseen = basis.is_some_and(|basis| !is_own_successor(view, &left.item, basis));
+                    target.is_none() && ages[0].is_some() && now.is_none_or(is_backup) && may_be_unseen
+                };
+                let mut targets = target.into_iter().chain(called.predecessors().filter(is_going));
+                let has_seen_target = basis.is_none() || targets.all(|it| Some(it.item.seen) == *basis);
+                if is_plain && has_seen_target && ages.iter().flatten().all(is_old) && !called.unmasked {
+                    for moved in [Some(source), swapped].into_iter().flatten() {
+                        let now = called.after.node(moved.item.ino).map(|node| &node.members);
+                        let is_same =
+                            now.is_some_and(|now| now.iter().any(|it| it.object == moved.item.seen.object));
+                        ensure!(is_same, SameFile, "{:?} makes {} another file", called.call, moved.path);
+                    }
+                }
+                is_plain && ages[0].as_ref().is_some_and(|age| *just_closed || age.since_saved_ms < NEW_MS)
+            }
+            _ => false,
+        };
+        let closed = self.0.iter_mut().filter(|(ino, age)| age.since_closed_ms.is_none() && !is_open(**ino));
+        closed.for_each(|(_, age)| age.since_closed_ms = Some(0));
+        Ok(is_new)
+    }
+}
+
+/// Whether this site has saved `item` in its present life, and not on another side of a conflict than `basis`.
+fn is_own_successor(view: &View, item: &Item, basis: Seen) -> bool {
+    let descends = || {
+        let object = view.object(basis.object).filter(|_| item.seen.object == basis.object)?;
+        let (later, read) = (view.find(&object, item.seen)?, view.find(&object, basis)?);
+        Some(object.descends(later.position(), read.position()))
+    };
+    item.seen.version.origin == view.origin() && item.author == view.site() && descends() == Some(true)
+}
 
 impl Vacated {
     /// A draft has been sealed, so no name is sure to be still waiting.
@@ -31,11 +135,11 @@ impl Vacated {
     }
 
     /// Checks a call that succeeded, and left the site as `view` shows it.
-    pub fn check(&mut self, user: User, called: &Called, view: &View) -> Checked {
+    pub fn check(&mut self, user: User, called: &Called, is_new: bool, view: &View) -> Checked {
         let (left, filled) = match called.call {
             Call::Create { at, basis: None, .. } => (None, Some(at)),
-            Call::Rename { from, to, mode: RenameMode::Replace, basis } => {
-                (Some(from), basis.is_none().then_some(to))
+            Call::Rename { from, to, mode: RenameMode::Replace, basis, .. } => {
+                (Some(from), (is_new && basis.is_none()).then_some(to))
             }
             Call::Unlink(at) => (Some(at), None),
             _ => (None, None),
@@ -55,14 +159,24 @@ impl Vacated {
             ensure!(same || called.unmasked, SameFile, "{:?} makes {} a new file", called.call, saved.path);
         }
         let logged_there = |(at, item): &(&At, &Item)| {
-            view.object(item.seen.object)
-                .is_some_and(|object| object.branches.iter().any(|line| line.place.name == at.name))
+            view.object(item.seen.object).is_some_and(|object| {
+                object
+                    .branches
+                    .iter()
+                    .any(|line| line.place.name == at.name && line.place.parent == item.place.parent)
+            })
         };
-        let left = left.filter(|at| called.after.holder(at).is_none());
+        // A file that goes back to a name which it has left only undoes that rename.
+        let goes_back =
+            saved.is_some_and(|saved| called.predecessors().any(|left| left.item.ino == saved.item.ino));
+        let left = left.filter(|at| called.after.holder(at).is_none() && !goes_back);
         let known = left.and_then(|at| Some((at, file(at)?))).filter(logged_there);
         // A draft whose calls cancel out can be sealed without an entry.
         let waits = |object| view.drafts().iter().any(|draft| draft.timed && draft.objects.contains(&object));
-        let known = known.filter(|(_, item)| waits(item.seen.object));
+        // The name of a locked database's companion waits for nothing once that has been removed.
+        let is_exempt =
+            |item: &Item| matches!(called.call, Call::Unlink(_)) && view.is_companion_in_use(&item.place);
+        let known = known.filter(|(_, item)| waits(item.seen.object) && !is_exempt(item));
         self.0 = known.map(|(at, item)| (user, at.clone(), item.ino, item.seen.object));
         Ok(())
     }

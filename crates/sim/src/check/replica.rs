@@ -8,7 +8,7 @@ use hawser_tree::{Digest, View};
 use super::{Checked, Promise, ensure};
 use crate::history::Path;
 use crate::reference::{Deed, Naming, Thing};
-use crate::shown::{Tree, describe};
+use crate::shown::{Node, Tree, describe};
 
 /// Compares a site that has no drafts with the reference.
 pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thing>) -> Checked {
@@ -69,7 +69,9 @@ pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
             .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
     };
     for site in view.members().into_iter().map(|member| member.id) {
-        let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));
+        let wants = view.wants(None).filter(|want| {
+            want.author == site && (is_newest(want.seen) || view.regime().heir != Some(view.site()))
+        });
         let wanted: u64 = wants.map(|want| want.content.size).sum();
         ensure!(
             view.awaited_from(site) == wanted,
@@ -77,7 +79,14 @@ pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
             "{site} owes {wanted} bytes in {tree}"
         );
     }
-    for (id, _) in view.retained(None).filter(|(id, _)| *id != hawser_model::ObjectId::RECOVERED) {
+    let directories = || tree.nodes().filter(|node| node.at.is_some() && node.item.body.is_directory());
+    for Node { path, members, .. } in directories() {
+        let inside = directories().filter_map(|inner| inner.path.strip_prefix(path)?.strip_prefix('/'));
+        let height = inside.map(|rest| rest.split('/').count()).max().unwrap_or(0) + 1;
+        let counted = view.height_of(&Vec::from_iter(members.iter().map(|seen| seen.object)));
+        ensure!(counted == height, Promise::Reference, "{path} is taken to be {counted} high in {tree}");
+    }
+    for (id, _) in view.retained(None).filter(|(id, _)| !id.is_shown_on_demand()) {
         let branches = view.object(id).into_iter().flat_map(|object| object.branches);
         for branch in branches.filter(|branch| branch.removal().is_some()) {
             let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);

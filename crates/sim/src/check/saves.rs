@@ -22,9 +22,11 @@ struct Saved {
     replaced: bool,
     /// Its site has since been restored from an older disk.
     forgotten: bool,
-    /// Its site has since been restored, to a state that the fleet may have forgotten.
-    outdated: bool,
 }
+
+/// For each save up to some moment, whether its site had it then.
+#[derive(Default)]
+pub struct Mark(Vec<bool>);
 
 /// Every save, and what users have done to it.
 #[derive(Default)]
@@ -42,6 +44,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// A file that was renamed aside just before a cold start has gone on as a backup, and the original is deleted.
+    pub fn hand_on(&mut self, body: Body) {
+        self.handed_on.insert(body);
+    }
+
     /// Notes a call that succeeded.
     pub fn record(&mut self, site: SiteIndex, called: &Called) {
         let body_at = |at| called.before.holder(at).map(|node| node.item.body.clone());
@@ -87,20 +94,29 @@ impl Ledger {
             if self.saves.iter().any(|saved| saved.body == body) {
                 self.spread.insert(body.clone());
             }
-            self.saves.push(Saved { site, body, replaced: false, forgotten: false, outdated: false });
+            self.saves.push(Saved { site, body, replaced: false, forgotten: false });
         }
     }
 
-    /// How many saves there have been: a point to restore a site to.
-    pub fn mark(&self) -> usize {
-        self.saves.len()
+    /// Somebody has settled a conflict in favour of `body`. That counts as saving it, whatever calls it took.
+    pub fn keep(&mut self, site: SiteIndex, body: Body) {
+        if is_work(&body) {
+            self.saves.push(Saved { site, body, replaced: false, forgotten: false });
+        }
+    }
+
+    /// A point to restore a site to.
+    pub fn mark(&self) -> Mark {
+        Mark(self.saves.iter().map(|saved| !saved.forgotten).collect())
     }
 
     /// A site has lost its disk since `mark`. Of its saves since, only those that it had `sent` count.
-    pub fn restore(&mut self, site: SiteIndex, mark: usize, sent: impl Fn(&Body) -> bool) {
+    pub fn restore(&mut self, site: SiteIndex, mark: &Mark, sent: impl Fn(&Body) -> bool) {
         let twins = |body: &Body| self.saves.iter().filter(|saved| saved.body == *body).count() > 1;
         let unsure: HashSet<Body> = self.spread.iter().filter(|body| twins(body)).cloned().collect();
-        self.saves[mark..].iter_mut().for_each(|saved| saved.forgotten |= saved.site == site);
+        for (index, saved) in self.saves.iter_mut().enumerate().filter(|(_, saved)| saved.site == site) {
+            saved.forgotten |= mark.0.get(index) != Some(&true);
+        }
         // This may have been the only site that an earlier one had sent something to.
         for saved in self.saves.iter_mut().filter(|saved| saved.forgotten) {
             saved.replaced |= !sent(&saved.body) || unsure.contains(&saved.body);
@@ -109,10 +125,11 @@ impl Ledger {
         self.allow_fallbacks();
     }
 
-    /// A site has been restored while the fleet forgets old versions. It cannot show those while it fetches
-    /// their successors, so its saves so far may be out of sight for a while. They still may not be lost.
-    pub fn outdate(&mut self, site: SiteIndex) {
-        self.saves.iter_mut().for_each(|saved| saved.outdated |= saved.site == site);
+    /// The fleet has settled, so every site that is `living` has caught up, and has its own saves back.
+    pub fn end_excuses(&mut self, living: &[SiteIndex]) {
+        for saved in self.saves.iter_mut().filter(|saved| living.contains(&saved.site)) {
+            saved.forgotten &= saved.replaced;
+        }
     }
 
     /// The only copy of some bytes has gone with a site's disks.
@@ -128,9 +145,7 @@ impl Ledger {
 
     /// A site shows each of its own saves, or something that took its place.
     pub fn check_own_saves(&self, site: SiteIndex, tree: &Tree) -> Checked {
-        for saved in
-            self.saves.iter().filter(|saved| saved.site == site && !saved.forgotten && !saved.outdated)
-        {
+        for saved in self.saves.iter().filter(|saved| saved.site == site && !saved.forgotten) {
             let shown = self.stands(&saved.body, tree, &mut Vec::new());
             ensure!(
                 shown,

@@ -6,24 +6,28 @@ use hawser_tree::{At, Call, CallError, Ino, Save};
 use super::called::Called;
 use super::posix::{Inode, Inodes};
 use super::{Checked, Promise::Posix, ensure};
-use crate::shown::Tree;
+use crate::shown::Node;
 
 impl Called<'_> {
-    /// Whether a save through an old handle has come back to a name that has the same bytes. The two
-    /// then show as one file, which may have the number and the time of either.
-    pub(super) fn merges_on_revival(&self) -> bool {
-        let Call::Save(save) = self.call else { return false };
-        let equal =
-            |tree: &Tree| tree.nodes().filter(|node| node.item.body == Body::File(save.content)).count();
-        self.before.node(save.ino).is_none()
-            && equal(self.before) > 0
-            && equal(self.before) == equal(self.after)
+    /// If a save through an old handle has come back to a name that has the same bytes, the two show as one
+    /// file, which may have the number and the time of either. These are the numbers in question.
+    pub(super) fn merged_on_revival(&self) -> Option<[Ino; 4]> {
+        let Call::Save(save) = self.call else { return None };
+        let is_saved = |node: &&Node| node.item.body == Body::File(save.content);
+        let mut equals = self.before.nodes().filter(is_saved);
+        let (was, is) = equals.find_map(|was| {
+            let is = self.after.holder(was.at.as_ref()?).filter(is_saved)?;
+            let is_displaced = self.after.node(was.item.ino).is_some_and(|now| now.at != is.at);
+            (is.members != was.members && !is_displaced).then_some((was.item.ino, is.item.ino))
+        })?;
+        self.before.node(save.ino).is_none().then_some([save.ino, self.result.ok()??, was, is])
     }
 
     /// A save through the handle of a file that another site has replaced or deleted brings it back,
     /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
     pub(super) fn revive(&self, inodes: &mut Inodes, mut ino: Ino) -> Result<Ino, CallError> {
-        if self.past.unlinked.contains(&ino) {
+        let was_merged = matches!(self.call, Call::Save(Save { last_shown: Some(last), .. }) if self.past.unlinked_versions.contains(&last.seen));
+        if self.past.unlinked.contains(&ino) || was_merged && self.result == Err(CallError::Unlinked) {
             return Err(CallError::Unlinked);
         } else if self.past.abandoned.contains(&ino) {
             // It never reached the log, so it comes back as a new file.
@@ -98,7 +102,7 @@ impl Called<'_> {
         let seen = shown[&written].body == old.item.body
             || self.past.read.iter().any(|(version, body)| *body == old.item.body && known(version));
         ensure!(
-            seen || old.item.author == self.site,
+            seen || old.members.iter().any(|member| member.version.origin.site == self.site),
             Posix,
             "{:?} replaced {}, which its caller had not seen",
             self.call,

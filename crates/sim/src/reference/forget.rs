@@ -6,11 +6,10 @@ use hawser_tree::ConflictKind::Recovered;
 use super::{Deed, Reference, Rule};
 
 impl Reference {
-    pub(super) fn begin_recovered(&mut self, founded: Deed) {
-        let (id, root) = (ObjectId::RECOVERED, self.lines[0].clone());
-        let place = Place { name: Name::new("Recovered").expect("a valid name"), ..root.place };
-        let line = self.begin_line(id, id.0, place, Attrs { mode: 0o1777, ..root.attrs }, founded);
-        self.add_version(id.0, line, None, &Body::Directory, Time(0), founded);
+    pub(super) fn begin_on_demand(&mut self, id: ObjectId, name: &str, attrs: Attrs, founded: Deed) {
+        let place = Place { parent: ObjectId::ROOT, name: Name::new(name).expect("a valid name") };
+        let line = self.begin_line(id, id.0, place, founded);
+        self.add_version(id.0, line, None, (&Body::Directory, Time(0), attrs), founded);
         self.versions.get_mut(&id.0).expect("just added").dismissed_by = Some(founded);
     }
 
@@ -43,8 +42,8 @@ impl Reference {
         let Action::Write { version, body, mtime } = action else { return Rule::OnForgottenFile };
         let name = Name::new(seen.object.to_string()).expect("a valid name");
         let place = Place { parent: ObjectId::RECOVERED, name };
-        let line = self.begin_line(seen.object, *version, place, Attrs::new(0o600, deed.uid, 0), deed);
-        self.add_version(*version, line, None, body, *mtime, deed);
+        let line = self.begin_line(seen.object, *version, place, deed);
+        self.add_version(*version, line, None, (body, *mtime, Attrs::new(0o600, deed.uid, 0)), deed);
         self.lines[line].note(Recovered, deed);
         Rule::WriteRecovers
     }

@@ -10,7 +10,9 @@ mod show;
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Attrs, Body, Entry, Genesis, Lamport, Name, ObjectId, Place, SiteId, Time, VersionId};
+use hawser_model::{
+    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, SiteId, Time, VersionId,
+};
 use hawser_tree::ConflictKind;
 
 pub use rules::Rule;
@@ -22,8 +24,8 @@ pub struct Reference {
     versions: BTreeMap<VersionId, Version>,
     /// Where each version was after the committed entries alone.
     committed: BTreeMap<VersionId, Place>,
-    /// The places that committed entries had given each line, and have since moved it from.
-    left: Vec<(usize, Place)>,
+    /// The places that committed entries had given each version, and have since moved it from.
+    left: Vec<(VersionId, Place)>,
     /// The rule that decided each operation, in order.
     pub fired: Vec<Rule>,
 }
@@ -38,9 +40,14 @@ struct Line {
     arrival: Deed,
     /// The name that it wanted, if it is a pinned copy.
     pinned_from: Option<Name>,
-    attrs: Attrs,
+    /// The barriers that work in it relies on.
+    relied_on: Barriers,
+    /// Each move that took it to another directory.
+    journeys: Vec<(Lamport, Passage)>,
     /// The last time set on a version that was no longer the head.
     late_touch: Option<(VersionId, Time)>,
+    /// The last version to be set aside, and by whom.
+    aside: Option<(VersionId, Deed)>,
     /// The latest of each kind from each site.
     records: BTreeMap<(ConflictKind, SiteId), Time>,
 }
@@ -57,6 +64,7 @@ struct Version {
     parent: Option<VersionId>,
     body: Body,
     mtime: Time,
+    attrs: Attrs,
     made: Deed,
     claims: bool,
     /// It merges only with what was saved at the same time.
@@ -101,16 +109,25 @@ impl Reference {
         let (uid, gid) = genesis.root_owner;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
         let founded = Deed { order: 0, lamport: Lamport(0), uid, site: genesis.primary.id, time: Time(0) };
-        tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, Attrs::new(0o755, uid, gid), founded);
-        tree.add_version(ObjectId::ROOT.0, 0, None, &Body::Directory, Time(0), founded);
-        tree.begin_recovered(founded);
+        tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, founded);
+        tree.add_version(
+            ObjectId::ROOT.0,
+            0,
+            None,
+            (&Body::Directory, Time(0), Attrs::new(0o755, uid, gid)),
+            founded,
+        );
+        tree.begin_on_demand(ObjectId::RECOVERED, "Recovered", Attrs::new(0o1777, uid, gid), founded);
+        tree.begin_on_demand(ObjectId::QUARANTINE, "Quarantine", Attrs::new(0o700, uid, gid), founded);
 
         for entry in committed {
             let is_named = |line: &Line| entry.ops.iter().any(|op| op.seen.object == line.object);
-            let named = tree.lines.iter().enumerate().filter(|(_, line)| is_named(line));
-            let before: Vec<_> = named.map(|(index, line)| (index, line.place.clone())).collect();
+            let named = tree.versions.iter().map(|(id, version)| (*id, &tree.lines[version.line]));
+            let named = named.filter(|(_, line)| is_named(line));
+            let before: Vec<_> = named.map(|(id, line)| (id, line.place.clone())).collect();
             tree.redo(entry);
-            let moved = before.into_iter().filter(|(line, place)| tree.lines[*line].place != *place);
+            let moved =
+                before.into_iter().filter(|(id, place)| tree.lines[tree.versions[id].line].place != *place);
             tree.left.extend(moved);
         }
         let places = tree.versions.iter().map(|(id, version)| (*id, tree.lines[version.line].place.clone()));
@@ -124,7 +141,7 @@ impl Reference {
     /// Whether the committed entries alone have a version at `place`, and its ancestors where they are.
     /// If it `is_held_back` for a fork, it is enough that they had it there before a move.
     pub fn is_committed(&self, version: VersionId, place: &Place, is_held_back: bool) -> bool {
-        let has_left = || is_held_back && self.left.contains(&(self.versions[&version].line, place.clone()));
+        let has_left = || is_held_back && self.left.contains(&(version, place.clone()));
         self.committed.get(&version).is_some_and(|now| now == place || has_left())
             && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
     }
@@ -145,14 +162,7 @@ impl Reference {
         }
     }
 
-    fn begin_line(
-        &mut self,
-        object: ObjectId,
-        head: VersionId,
-        place: Place,
-        attrs: Attrs,
-        arrival: Deed,
-    ) -> usize {
+    fn begin_line(&mut self, object: ObjectId, head: VersionId, place: Place, arrival: Deed) -> usize {
         let records = BTreeMap::new();
         self.lines.push(Line {
             object,
@@ -160,8 +170,10 @@ impl Reference {
             place,
             arrival,
             pinned_from: None,
-            attrs,
+            relied_on: Barriers::new(),
+            journeys: Vec::new(),
             late_touch: None,
+            aside: None,
             records,
         });
         self.lines.len() - 1
@@ -172,8 +184,7 @@ impl Reference {
         id: VersionId,
         line: usize,
         parent: Option<VersionId>,
-        body: &Body,
-        mtime: Time,
+        (body, mtime, attrs): (&Body, Time, Attrs),
         made: Deed,
     ) {
         let earlier = self.versions.insert(
@@ -183,6 +194,7 @@ impl Reference {
                 parent,
                 body: body.clone(),
                 mtime,
+                attrs,
                 made,
                 claims: false,
                 apart: false,

@@ -1,6 +1,6 @@
 //! What each operation does to a tree that may not be as its author saw it.
 
-use hawser_model::{Action, Op, Place, VersionId};
+use hawser_model::{Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Seen, VersionId};
 use hawser_tree::ConflictKind::*;
 
 use super::{Deed, Reference};
@@ -39,7 +39,16 @@ rules! {
     DeleteMetMove => "rule: delete keeps a moved thing",
     DeleteMetContents => "rule: delete keeps a directory that is not empty",
     Absorb => "rule: a save absorbs a merged fork",
+    SetAside => "rule: a version is set aside",
+    SetAsideMetChange => "rule: a version that was moved or changed is set aside",
     SetAttrs => "rule: set attributes",
+    SetAttrsOnSuccessor => "rule: attributes reach a version that was saved meanwhile",
+    SetAttrsMissesReplacement => "rule: attributes do not reach another owner's version",
+    MoveMetGuard => "rule: move skipped, it would expose work",
+    Guard => "rule: guard",
+    GuardGivesWay => "rule: guard gives way to somebody who passed the barriers",
+    GuardTakesBack => "rule: guard takes back what was moved away",
+    GuardQuarantines => "rule: guard puts in quarantine",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
     Missing => "rule: a new primary lacks what was stored",
@@ -66,8 +75,8 @@ impl Rule {
 impl Reference {
     pub(super) fn apply(&mut self, op @ Op { seen, action }: &Op, deed: Deed) -> Rule {
         if let Action::Create { place, body, mtime, attrs } = action {
-            let line = self.begin_line(seen.object, seen.version, place.clone(), attrs.clone(), deed);
-            self.add_version(seen.version, line, None, body, *mtime, deed);
+            let line = self.begin_line(seen.object, seen.version, place.clone(), deed);
+            self.add_version(seen.version, line, None, (body, *mtime, attrs.clone()), deed);
             let buried = self.ancestors(place.parent).any(|above| self.deleter(above).is_some());
             return if buried { Rule::CreateInDeleted } else { Rule::Create };
         }
@@ -80,16 +89,25 @@ impl Reference {
             _ => return self.recover(op, deed),
         };
         let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
+        let attrs = if is_known {
+            self.versions[&seen.version].attrs.clone()
+        } else {
+            Attrs::new(0o600, deed.uid, 0)
+        };
         match action {
             Action::Write { version, body, mtime } => {
                 let forks = line.head != seen.version;
-                let index = if forks {
-                    self.begin_line(line.object, *version, line.place, line.attrs, deed)
-                } else {
-                    index
-                };
+                let index =
+                    if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
                 self.lines[index].pinned_from = line.pinned_from;
-                self.add_version(*version, index, is_known.then_some(seen.version), body, *mtime, deed);
+                self.lines[index].journeys = line.journeys;
+                self.add_version(
+                    *version,
+                    index,
+                    is_known.then_some(seen.version),
+                    (body, *mtime, attrs),
+                    deed,
+                );
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;
                     if !self.versions[&line.head].absorbed {
@@ -104,7 +122,33 @@ impl Reference {
                     (false, None) => Rule::Write,
                 }
             }
-            Action::Move { from, to, pin } => self.relocate(index, from, to, *pin, deed),
+            Action::Move { .. } if !is_known && deleter.is_some() => Rule::OnForgottenFile,
+            Action::Move { from, to, pin, passage } => {
+                let rule = self.relocate(index, (from, to, *pin), passage, deed);
+                if rule == Rule::Move && is_known {
+                    self.meet_replacement(index, seen.version, deed);
+                }
+                rule
+            }
+            Action::SetAside { .. } if line.head != seen.version => Rule::SetAside,
+            Action::SetAside { from, attrs: seen_attrs, .. } => {
+                self.lines[index].aside = Some((seen.version, deed));
+                if line.place == *from && attrs == *seen_attrs {
+                    return Rule::SetAside;
+                }
+                self.lines[index].note(ChangeReplace, deed);
+                Rule::SetAsideMetChange
+            }
+            Action::Guard { place, since, passage } => {
+                let made = &self.versions[&seen.version];
+                let only_moves_a_file = !made.body.is_directory() && made.made.lamport != deed.lamport;
+                let could_reach = passage.covers(&line.relied_on)
+                    && line.journeys.last().is_none_or(|(_, last)| passage.covers(&last.entered));
+                if only_moves_a_file && (line.place.parent == place.parent || !could_reach) {
+                    return Rule::GuardGivesWay;
+                }
+                self.guard(index, (place, *since), passage, deed)
+            }
             Action::Delete { from } => self.delete(index, seen.version, from, deed),
             Action::Absorb => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
@@ -114,17 +158,12 @@ impl Reference {
                 Rule::Absorb
             }
             Action::SetAttrs(changes) => {
-                for change in changes {
-                    match self.lines[index].attrs.apply(change) {
-                        Some(time) if line.head != seen.version => {
-                            self.lines[index].late_touch = Some((seen.version, time))
-                        }
-                        Some(time) => self.versions.get_mut(&seen.version).expect("found above").mtime = time,
-                        None => {}
-                    }
+                if is_known && changes.iter().any(|change| !matches!(change, AttrChange::Mtime(_))) {
+                    self.meet_replacement(index, seen.version, deed);
                 }
-                Rule::SetAttrs
+                self.set_attrs(index, *seen, attrs.uid, changes)
             }
+            Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
             Action::Stored | Action::Create { .. } => Rule::Stored,
             Action::Forget => self.forget(*seen),
             Action::Dropped => Rule::Dropped,
@@ -147,11 +186,102 @@ impl Reference {
         }
     }
 
-    fn relocate(&mut self, index: usize, from: &Place, to: &Place, pin: bool, deed: Deed) -> Rule {
+    /// A change to `seen` leaves a record if another site has set that, or one made from it, aside.
+    fn meet_replacement(&mut self, index: usize, seen: VersionId, deed: Deed) {
+        let Some((aside, by)) = self.lines[index].aside else { return };
+        if by.site != deed.site && self.ancestry(aside).any(|version| version == seen) {
+            self.lines[index].note(ChangeReplace, by);
+        }
+    }
+
+    /// The changes are for the version seen, and for all made from it that have its `owner`.
+    fn set_attrs(&mut self, index: usize, seen: Seen, owner: u32, changes: &[AttrChange]) -> Rule {
+        let is_known = !self.versions[&seen.version].forgotten;
+        let lines: Vec<usize> = self.lines_of(seen.object).collect();
+        let of_file = self.versions.iter().filter(|(_, version)| lines.contains(&version.line));
+        let reached = of_file.filter(|(id, _)| !is_known || self.ancestry(**id).any(|it| it == seen.version));
+        let (owned, others): (Vec<VersionId>, Vec<VersionId>) =
+            reached.map(|(id, _)| *id).partition(|id| self.versions[id].attrs.uid == owner);
+        for change in changes {
+            match change {
+                AttrChange::Mtime(time) if self.lines[index].head != seen.version => {
+                    self.lines[index].late_touch = Some((seen.version, *time))
+                }
+                AttrChange::Mtime(time) => {
+                    self.versions.get_mut(&seen.version).expect("it was made").mtime = *time
+                }
+                _ => owned
+                    .iter()
+                    .for_each(|id| _ = self.versions.get_mut(id).expect("just seen").attrs.apply(change)),
+            }
+        }
+        match (owned.len(), others.len()) {
+            (_, 1..) => Rule::SetAttrsMissesReplacement,
+            (2.., 0) => Rule::SetAttrsOnSuccessor,
+            _ => Rule::SetAttrs,
+        }
+    }
+
+    fn guard(
+        &mut self,
+        index: usize,
+        (place, since): (&Place, Lamport),
+        passage: &Passage,
+        deed: Deed,
+    ) -> Rule {
+        let line = self.lines[index].clone();
+        let is_above = |barrier| line.journeys.last().is_some_and(|(_, last)| last.entered.contains(barrier));
+        let was_passed = |barrier| {
+            let mut passages =
+                line.journeys.iter().rev().filter(|(_, journey)| journey.left.contains(barrier));
+            passages.next().is_some_and(|(at, _)| *at > since)
+        };
+        let holds = |dir| self.ancestors(dir).any(|above| above.object == line.object);
+        let (rule, to) = if line.place.parent == place.parent {
+            (Rule::Guard, None)
+        } else if passage.entered.iter().all(|barrier| is_above(barrier) || was_passed(barrier)) {
+            return Rule::GuardGivesWay;
+        } else if passage.covers(&line.relied_on) && !holds(place.parent) {
+            (Rule::GuardTakesBack, Some(place.clone()))
+        } else if line.place.parent == ObjectId::QUARANTINE || holds(ObjectId::QUARANTINE) {
+            (Rule::Guard, None)
+        } else {
+            (Rule::GuardQuarantines, Some(Place { parent: ObjectId::QUARANTINE, ..line.place }))
+        };
+        let line = &mut self.lines[index];
+        line.relied_on = &(&line.relied_on - &passage.left) | &passage.entered;
+        let Some(to) = to else { return rule };
+        if rule == Rule::GuardTakesBack {
+            line.journeys.push((deed.lamport, Passage { left: Default::default(), ..passage.clone() }));
+            line.records.remove(&(MoveMove, deed.site));
+        } else {
+            line.note(MoveMove, deed);
+        }
+        if line.arrival.site != deed.site {
+            line.note(MoveMove, line.arrival);
+        }
+        (line.place, line.arrival, line.pinned_from) = (to, deed, None);
+        rule
+    }
+
+    fn relocate(
+        &mut self,
+        index: usize,
+        (from, to, pin): (&Place, &Place, bool),
+        passage: &Passage,
+        deed: Deed,
+    ) -> Rule {
         let (line, deleter) = (self.lines[index].clone(), self.deleter(&self.lines[index]));
         let deleter = deleter.filter(|_| !self.versions[&line.head].absorbed);
         if from == to && deleter.is_none() || from != to && line.place == *to {
             return Rule::MoveAlreadyDone;
+        }
+        let changes_directory = from != to && line.place.parent != to.parent;
+        if changes_directory && !passage.covers(&line.relied_on) {
+            if !pin {
+                self.lines[index].note(MoveMove, deed);
+            }
+            return Rule::MoveMetGuard;
         }
         if let Some(deleter) = deleter {
             self.versions
@@ -175,6 +305,10 @@ impl Reference {
             return if hidden { Rule::MoveMetHiddenCycle } else { Rule::MoveMetCycle };
         }
         let line = &mut self.lines[index];
+        if changes_directory {
+            line.relied_on = &line.relied_on & &passage.entered;
+            line.journeys.push((deed.lamport, passage.clone()));
+        }
         (line.place, line.arrival, line.pinned_from) = (to.clone(), deed, pin.then(|| from.name.clone()));
         match (deleter, pin) {
             (Some(_), _) => Rule::MoveRevives,

@@ -60,7 +60,7 @@ impl Reference {
     /// or dismissed. A dismissed directory is shown while something in it is.
     fn shown_versions(&self, is_here: impl Fn(Seen) -> bool) -> BTreeSet<VersionId> {
         let here = |id: &VersionId| {
-            *id == ObjectId::RECOVERED.0 || !self.versions[id].forgotten && is_here(self.seen(*id))
+            ObjectId(*id).is_shown_on_demand() || !self.versions[id].forgotten && is_here(self.seen(*id))
         };
         let mut shown: BTreeSet<VersionId> = self.versions.keys().copied().filter(here).collect();
         for (id, version) in &self.versions {
@@ -86,7 +86,7 @@ impl Reference {
             (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
         });
         let looks = |id: VersionId| {
-            let Attrs { mode, uid, gid, xattrs } = &self.line(id).attrs;
+            let Attrs { mode, uid, gid, xattrs } = &self.versions[&id].attrs;
             let acls: Vec<_> = xattrs.iter().filter(|(name, _)| !name.starts_with(b"user.")).collect();
             let version = &self.versions[&id];
             (&version.body, version.apart.then_some(version.made.lamport), mode, uid, gid, acls)
@@ -103,14 +103,15 @@ impl Reference {
 
     fn thing(&self, parent: Option<Seen>, members: &[VersionId], holds: bool) -> Thing {
         let (first, line, version) = (members[0], self.line(members[0]), &self.versions[&members[0]]);
-        let forked = self.lines_of(line.object).count() > 1;
+        let mut forks = self.lines_of(line.object).skip(1);
+        let forked = forks.any(|fork| fork == version.line || self.deleter(&self.lines[fork]).is_none());
         let clash = if forked { EditEdit } else { SameName };
         let label = if version.made.lamport > line.arrival.lamport { version.made } else { line.arrival };
         let mut records = BTreeSet::from_iter((!holds).then_some((clash, label.site)));
         for &member in members {
             let line = self.line(member);
             let kept = self.deleter(line).map(|deleter| (DirectoryKept, deleter.site));
-            let is_news = |(kind, _): &_| (*kind, line.object) != (DirectoryKept, ObjectId::RECOVERED);
+            let is_news = |(kind, _): &_| *kind != DirectoryKept || !line.object.is_shown_on_demand();
             records.extend(line.records.keys().copied().chain(kept).filter(is_news));
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
@@ -123,7 +124,7 @@ impl Reference {
                 .late_touch
                 .filter(|(touched, _)| *touched == first)
                 .map_or(version.mtime, |(_, time)| time),
-            attrs: line.attrs.clone(),
+            attrs: version.attrs.clone(),
             is_copy: !holds || line.pinned_from.is_some(),
             members: members.len(),
             outdated: line.head != first,

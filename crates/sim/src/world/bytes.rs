@@ -54,12 +54,12 @@ impl World {
         let mut keep: HashSet<_> = retained.collect();
         let site = &mut self.sites[index];
         keep.extend(site.fetched.iter().map(|(_, content)| *content));
-        self.ashore.extend(site.bytes.iter().filter(|_| site.entrusted));
-        site.backup.iter_mut().for_each(|backup| backup.bytes.extend(&site.bytes));
-        if !site.restored {
-            self.tally.count_if(!site.bytes.is_subset(&keep), "bytes: reclaimed");
-            site.bytes.retain(|content| keep.contains(content));
-        }
+        let dropped: Vec<_> = site.bytes.extract_if(|content| !keep.contains(content)).collect();
+        site.backup.iter_mut().for_each(|backup| backup.later.extend(&dropped));
+        self.tally.count_if(!dropped.is_empty(), "bytes: reclaimed");
+        // Its disks have outlived the rows that named these, and it may have been the only site to have them.
+        let orphans: Vec<_> = dropped.into_iter().filter(|content| site.orphans.remove(content)).collect();
+        self.lose(orphans);
         self.check_bytes(index)
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::codec;
-use hawser_replica::{Batch, Command, EFFORT, Log, MAX_MESSAGE_BYTES, Message, Reply};
+use hawser_replica::{Batch, Command, EFFORT, Impasse, Log, MAX_MESSAGE_BYTES, Message, Reply};
 
 use super::World;
 use crate::check::{
@@ -92,7 +92,9 @@ impl World {
             }
             let refusal = self.receive(from, to, &messages)?;
             // What was on its way may be from a log that has since turned out to differ.
-            if refusal.is_some() && self.archive.has_forked {
+            if let Some(reason) = refusal.clone().filter(|_| self.archive.has_forked) {
+                let peer = self.sites[from].id;
+                self.sites[to].exchange.handle_refusal(self.elapsed, peer, reason);
                 self.cut(from, to);
                 self.connect(from, to);
                 return Ok(true);
@@ -152,10 +154,7 @@ impl World {
                 return Ok(());
             };
             self.tally.count_if(matches!(duty, Command::OpenEpoch { .. }), "log: epoch opened");
-            let taken_back = Log::new(self.rows(index)).commits_taken_back();
             self.order(index, duty)?;
-            let took_back = Log::new(self.rows(index)).commits_taken_back() > taken_back;
-            self.tally.count_if(took_back, "office: commits taken back");
             // Other things may happen between its steps.
             if self.sites[index].effort < EFFORT && may_pause {
                 return Ok(());
@@ -186,11 +185,11 @@ impl World {
         for bytes in messages {
             let message = codec::decode(bytes).map_err(|error| Protocol.broken(error.to_string()))?;
             let handled = site.exchange.handle_message(&Log::new(&site.disk.rows), peer, message);
-            let sound = site.exchange.forks().next().is_none() || self.archive.may_fork || self.archive.has_forked
-// That is also how a site which is older than the log learns of a new primary.
-|| self.forgetful && self.has_succession;
+            let is_forked =
+                site.exchange.impasses(self.elapsed).values().any(|impasse| *impasse == Impasse::Fork);
+            let sound = !is_forked || self.archive.may_fork || self.archive.has_forked;
             ensure!(sound, Protocol, "site {to} sees a fork where there is none");
-            let sound = site.exchange.diverged().next().is_none();
+            let sound = site.exchange.diverged(&Log::new(&site.disk.rows)).is_empty();
             ensure!(sound, Digest, "site {to} raises a false alarm");
             match handled {
                 Ok(batch) => batches.extend(batch),

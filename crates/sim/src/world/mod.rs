@@ -14,21 +14,23 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use hawser_model::{Body, Content, FleetChange, FleetId, Genesis, Lamport, Origin, Seen, Time};
-use hawser_replica::Command;
+use hawser_replica::{Chain, Command};
 use hawser_tree::View;
 use hawser_tree::storage::MemoryRows;
 
+use crate::check::gone::Gone;
 use crate::check::logs::Archive;
+use crate::check::private::Privacy;
 use crate::check::replica::{Digests, indexes_agree};
-use crate::check::saves::Ledger;
+use crate::check::saves::{Ledger, Mark};
 use crate::check::superseded::Overwrites;
-use crate::check::{Checked, Promise};
+use crate::check::{Checked, Promise, ensure};
 use crate::history::{PRIMARY, Setup, SiteIndex, Step};
 use crate::shown::Tree;
 use crate::tally::Tally;
 use links::Lane;
 pub use site::signing_key;
-use site::{Backup, Site};
+use site::{Backup, Disk, Site};
 
 /// 2027-01-04, when every history starts.
 const EPOCH_SECONDS: i64 = 1_799_020_800;
@@ -45,9 +47,9 @@ pub struct World {
     archive: Archive,
     ledger: Ledger,
     overwrites: Overwrites,
+    gone: Gone,
+    privacy: Privacy,
     digests: Digests,
-    /// What a primary has held, and has since reclaimed or lost.
-    ashore: HashSet<Content>,
     /// By the timestamp of a nomination, the versions that were committed then.
     bequests: BTreeMap<Lamport, Vec<Seen>>,
     /// The only site that has changed the tree since the fleet last settled.
@@ -56,10 +58,8 @@ pub struct World {
     concurrent: bool,
     /// There has been a [`Step::KeepNothing`].
     forgetful: bool,
-    /// The office of primary has been offered or taken.
-    has_succession: bool,
-    /// Some site has been restored.
-    has_gone_back: bool,
+    /// The commit chain of the state that a site is being told to adopt.
+    adoption: Option<Chain>,
     tally: Tally,
 }
 
@@ -74,14 +74,14 @@ impl World {
             archive: Archive::default(),
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),
+            gone: Gone::default(),
+            privacy: Privacy::default(),
             digests: Digests::default(),
-            ashore: HashSet::new(),
             bequests: BTreeMap::new(),
             writer: None,
             concurrent: false,
             forgetful: false,
-            has_succession: false,
-            has_gone_back: false,
+            adoption: None,
             tally: Tally::of_one_seed(),
         };
         let primary = world.sites[PRIMARY].member(PRIMARY);
@@ -131,10 +131,13 @@ impl World {
         match *step {
             _ if step.sites().iter().any(|site| self.sites[*site].destroyed) => {}
             Step::Do(site, user, ref act) => self.act(site, user, act)?,
+            Step::Permissions(ref discreet) => self.privacy.enforce(discreet),
             Step::Wait(site, elapsed_ms) => {
                 self.pass(Duration::from_millis(elapsed_ms))?;
                 self.order(site, Command::Tick { elapsed_ms })?;
             }
+            Step::Lock(site, ref path) => self.lock(site, path)?,
+            Step::Unlock(site) => self.unlock(site, 1)?,
             Step::Seal(site) => self.order(site, Command::Seal)?,
             Step::Skew(site, seconds) => {
                 self.tally.count("fault: wrong clock");
@@ -193,6 +196,7 @@ impl World {
                 site.backup = Some(Backup {
                     disk: site.disk.clone(),
                     bytes: site.bytes.clone(),
+                    later: HashSet::new(),
                     mark: self.ledger.mark(),
                 });
             }
@@ -207,7 +211,10 @@ impl World {
                 self.destroy(site);
                 self.retire_destroyed()?;
             }
-            Step::Settle => self.settle()?,
+            Step::Settle => {
+                self.settle()?;
+                self.privacy.settle();
+            }
         }
         Ok(())
     }
@@ -225,40 +232,66 @@ impl World {
         self.sites[site].processes.clear();
         self.sites[site].batches.clear();
         self.new_leader(site, true)?;
-        (0..2).try_for_each(|user| self.order(site, Command::NodeGone(users::node_of(user))))
+        (0..2).try_for_each(|user| self.order(site, Command::NodeGone(users::node_of(user))))?;
+        self.unlock(site, usize::MAX)
     }
 
     fn restore(&mut self, index: SiteIndex, keeps_bytes: bool) -> Checked {
         let site = &mut self.sites[index];
-        let Some(Backup { disk, bytes, mark }) = site.backup.take() else {
+        let Some(Backup { disk, bytes, later, mark }) = site.backup.take() else {
             return Ok(());
         };
-        if site.entrusted {
+        if site.was_primary {
             self.tally.count("fault: primary restored from an old disk");
-            self.ashore.extend(&site.bytes);
+
             self.archive.may_fork = true;
         }
         self.tally.count("fault: site restored from an old disk");
-        let newer = std::mem::replace(&mut site.bytes, bytes);
+        let has_authority = |disk: &Disk| View::new(&disk.rows).has_authority(site.id);
+        site.has_lost_authority |= has_authority(&site.disk) && !has_authority(&disk);
+        site.orphans.extend(site.bytes.difference(&bytes));
+        let mut newer = std::mem::replace(&mut site.bytes, bytes);
         site.bytes.extend(newer.iter().filter(|_| keeps_bytes));
+        newer.extend(later);
         site.shown = Tree::read(&View::new(&disk.rows))?;
         (site.disk, site.restored, self.concurrent) = (disk, true, true);
 
-        self.forget(index, mark, newer);
+        self.note_forks(index)?;
+        self.forget(index, &mark, newer);
         self.restart(index)
     }
 
+    /// A site may have come to an order that the fleet had given up, and that the archive therefore knows already.
+    fn note_forks(&mut self, index: SiteIndex) -> Checked {
+        let held = |site: SiteIndex| &self.sites[site].disk.held;
+        let rival = self.living().into_iter().find(|other| held(*other).contradicts(held(index)));
+        let is_explained = self.archive.may_fork || self.sites.iter().any(|site| site.restored);
+        ensure!(
+            rival.is_none() || is_explained,
+            Promise::OneOrder,
+            "site {index} contradicts site {rival:?}"
+        );
+        self.archive.has_forked |= rival.is_some();
+        Ok(())
+    }
+
     /// Tells the checkers that a site has lost all that it did after `mark`, and perhaps some of `newer`.
-    fn forget(&mut self, index: SiteIndex, mark: usize, newer: HashSet<Content>) {
+    fn forget(&mut self, index: SiteIndex, mark: &Mark, newer: HashSet<Content>) {
         self.bequests.clear();
+        self.privacy.restore();
         let sites: Vec<_> = self.sites.iter().filter(|site| !site.destroyed).collect();
-        self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id)));
-        self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
-        self.has_gone_back = true;
-        if self.forgetful {
-            self.ledger.outdate(index);
+        if self.archive.keep(|id| sites.iter().any(|site| site.disk.held.contains(id))) {
+            self.gone.allow_all();
         }
-        let lost = newer.into_iter().filter(|content| sites.iter().all(|site| !site.bytes.contains(content)));
+        self.ledger.restore(index, mark, |body| self.archive.versions_with(body) > 0);
+        self.lose(newer);
+    }
+
+    /// Tells the checkers which of `contents` no site has any more.
+    fn lose(&mut self, contents: impl IntoIterator<Item = Content>) {
+        let lost = contents
+            .into_iter()
+            .filter(|content| self.sites.iter().all(|site| !site.bytes.contains(content)));
         lost.for_each(|content| self.ledger.lose(Body::File(content)));
     }
 

@@ -4,7 +4,7 @@ use hawser_model::{Entry, FleetChange, SealedAuthority, Succession};
 use hawser_replica::{Command, Exchange, Log, take_over};
 
 use super::{World, signing_key};
-use crate::check::{Checked, Promise::NeverEarly, ensure};
+use crate::check::{Checked, Promise::*, ensure};
 use crate::history::{PRIMARY, SiteIndex};
 
 /// Simulated sites are simply given the key.
@@ -17,7 +17,7 @@ impl World {
     }
 
     /// Of the sites that take themselves for the primary, the one with the best right.
-    pub(super) fn primary(&self) -> Option<SiteIndex> {
+    pub fn primary(&self) -> Option<SiteIndex> {
         let claimants = self.living().into_iter().filter(|site| self.view(*site).is_primary());
         claimants.max_by_key(|site| self.view(*site).regime().tenure)
     }
@@ -27,7 +27,7 @@ impl World {
         else {
             return Ok(());
         };
-        (self.sites[heir].entrusted, self.has_succession) = (true, true);
+
         let (during, heir) =
             (self.view(primary).regime().tenure, (heir != primary).then_some((self.sites[heir].id, SEALED)));
         self.order(primary, Command::Fleet(FleetChange::Succession(Succession::Nominate { during, heir })))
@@ -35,10 +35,10 @@ impl World {
 
     pub(super) fn take_over(&mut self, site: SiteIndex) -> Checked {
         self.tally.count("office: taken over");
-        (self.sites[site].entrusted, self.archive.may_fork) = (true, true);
+        self.archive.may_fork = true;
         self.bequests.clear();
-        self.has_succession = true;
-        self.order(site, Command::Fleet(take_over(&self.view(site), &signing_key(PRIMARY), SEALED)))
+
+        self.order(site, Command::Fleet(take_over(&Log::new(self.rows(site)), &signing_key(PRIMARY), SEALED)))
     }
 
     pub(super) fn destroy(&mut self, index: SiteIndex) {
@@ -49,9 +49,9 @@ impl World {
         self.cut_all(index);
         let site = &mut self.sites[index];
         let bytes = std::mem::take(&mut site.bytes);
-        self.ashore.extend(bytes.iter().filter(|_| site.entrusted));
+
         (site.destroyed, self.concurrent) = (true, true);
-        self.forget(index, 0, bytes);
+        self.forget(index, &Default::default(), bytes);
     }
 
     pub(super) fn retire_destroyed(&mut self) -> Checked {
@@ -65,25 +65,28 @@ impl World {
         Ok(())
     }
 
-    /// What an administrator does for a fleet that has fallen quiet.
+    /// What an administrator does once the fleet has fallen quiet: replace a primary that has lost its disks,
+    /// at any site, and retire what has been destroyed.
     pub(super) fn administer(&mut self) -> Checked {
-        let fullest = self
-            .living()
-            .into_iter()
-            .rev()
-            .max_by_key(|site| Log::new(self.rows(*site)).point_of_no_return());
-        let fullest = fullest.expect("two sites are left");
-        match self.primary() {
-            None => self.take_over(fullest),
-            // A fork that outlasts all talk lies before what the loser has kept.
-            Some(_) if self.living().iter().any(|site| self.is_forked(*site)) => self.take_over(fullest),
-            Some(_) => self.retire_destroyed(),
+        let living = self.living();
+        let latest = living
+            .iter()
+            .map(|site| Log::new(self.rows(*site)).latest_tenure())
+            .max()
+            .expect("two sites are left");
+        let primary = self.sites.iter().position(|site| site.id == latest.site).expect("it is a member");
+        if self.sites[primary].destroyed {
+            self.take_over(living[self.commands as usize % living.len()])
+        } else if Log::new(self.rows(primary)).has_lost_authority() {
+            ensure!(
+                self.sites[primary].has_lost_authority,
+                Convergence,
+                "site {primary} lacks an authority that no restore took from it"
+            );
+            self.take_over(primary)
+        } else {
+            self.retire_destroyed()
         }
-    }
-
-    fn is_forked(&self, site: SiteIndex) -> bool {
-        let forks: Vec<_> = self.sites[site].exchange.forks().collect();
-        self.peers(site).any(|peer| forks.contains(&self.sites[peer].id))
     }
 
     /// Begins a site's links afresh, as its gateway does.

@@ -9,6 +9,8 @@ use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
 
 use super::World;
+use super::site::Site;
+use super::users::clearing_up;
 use crate::check::logs::{Held, version_made};
 use crate::check::{Checked, Promise, ensure, posix, replica};
 use crate::history::SiteIndex;
@@ -18,21 +20,16 @@ use crate::shown::{Node, Tree};
 impl World {
     /// The reference knows nothing of drafts, so it is compared with what sealing them all would give.
     /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
-    /// know of names that wait for a fork, so on the copy those forks land.
+    /// know of names that wait for a fork, so on the copy those forks land, nor of locks, so those end.
     pub(super) fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
-        let mut rows = Txn::new(&site.disk.rows);
-        let releases = site.disk.holds.releases().map(|call| Command::Call { uid: 0, call });
-        for command in releases.chain([Command::Seal]).filter(|_| !drafts.is_empty()) {
-            rows.absorb(execute(&rows, now, &command).changes);
-        }
-        let forks = held_back(&View::new(&rows));
+        let is_frozen = self.view(index).totals().frozen > 0;
+        let (rows, forks) = site.let_all_through(now);
         let mut here = Cow::Borrowed(&site.disk.here);
         if !forks.is_empty() {
             self.tally.count("shown: a name as it was, until its fork lands");
             here.to_mut().extend(&forks);
-            rows.absorb(execute(&rows, now, &Command::Land(forks.clone())).changes);
         }
         let view = View::new(&rows);
         ensure!(
@@ -41,17 +38,21 @@ impl World {
             "a draft cannot be sealed: {:?}",
             view.drafts()
         );
-        let resealed = (!drafts.is_empty() || !forks.is_empty()).then(|| Tree::read(&view)).transpose()?;
+        let resealed =
+            (!drafts.is_empty() || !forks.is_empty() || is_frozen).then(|| Tree::read(&view)).transpose()?;
         let tree = resealed.as_ref().unwrap_or(&site.shown);
         let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
         replica::equals_reference(&view, tree, &expected)?;
         self.digests.check(view.totals().digest, tree)?;
-        self.ledger.check_own_saves(index, &site.shown)?;
-        if !drafts.iter().any(|draft| draft.masking) {
-            resealed
-                .iter()
-                .filter(|_| forks.is_empty())
-                .try_for_each(|sealed| posix::unchanged(&site.shown, sealed))?;
+
+        if !drafts.is_empty() && !drafts.iter().any(|draft| draft.masking) {
+            match resealed.as_ref().filter(|_| !is_frozen && forks.is_empty()) {
+                Some(sealed) => posix::unchanged(&site.shown, sealed)?,
+                None if is_frozen => {
+                    posix::unchanged(&site.shown, &Tree::read(&View::new(&site.sealed(now)))?)?
+                }
+                None => {}
+            }
         }
         self.tally.count_if(
             expected.values().any(|thing| thing.outdated),
@@ -63,23 +64,29 @@ impl World {
     /// A file is committed only when its version, name and ancestors have CSNs and the primary has its bytes.
     fn watch_status(&self, index: SiteIndex, reference: &Reference) -> Checked {
         let (view, log) = (self.view(index), Log::new(self.rows(index)));
+        // An earlier primary's bytes are not enough. But nobody can know that the present one has lost its disks.
+        let signer = self.sites.iter().find(|site| site.id == log.term().tenure.site && !site.restored);
+        let is_frozen = |seen: &Seen| {
+            view.is_frozen(seen.object) || view.frozen().iter().any(|frozen| frozen.object == seen.object)
+        };
         for Node { item, path, .. } in
             self.shown(index).nodes().filter(|node| log.is_committed(node.item.ino) != Ok(false))
         {
             let members = view.members_of(item.ino).unwrap_or_default();
             let has_csns = members.iter().any(|(seen, place)| {
-                reference.is_committed(
-                    seen.version,
-                    place,
-                    view.is_held_back(seen.object) || view.was_committed_at(*seen, place),
-                )
+                reference.is_committed(seen.version, place, view.is_held_back(seen.object) || is_frozen(seen))
             });
-            let is_ashore = |content| {
-                self.ashore.contains(&content)
-                    || self.sites.iter().any(|site| site.entrusted && site.bytes.contains(&content))
-            };
-            let safe = has_csns && item.body.bytes_apart().is_none_or(is_ashore);
+            let safe = has_csns
+                && item
+                    .body
+                    .bytes_apart()
+                    .is_none_or(|content| self.sites.iter().any(|site| site.ashore.contains(&content)));
             ensure!(safe, Promise::NeverEarly, "{path} is called committed");
+            let is_held = |primary: &Site| {
+                item.body.bytes_apart().is_none_or(|content| primary.ashore.contains(&content))
+                    || members.iter().any(|(seen, _)| View::new(&primary.disk.rows).is_readable(*seen))
+            };
+            ensure!(signer.is_none_or(is_held), Promise::NeverEarly, "the present primary lacks {path}");
         }
         Ok(())
     }
@@ -127,7 +134,53 @@ impl World {
     }
 }
 
-/// The incoming versions of objects that are shown as they were.
+impl Site {
+    /// A copy of its rows on which all drafts are sealed. Its locks are still held.
+    fn sealed(&self, now: Time) -> Txn<'_> {
+        let mut rows = Txn::new(&self.disk.rows);
+        let has_drafts = View::new(&rows).has_drafts();
+        let releases = self
+            .disk
+            .holds
+            .releases()
+            .chain(clearing_up(&View::new(&rows)))
+            .map(|call| Command::Call { uid: 0, call });
+        for command in releases.chain([Command::Seal]).filter(|_| has_drafts) {
+            rows.absorb(execute(&rows, now, &command).changes);
+        }
+        rows
+    }
+
+    /// A copy of its rows on which all drafts are sealed, all locks have ended, and the forks that names wait for have landed.
+    /// Also those forks.
+    pub(super) fn let_all_through(&self, now: Time) -> (Txn<'_>, Vec<Seen>) {
+        let mut rows = self.sealed(now);
+        for file in &self.disk.locked {
+            rows.absorb(execute(&rows, now, &Command::Locked(*file, false)).changes);
+        }
+        // A companion that has waited for one database may then wait for a rival, or for a fork of its own.
+        let mut forks = Vec::new();
+        loop {
+            let mut more = held_back(&View::new(&rows));
+            more.retain(|seen| !forks.contains(seen));
+            if more.is_empty() {
+                break;
+            }
+            rows.absorb(execute(&rows, now, &Command::Land(more.clone())).changes);
+            forks.extend(more);
+        }
+        (rows, forks)
+    }
+}
+
+/// The incoming versions of objects that are shown as they were, or whose companions are.
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
-    view.wants(None).map(|want| want.seen).filter(|seen| view.is_held_back(seen.object)).collect()
+    let companions = view.frozen().into_iter().filter_map(|frozen| frozen.database);
+    let databases: Vec<_> = companions.collect();
+    let is_awaited = |seen: &Seen| {
+        view.is_held_back(seen.object)
+            || view.shows_forgotten(seen.object)
+            || databases.contains(&seen.object)
+    };
+    view.wants(None).map(|want| want.seen).filter(is_awaited).collect()
 }

@@ -1,31 +1,36 @@
 //! Reclaiming the logs, and the transfer that a site then needs if it is restored.
 
 use hawser_model::{Action, Entry, FleetChange, Seen, codec};
-use hawser_replica::transfer::{self, Inquiry, Question, Step};
+use hawser_replica::transfer::{self, Answer, Inquiry, Question, Step, Summit};
 use hawser_replica::{Command, Log, Refusal, Reply};
 use hawser_tree::Save;
-use hawser_tree::storage::MemoryRows;
+use hawser_tree::storage::{MemoryRows, Rows, Table};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::World;
 use super::links::Lane;
 use crate::check::{Checked, Promise::*, ensure};
-use crate::history::{PRIMARY, SiteIndex};
+use crate::history::SiteIndex;
 
 /// A transfer under way, with the rows that each end had when it joined in.
 pub struct Transfer {
     id: u64,
-    asker: MemoryRows,
-    source: Option<MemoryRows>,
-    inquiry: Inquiry,
+    source: MemoryRows,
+    summit: Box<Summit>,
+    stage: Stage,
+}
+
+enum Stage {
+    Opened,
+    Comparing(Inquiry, Box<MemoryRows>),
 }
 
 impl World {
     pub(super) fn keep_nothing(&mut self) -> Checked {
+        let Some(primary) = self.primary() else { return Ok(()) };
         self.forgetful = true;
-        let primary = (0..self.sites.len()).find(|site| Log::new(self.rows(*site)).is_primary());
-        self.order(primary.unwrap_or(PRIMARY), Command::Fleet(FleetChange::Retain { seconds: 0 }))
+        self.order(primary, Command::Fleet(FleetChange::Retain { seconds: 0 }))
     }
 
     pub(super) fn tidy(&mut self, site: SiteIndex, limit: usize) -> Checked {
@@ -39,25 +44,31 @@ impl World {
         Ok(())
     }
 
-    /// Only a restore can leave a site showing what is forgotten.
+    /// Only a restore, a file that is kept open, or one that is revived can leave a site showing what is forgotten.
     pub(super) fn check_forgetting(&self, entry: &Entry) -> Checked {
-        for op in entry.ops.iter().filter(|op| op.action == Action::Forget && !self.has_gone_back) {
-            let shows =
-                |site: &SiteIndex| self.shown(*site).nodes().any(|node| node.members.contains(&op.seen));
-            let site = (0..self.sites.len()).find(shows);
+        let has_gone_back = self.sites.iter().any(|site| site.restored);
+        for op in entry.ops.iter().filter(|op| op.action == Action::Forget && !has_gone_back) {
+            let shows = |site: &SiteIndex| {
+                self.shown(*site).nodes().any(|node| node.members.contains(&op.seen))
+                    && !self.view(*site).is_frozen(op.seen.object)
+                    && !self.sites[*site].disk.kept_open.contains(&op.seen.object)
+                    && !self.sites[*site].disk.once_hidden.contains(&op.seen)
+            };
+            let site = self.living().into_iter().find(shows);
             ensure!(site.is_none(), NeverEarly, "{:?} is forgotten while site {site:?} shows it", op.seen);
         }
         Ok(())
     }
 
-    /// A handle may stay open until its version has been forgotten. Its save then makes a new file.
+    /// The log may have forgotten a handle's version, or never have had it. Its save then makes a new file.
     pub(super) fn watch_old_handle(&mut self, site: SiteIndex, save: &Save) {
         let view = self.view(site);
-        let is_forgotten = |seen: Seen| {
-            view.object(seen.object).is_none_or(|object| view.find(&object, seen).is_none())
-                && self.archive.versions().any(|(logged, _)| logged == seen)
-        };
-        if self.forgetful && save.last_shown.as_ref().is_some_and(|last| is_forgotten(last.seen)) {
+        let is_unknown =
+            |seen: Seen| view.object(seen.object).is_none_or(|it| view.find(&it, seen).is_none());
+        let may_be = |seen: Seen| self.forgetful || self.archive.versions().all(|(logged, _)| logged != seen);
+        if self.shown(site).node(save.ino).is_none()
+            && save.last_shown.as_ref().is_some_and(|last| is_unknown(last.seen) && may_be(last.seen))
+        {
             self.sites[site].disk.past.abandon(save.ino);
         }
     }
@@ -72,43 +83,74 @@ impl World {
         let is_rival = |(ends, lane): (&(_, _), &Lane)| {
             ends.1 == to && ends.0 != from && lane.transfer.is_some() && !lane.muted
         };
-        let is_needed =
-            site.exchange.needs_transfer(&log, self.sites[from].id) && !self.lanes.iter().any(is_rival);
+        let is_needed = site.exchange.needs_transfer(self.elapsed, &log, self.sites[from].id)
+            && !self.lanes.iter().any(is_rival);
         let under_way = self.lanes.get_mut(&(from, to)).and_then(|lane| lane.transfer.take());
         let transfer = match under_way {
             _ if !is_needed => return Ok(false),
             Some(transfer) => self.converse(from, to, transfer)?,
-            None => {
-                let id = u64::from(self.commands);
-                self.take_step(to, id, Step::Begin)?.then(|| {
-                    let asker = self.rows(to).clone();
-                    Transfer { id, inquiry: Inquiry::for_transfer(&asker), asker, source: None }
-                })
+            // Its gateway starts the links again at once. Asking it over and over would keep time from passing.
+            None if self.sites[from].exchange.is_outdated(&Log::new(self.rows(from))) => {
+                self.reopen(from);
+                return Ok(true);
             }
+            None => self.open_transfer(from, to),
         };
         self.lanes.get_mut(&(from, to)).expect("it is up").transfer = transfer;
         Ok(true)
     }
 
-    fn converse(&mut self, from: SiteIndex, to: SiteIndex, mut it: Transfer) -> Checked<Option<Transfer>> {
-        let question = carried(&it.inquiry.question());
-        if question == Question::Open {
-            it.source = Some(self.rows(from).clone());
-        }
-        let Some(mut answer) = transfer::answer(it.source.as_ref().expect("it has been opened"), &question)
+    fn answer(&self, from: SiteIndex, rows: &MemoryRows, question: &Question) -> Option<Answer> {
+        let authority = self.sites[from].exchange.authority(&Log::new(rows));
+        carried(&transfer::answer(rows, authority, &carried(question)))
+    }
+
+    fn open_transfer(&self, from: SiteIndex, to: SiteIndex) -> Option<Transfer> {
+        let source = self.rows(from).clone();
+        let Answer::Summit(summit) = self.answer(from, &source, &Question::open(&Log::new(self.rows(to))))?
         else {
-            let summit = it.inquiry.summit().expect("it has been opened").clone();
-            let had_work = Log::new(self.rows(to)).tentative_entries() > 0;
-            let adopted = self.take_step(to, it.id, Step::Adopt(summit.into()))?;
+            return None;
+        };
+        Some(Transfer { id: u64::from(self.commands), source, summit: summit?, stage: Stage::Opened })
+    }
+
+    fn converse(&mut self, from: SiteIndex, to: SiteIndex, mut it: Transfer) -> Checked<Option<Transfer>> {
+        let (inquiry, asker) = match &mut it.stage {
+            Stage::Comparing(inquiry, asker) => (inquiry, asker),
+            Stage::Opened => {
+                if !self.take_step(to, it.id, Step::Begin(it.summit.clone()))? {
+                    return Ok(None);
+                }
+                let asker = Box::new(self.rows(to).clone());
+                it.stage = Stage::Comparing(
+                    Inquiry::for_transfer(&*asker, &it.summit, it.id.is_multiple_of(16)),
+                    asker,
+                );
+                return Ok(Some(it));
+            }
+        };
+        let Some(answer) = self.answer(from, &it.source, &inquiry.question()) else {
+            let (ours, theirs) = (Log::new(self.rows(to)), Log::new(&it.source));
+            let (had_work, is_by_truncation) = (ours.tentative_entries() > 0, ours.term() > theirs.term());
+            let is_reordered = !self.sites[to].restored && has_only_forgotten(&theirs, &ours);
+            self.adoption = Some(theirs.chain());
+            let adopted = self.take_step(to, it.id, inquiry.conclude(self.rows(to), &it.summit))?;
+            self.adoption = None;
+            ensure!(
+                !(adopted && is_reordered),
+                OneOrder,
+                "site {to} gives way to a primary that has been alone"
+            );
             self.tally.count_if(adopted, "transfer: a state is adopted");
             self.tally.count_if(adopted && had_work, "transfer: with tentative entries");
+            self.tally.count_if(
+                adopted && !self.sites[from].was_primary,
+                "transfer: from a site that was never the primary",
+            );
+            self.tally.count_if(adopted && is_by_truncation, "transfer: the greater term gives way");
             return Ok(None);
         };
-        self.sites[from]
-            .exchange
-            .vouch(&Log::new(it.source.as_ref().expect("it has been opened")), &mut answer);
-        let differences = it.inquiry.hear(&it.asker, carried(&answer));
-        for step in Step::staging(&differences.map_err(|error| Protocol.broken(error.to_string()))?) {
+        for step in inquiry.hear(&**asker, answer).map_err(|error| Protocol.broken(error.to_string()))? {
             if !self.take_step(to, it.id, step)? {
                 return Ok(None);
             }
@@ -131,13 +173,28 @@ impl World {
 
     /// Sites that have the same commits have the same committed state, down to what is never shown.
     pub(super) fn check_same_state(&self, site: SiteIndex, other: SiteIndex) -> Checked {
+        for table in [Table::Stamps, Table::Origins] {
+            let is_same = self.rows(site).scan(table, &[], &[]).eq(self.rows(other).scan(table, &[], &[]));
+            ensure!(is_same, Convergence, "sites {site} and {other} differ in {table:?}");
+        }
         let mut inquiry = Inquiry::for_audit(self.rows(site));
-        while let Some(answer) = transfer::answer(self.rows(other), &inquiry.question()) {
+        while let Some(answer) = transfer::answer(self.rows(other), None, &inquiry.question()) {
             let found = inquiry.hear(self.rows(site), answer);
             ensure!(found == Ok(Vec::new()), Convergence, "site {other} has {found:?}, unlike site {site}");
         }
         Ok(())
     }
+}
+
+/// Whether `primary` has forgotten commits that it gave to `other`, and has since committed nothing but its own work.
+fn has_only_forgotten(primary: &Log, other: &Log) -> bool {
+    primary.term().tenure.site == primary.origin().site
+        && primary.term().tenure == other.term().tenure
+        && !primary.held().covers(&other.committed())
+        && primary
+            .committed()
+            .beyond(&other.committed())
+            .all(|last| last.origin.site == primary.origin().site)
 }
 
 fn carried<T: Serialize + DeserializeOwned>(message: &T) -> T {

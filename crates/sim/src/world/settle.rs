@@ -32,6 +32,7 @@ impl World {
         for (rank, site) in sites.clone().enumerate() {
             let users: Vec<_> = self.sites[site].processes.keys().copied().collect();
             users.into_iter().try_for_each(|user| self.release(site, user))?;
+            self.unlock(site, usize::MAX)?;
             self.order(site, Command::Tick { elapsed_ms: DRAFT_MS })?;
             ensure!(
                 self.view(site).drafts().is_empty(),
@@ -39,17 +40,6 @@ impl World {
                 "site {site} keeps a draft for too long"
             );
             self.connect(site, living[rank / 2]);
-        }
-        // Only the primary hands its state over.
-        let floor = sites.clone().map(|site| Log::new(self.rows(site)).floor()).max();
-        if sites.clone().any(|site| Some(Log::new(self.rows(site)).csn()) < floor)
-            || self.forgetful && (self.has_succession || self.archive.may_fork)
-        {
-            let hubs =
-                sites.clone().filter(|site| self.sites[*site].entrusted || living.len() < self.sites.len());
-            for hub in hubs.collect::<Vec<_>>() {
-                sites.clone().for_each(|site| self.connect(site, hub));
-            }
         }
         self.lanes.values_mut().for_each(|lane| lane.muted = false);
         let lanes: Vec<_> = self.lanes.keys().copied().collect();
@@ -69,14 +59,27 @@ impl World {
                 break;
             }
         }
+        for (site, peer) in lanes.iter().copied() {
+            let impasse = self.sites[site].exchange.impasses(self.elapsed).remove(&self.sites[peer].id);
+            ensure!(impasse.is_none(), Convergence, "site {site} says of site {peer}: {impasse:?}");
+        }
         lanes.into_iter().for_each(|(a, b)| self.cut(a, b));
-        let primary = self.primary().expect("the administrator has seen to that");
+        let primary = self.primary().ok_or_else(|| Convergence.broken("no site is the primary"))?;
         sites.clone().try_for_each(|site| self.check_converged(site, primary))?;
-        self.archive.may_fork = false;
-        self.sites.iter_mut().for_each(|site| site.restored = false);
+        if self.archive.has_forked {
+            self.sites.iter_mut().for_each(|site| site.batches.clear());
+        }
+        self.archive.settle(&self.sites[primary].disk.held);
+        for site in &mut self.sites {
+            site.restored = false;
+            site.orphans.clear();
+            site.disk.once_hidden.clear();
+        }
         self.writer = None;
 
         self.ledger.check_settled(self.shown(primary), |body| self.archive.versions_with(body))?;
+        self.ledger.end_excuses(&living);
+        self.gone.check_settled(&self.sites[primary].shown, &self.archive)?;
         self.overwrites.check_settled(self.shown(primary), &self.archive)?;
         let conflicts = self.view(primary).conflicts();
         let copies = self.shown(primary).nodes().any(|node| node.item.is_copy);

@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Content, Member, Seen, SiteId, SiteKey};
+use hawser_model::{Content, Member, ObjectId, Seen, SiteId, SiteKey};
 use hawser_replica::{Batch, EFFORT, Exchange};
+use hawser_tree::Ino;
 use hawser_tree::storage::MemoryRows;
 
 use super::users::Process;
 use crate::check::called::Past;
 use crate::check::holds::Holds;
 use crate::check::logs::Held;
-use crate::check::replacement::Vacated;
-use crate::history::{PRIMARY, SiteIndex, User};
+use crate::check::replacement::{Created, Vacated};
+use crate::check::saves::Mark;
+use crate::history::{SiteIndex, User};
 use crate::shown::Tree;
 
 /// The first sites of every fleet. One name is as long as a name can be.
@@ -27,16 +29,25 @@ pub struct Disk {
     /// The versions that were saved or landed here.
     pub here: HashSet<Seen>,
     pub holds: Holds,
+    /// The versions that it has stopped showing, or would have but for a draft or a lock.
+    /// One that a move revives after the site has acknowledged may be forgotten.
+    pub once_hidden: HashSet<Seen>,
+    /// The files that are locked, oldest first.
+    pub locked: Vec<Ino>,
+    /// The objects that have been in a draft ever since it was waiting for a file to be closed.
+    pub kept_open: HashSet<ObjectId>,
     pub past: Past,
     pub vacated: Vacated,
+    pub created: Created,
 }
 
 /// What a site can be restored to.
 pub struct Backup {
     pub disk: Disk,
     pub bytes: HashSet<Content>,
-    /// How many saves the fleet had made by then.
-    pub mark: usize,
+    /// What the site has held since, and has reclaimed.
+    pub later: HashSet<Content>,
+    pub mark: Mark,
 }
 
 pub struct Site {
@@ -48,10 +59,16 @@ pub struct Site {
     pub bytes: HashSet<Content>,
     /// Versions that it has fetched and not yet landed.
     pub fetched: Vec<(Seen, Content)>,
-    /// It has been restored, so it may hold bytes that its rows do not know of yet.
+    /// It has been restored since the fleet last settled.
     pub restored: bool,
-    /// It has been given the fleet's authority, though it may have forgotten that.
-    pub entrusted: bool,
+    /// What it had saved or fetched since the backup that it was restored to, and has not saved again.
+    pub orphans: HashSet<Content>,
+    /// A restore has taken the fleet's authority from it, and it has not had that again since.
+    pub has_lost_authority: bool,
+    /// It has been the primary, though it may have forgotten that.
+    pub was_primary: bool,
+    /// The bytes that it has held as the primary.
+    pub ashore: HashSet<Content>,
     pub destroyed: bool,
     /// What it showed after its last command.
     pub shown: Tree,
@@ -77,7 +94,10 @@ impl Site {
             bytes: HashSet::new(),
             fetched: Vec::new(),
             restored: false,
-            entrusted: index == PRIMARY,
+            orphans: HashSet::new(),
+            has_lost_authority: false,
+            was_primary: false,
+            ashore: HashSet::new(),
             destroyed: false,
             shown: Tree::default(),
             batches: Vec::new(),

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{AttrChange, Attrs, Body, Content, Kind, NodeId, Seen, Special, Time};
+use hawser_model::{Acl, AttrChange, Body, Content, Kind, NodeId, Seen, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
-use hawser_tree::{Call, CallError, Conflict, Ino, Item, LastShown, RenameMode, Resolution, Save};
+use hawser_tree::{
+    Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, RenameMode, Resolution, Save, View,
+};
 
 use super::World;
 use super::oracle::held_back;
@@ -26,16 +28,24 @@ pub fn node_of(user: User) -> NodeId {
     NodeId(u64::from(user % 2))
 }
 
+/// What a site's leader does about the logs that dead nodes had open, once their databases are no longer in use.
+pub fn clearing_up(view: &View) -> Vec<Call> {
+    view.held_by(NO_NODE).into_iter().map(|ino| Call::Release { ino, node: NO_NODE }).collect()
+}
+
 impl World {
     pub(super) fn act(&mut self, site: SiteIndex, user: User, act: &Act) -> Checked {
         let tree = &self.sites[site].shown;
         let basis = |path: &Path| self.sites[site].processes.get(&user)?.loaded.get(path).copied();
         let create = |path: &Path, body: Body, held_by| {
-            let attrs = Attrs::new(if body.is_directory() { 0o755 } else { 0o644 }, 0, 0);
+            let attrs = self.privacy.attrs_for_new(user, if body.is_directory() { 0o755 } else { 0o644 });
             Some(Call::Create { at: tree.resolve(path)?, body, attrs, held_by, basis: basis(path) })
         };
         let rename = |from: &Path, to: &Path, mode| {
-            Some(Call::Rename { from: tree.resolve(from)?, to: tree.resolve(to)?, mode, basis: basis(to) })
+            let open = self.sites[site].processes.get(&user).and_then(|process| process.open.as_ref());
+            let just_closed = open.zip(tree.find(from)).is_some_and(|(open, it)| open.0.ino == it.item.ino);
+            let (from, basis) = (tree.resolve(from)?, basis(to));
+            Some(Call::Rename { from, to: tree.resolve(to)?, mode, basis, just_closed })
         };
         let set = |path: &Path, changes: &[AttrChange]| {
             Some(Call::SetAttrs { ino: tree.find(path)?.item.ino, changes: changes.to_vec(), atime: None })
@@ -51,6 +61,8 @@ impl World {
             Act::Swap(from, to) => rename(from, to, RenameMode::Exchange),
             Act::Chmod(path, mode) => set(path, &[AttrChange::Mode(*mode)]),
             Act::Chown(path, id) => set(path, &[AttrChange::Uid(*id), AttrChange::Gid(*id)]),
+            Act::Chgrp(path, group) => set(path, &[AttrChange::Gid(*group)]),
+            Act::Share(path, guest) => set(path, &list_admitting(*guest).changes(0)),
             Act::Touch(path, seconds) => set(path, &[AttrChange::Mtime(Time::from_parts(*seconds, 0))]),
             Act::Xattr(path, name, value) => set(
                 path,
@@ -74,7 +86,7 @@ impl World {
                 return acts.iter().try_for_each(|act| self.act(site, user, act));
             }
         };
-        let Some(call) = call else { return Ok(()) };
+        let Some(call) = call.filter(|call| self.privacy.lets_call(tree, user, call)) else { return Ok(()) };
         if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) =
             (self.call(site, user, call)?, act)
         {
@@ -86,6 +98,30 @@ impl World {
         Ok(())
     }
 
+    pub(super) fn lock(&mut self, site: SiteIndex, path: &Path) -> Checked {
+        let file = self.shown(site).find(path).filter(|node| node.item.body.kind() == Kind::File);
+        let locked = &self.sites[site].disk.locked;
+        let Some(ino) = file.map(|file| file.item.ino).filter(|ino| !locked.contains(ino)) else {
+            return Ok(());
+        };
+        self.sites[site].disk.locked.push(ino);
+        self.order(site, Command::Locked(ino, true))
+    }
+
+    /// Ends at most so many of a site's locks.
+    pub(super) fn unlock(&mut self, site: SiteIndex, locks: usize) -> Checked {
+        for _ in 0..locks.min(self.sites[site].disk.locked.len()) {
+            let ino = self.sites[site].disk.locked.remove(0);
+            self.order(site, Command::Locked(ino, false))?;
+        }
+        if self.sites[site].disk.locked.is_empty() {
+            for call in clearing_up(&self.view(site)) {
+                self.call(site, 0, call)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The calls go one at a time, so that the checkers see each.
     fn resolve(&mut self, site: SiteIndex, user: User, path: &Path, how: &Resolution) -> Checked {
         let (view, Some(node)) = (self.view(site), self.shown(site).find(path)) else { return Ok(()) };
@@ -93,6 +129,7 @@ impl World {
             conflict.ino == node.item.ino || Some(&conflict.path) == view.path(node.item.ino).as_ref()
         };
         let plan = view.conflicts().iter().filter(is_meant).find_map(|it| view.plan(it, how).ok());
+        let plan = plan.filter(|plan| self.privacy.lets_call(self.shown(site), user, &plan.calls[0]));
         let Some(plan) = plan else { return Ok(()) };
         // A node makes them as one command, which is dropped if one lets another site's change through.
         let whole = Command::CarryOut { uid: user, plan: plan.clone() };
@@ -102,12 +139,25 @@ impl World {
             let is_masked = self.view(site).drafts().iter().any(|draft| draft.masking)
                 || !held_back(&self.view(site)).is_empty();
             ensure!(is_masked, Promise::Posix, "nothing has changed, and {plan:?} is refused");
+            // Whoever looks again, once all has come through, is not refused.
+            let (rows, _) = self.sites[site].let_all_through(self.wall_clock(site));
+            for plan in
+                View::new(&rows).conflicts().iter().filter_map(|it| View::new(&rows).plan(it, how).ok())
+            {
+                let again = execute(&rows, self.wall_clock(site), &Command::CarryOut { uid: user, plan });
+                ensure!(again.reply.is_ok(), Promise::Posix, "resolving is refused again: {:?}", again.reply);
+            }
             return Ok(());
         }
         self.tally.count("call: a conflict resolved");
+        // The second premise is the original.
+        let original =
+            plan.premises.get(1).filter(|_| *how == Resolution::KeepOriginal).map(|(_, item)| item);
+        let kept = original.filter(|it| !self.view(site).is_being_written(it.ino)).map(|it| it.body.clone());
         for call in plan.calls {
             self.call(site, user, call)?;
         }
+        kept.into_iter().for_each(|body| self.ledger.keep(site, body));
         Ok(())
     }
 
@@ -117,7 +167,11 @@ impl World {
             self.release(site, user)?;
             return self.act(site, user, &Act::Open(path.clone()));
         }
+        let tree = self.shown(site);
+        let is_refused = tree.find(path).is_some_and(|node| !self.privacy.lets_write(tree, user, node));
+        let create = create.filter(|call| self.privacy.lets_call(tree, user, call));
         let item = match (existing, create) {
+            _ if is_refused => None,
             (Some(item), _) => Some(item).filter(|item| item.body.kind() == Kind::File),
             (None, Some(create)) => {
                 let item = self.call(site, user, create)?;
@@ -140,10 +194,6 @@ impl World {
         let loaded = self.process(site, user).loaded.get(&path).copied();
         let shown = self.sites[site].shown.node(opened.ino);
         let save = Save {
-            ino: opened.ino,
-            content,
-            mtime: self.wall_clock(site),
-            built_on: None,
             basis: Some(loaded.unwrap_or(opened.seen)),
             held_by,
             reclaim: !opened.is_copy,
@@ -152,9 +202,11 @@ impl World {
                 place: opened.place,
                 attrs: opened.attrs,
             })),
+            ..Save::new(opened.ino, content, self.wall_clock(site))
         };
         self.tally.count_if(shown.is_none(), "call: save through an old handle");
         self.sites[site].bytes.insert(content);
+        self.sites[site].orphans.remove(&content);
         if let Some(item) = self.call(site, user, Call::Save(save))? {
             self.process(site, user).saved(&path, &item);
             self.process(site, user).open = Some((item, path));
@@ -187,6 +239,16 @@ impl World {
     fn process(&mut self, site: SiteIndex, user: User) -> &mut Process {
         self.sites[site].processes.entry(user).or_default()
     }
+}
+
+/// Full rights for the owner and for `guest`, and none for anybody else.
+fn list_admitting(guest: User) -> Acl {
+    let rules: [(u16, u16, u32); 5] =
+        [(0x01, 7, 0), (0x02, 7, guest), (0x04, 0, 0), (0x10, 7, 0), (0x20, 0, 0)];
+    let encode = |(tag, rights, id): (u16, u16, u32)| {
+        [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat()
+    };
+    Acl::decode(&[2u32.to_le_bytes().to_vec(), rules.map(encode).concat()].concat()).expect("a valid list")
 }
 
 impl Process {

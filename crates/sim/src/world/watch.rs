@@ -1,15 +1,16 @@
 //! Executes one command at one site, and sets every checker on the result.
 
-use hawser_model::{Body, Seen, Time};
+use hawser_model::{Body, Entry, ObjectId, Seen, Time};
 use hawser_replica::{Command, Executed, Log, Refusal, Reply, execute};
-use hawser_tree::storage::{Rows, Table};
-use hawser_tree::{Call, DraftInfo, Event, View};
+use hawser_tree::storage::{Changes, Rows, Table};
+use hawser_tree::{Call, DraftInfo, Event, Frozen, View};
 
 use super::World;
 use super::oracle::held_back;
+use super::site::Site;
 use crate::check::called::Called;
 use crate::check::logs::version_made;
-use crate::check::{Checked, Promise, ensure, events, late, posix};
+use crate::check::{Checked, Promise, ensure, events, late, locks, posix};
 use crate::history::{SiteIndex, User};
 use crate::metered::Metered;
 use crate::shown::Tree;
@@ -19,13 +20,6 @@ impl World {
         let now = self.wall_clock(index);
         self.commands += 1;
         let started = !matches!(command, Command::Start { .. });
-        let drafts = if started { self.view(index).drafts() } else { Vec::new() };
-        let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
-        let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
-        let may_commit = started && self.view(index).is_primary();
-        let regime = started.then(|| self.view(index).regime());
-        let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
-        let conflicts = started.then(|| counted(self.view(index)));
 
         if let Command::Call { call: Call::Save(save), .. } = &command {
             self.watch_old_handle(index, save);
@@ -49,6 +43,21 @@ impl World {
                 "replay: one slice"
             });
         }
+        if started && !log_grew && events.is_empty() && self.is_only_bookkeeping(index, &command, &changes) {
+            self.sites[index].disk.rows.apply(changes);
+            return Ok(reply);
+        }
+        let drafts = if started { self.view(index).drafts() } else { Vec::new() };
+        let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
+        let forked = |view: View| Vec::from_iter(forks.iter().map(|fork| view.object(fork.object)));
+        let were_forked = started.then(|| forked(self.view(index)));
+        let frozen = if started { self.view(index).frozen() } else { Vec::new() };
+        let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
+        let may_commit = started && self.view(index).is_primary();
+        let regime = started.then(|| self.view(index).regime());
+        let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
+        let conflicts = started.then(|| counted(self.view(index)));
+        let listed = matches!(command, Command::Reclaim { .. }).then(|| self.view(index).conflicts());
         let was_adopting = started && Log::new(self.rows(index)).is_adopting();
         self.tally.count_if(
             was_adopting && log_grew && matches!(command, Command::Call { .. }),
@@ -58,7 +67,29 @@ impl World {
         let meanwhile = log_grew && matches!(command, Command::Call { .. }) && is_folding();
         self.tally.count_if(meanwhile, "replay: a local entry between two slices");
         let idle = matches!(command, Command::Tick { .. } | Command::Seal) && drafts.is_empty() && !log_grew;
+        let taken_back = |world: &Self| Log::new(world.rows(index)).commits_taken_back();
+        let had_taken_back = was_adopting.then(|| taken_back(self));
         self.sites[index].disk.rows.apply(changes);
+        match command {
+            Command::Tick { elapsed_ms } => self.sites[index].disk.created.pass(elapsed_ms),
+            Command::Seal => self.sites[index].disk.created.pass(2_000),
+            _ => {}
+        }
+        self.tally
+            .count_if(had_taken_back.is_some_and(|had| had < taken_back(self)), "office: commits taken back");
+        if self.sites[index].has_lost_authority && self.view(index).has_authority(self.sites[index].id) {
+            self.sites[index].has_lost_authority = false;
+        }
+        if may_commit || self.view(index).is_primary() {
+            let site = &mut self.sites[index];
+            site.was_primary = true;
+            site.ashore.extend(&site.bytes);
+        }
+        if let Some(chain) =
+            self.adoption.filter(|_| !was_adopting && Log::new(self.rows(index)).is_adopting())
+        {
+            self.archive.adopt(&mut self.sites[index].disk.held, chain)?;
+        }
         if idle && events.is_empty() {
             return Ok(reply);
         }
@@ -70,26 +101,46 @@ impl World {
                 "the conflicts changed unannounced"
             );
         }
+        if let Some((were, are)) = listed.map(|were| (were, self.view(index).conflicts())) {
+            ensure!(were == are, Promise::Records, "forgetting has changed {were:?} to {are:?}");
+        }
         let after = Tree::read(&self.view(index))?;
         self.sites[index].disk.past.show(&after);
         let before = std::mem::replace(&mut self.sites[index].shown, after);
 
+        let Site { shown, disk, .. } = &mut self.sites[index];
+        let view = View::new(&disk.rows);
+        let is_deleted = |seen: Seen| {
+            view.object(seen.object)
+                .is_some_and(|it| view.find(&it, seen).is_some_and(|found| it.is_dismissed(found.position())))
+        };
+        let is_shown = |seen: &&Seen| {
+            shown.nodes().any(|node| node.members.contains(seen))
+                && (drafts.is_empty() && !view.is_frozen(seen.object) || !is_deleted(**seen))
+        };
+        disk.once_hidden.extend(before.nodes().flat_map(|node| &node.members).filter(|seen| !is_shown(seen)));
+
         // A call that ends a draft also lets through whatever other sites did behind it.
         let left = self.view(index).drafts();
+        let kept_open = &mut self.sites[index].disk.kept_open;
+        kept_open.extend(frozen.iter().map(|frozen| frozen.object));
+        kept_open.retain(|object| left.iter().any(|draft| draft.objects.contains(object)));
+        kept_open.extend(left.iter().filter(|draft| !draft.timed).flat_map(|draft| &draft.objects));
         let goes_on = |draft: &DraftInfo| {
             let whole =
                 |now: &DraftInfo| now.timed == draft.timed && now.objects.len() >= draft.objects.len();
             left.iter().any(|now| now.id == draft.id && now.masking && whole(now))
         };
         // One whose calls cancel out is sealed with no entry, and goes on with only the files that are held.
-        let shrank = |draft: &DraftInfo| {
-            left.iter().any(|now| now.id == draft.id && now.objects.len() < draft.objects.len())
-        };
-        let unmasked = (log_grew
-            || left.len() < drafts.len()
-            || drafts.iter().any(|draft| draft.masking && shrank(draft)))
+        let has_ended = |object: &ObjectId| left.iter().all(|now| !now.objects.contains(object));
+        let unmasked = (log_grew || drafts.iter().flat_map(|draft| &draft.objects).any(has_ended))
             && (drafts.iter().any(|draft| draft.masking && !goes_on(draft))
-                || !forks.is_empty() && forks != held_back(&self.view(index)));
+                || !forks.is_empty()
+                    && (forks != held_back(&self.view(index))
+                        || were_forked != Some(forked(self.view(index)))));
+        // So does one that removes or replaces a frozen file.
+        let has_thawed = |it: &Frozen| has_ended(&it.object) && !self.view(index).is_frozen(it.object);
+        let unmasked = unmasked || frozen.iter().any(has_thawed);
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
         match &command {
             Command::Call { uid, call } => {
@@ -101,9 +152,19 @@ impl World {
                 site.disk.holds.let_go(|_, node| node == *gone);
                 site.disk.past.node_died(&before, &site.shown);
             }
-            Command::Restart { .. } => {
+            Command::Restart { cold, .. } => {
                 let site = &mut self.sites[index];
                 site.disk.past.new_leader(&before, &site.shown);
+                let view = View::new(&site.disk.rows);
+                for old in before.nodes().filter(|old| *cold && view.object(old.item.seen.object).is_some()) {
+                    if site
+                        .shown
+                        .node(old.item.ino)
+                        .is_some_and(|now| now.item.seen.object != old.item.seen.object)
+                    {
+                        self.ledger.hand_on(old.item.body.clone());
+                    }
+                }
             }
             Command::Tick { .. } | Command::Seal => self.sites[index].disk.vacated.expire(),
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
@@ -114,11 +175,25 @@ impl World {
             }
             _ => {}
         }
-        self.watch_log(index, log_grew, may_commit)?;
+        let gained = self.watch_log(index, log_grew, may_commit)?;
+        if !matches!(
+            command,
+            Command::Ingest { .. }
+                | Command::Transfer { .. }
+                | Command::OpenEpoch { .. }
+                | Command::Reclaim { .. }
+        ) {
+            gained.iter().for_each(|entry| self.gone.allow(entry));
+        }
         if was_adopting {
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
-            let bytesless = versions.filter(|(_, body)| body.bytes_apart().is_none()).map(|(seen, _)| seen);
-            disk.here.extend(bytesless.filter(|seen| View::new(&disk.rows).has_landed(*seen)));
+            // It may have had a version forgotten in a commit that it now takes back.
+            let forgotten = self.archive.forgotten().filter(|seen| !View::new(&disk.rows).has_landed(*seen));
+            forgotten.for_each(|seen| _ = disk.here.remove(&seen));
+            // It may land a version by itself, as when that comes in the log.
+            disk.here.extend(
+                versions.map(|(seen, _)| seen).filter(|seen| View::new(&disk.rows).has_landed(*seen)),
+            );
         }
 
         let saved =
@@ -136,14 +211,44 @@ impl World {
         }
         if !matches!(command, Command::Call { .. } | Command::NodeGone(_)) {
             self.sites[index].disk.vacated.check_still_vacant(&before, self.shown(index))?;
+            locks::nothing_is_swapped(&self.sites[index].disk.locked, &before, self.shown(index))?;
+            self.tally.count_if(
+                self.view(index).totals().frozen > 0,
+                "shown: a file as it was, until it is unlocked",
+            );
             late::names_stay(&before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
-        // Half-way through an adoption the tree is whole, but is that of no log.
+        self.ledger.check_own_saves(index, self.shown(index))?;
+        self.privacy.check(index, self.shown(index), &self.view(index))?;
+        // Half-way through an adoption the tree is whole, but is that of no log, and nothing is called committed.
         if !Log::new(self.rows(index)).is_adopting() {
             self.watch_replica(index, now)?;
+        } else {
+            let log = Log::new(self.rows(index));
+            let early = self.shown(index).nodes().find(|node| log.is_committed(node.item.ino) == Ok(true));
+            ensure!(
+                early.is_none(),
+                Promise::NeverEarly,
+                "{:?} is called committed",
+                early.map(|node| &node.path)
+            );
         }
         Ok(reply)
+    }
+
+    /// Whether a command leaves every row that the tree is read from as it is, so that there is nothing new to check.
+    /// A long replay has thousands of such slices.
+    fn is_only_bookkeeping(&self, index: SiteIndex, command: &Command, changes: &Changes) -> bool {
+        let rows = self.rows(index);
+        let is_aside = |(table, key, value): (Table, Vec<u8>, _)| match table {
+            Table::Folds | Table::Crossed | Table::Rehearsed => true,
+            Table::Staged | Table::StagedLog | Table::StagedBytes | Table::StagedStamps => true,
+            Table::Meta if [&b"rehearsal"[..], b"pledge"].contains(&&key[..]) => true,
+            _ => rows.get(table, &key) == value,
+        };
+        matches!(command, Command::Ingest { .. } | Command::OpenEpoch { .. } | Command::Reclaim { .. })
+            && changes.clone().into_rows().all(is_aside)
     }
 
     fn watch_call(
@@ -168,9 +273,16 @@ impl World {
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
         site.disk.holds.record(call, now, item);
-        site.disk.vacated.check(user, &called, &View::new(&site.disk.rows))?;
+        let is_new = site.disk.created.check(
+            user,
+            &called,
+            |ino| site.disk.holds.has(ino),
+            &View::new(&site.disk.rows),
+        )?;
+        site.disk.vacated.check(user, &called, is_new, &View::new(&site.disk.rows))?;
         self.ledger.record(index, &called);
-        self.overwrites.record(&called);
+        self.overwrites.record(&called, &self.archive, &site.disk.held);
+        self.privacy.record(user, call, item.map(|item| item.ino), before, after);
         let (stale, own_copy) = (called.is_stale(), called.own_copy().map(|node| node.item.ino));
         site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
         self.tally.count_if(stale, "call: stale editor");
@@ -178,7 +290,8 @@ impl World {
         Ok(())
     }
 
-    fn watch_log(&mut self, index: SiteIndex, log_grew: bool, may_commit: bool) -> Checked {
+    /// Returns the entries that the log has gained.
+    fn watch_log(&mut self, index: SiteIndex, log_grew: bool, may_commit: bool) -> Checked<Vec<Entry>> {
         let disk = &mut self.sites[index].disk;
         let held = disk.held.clone();
         let gained = self.archive.absorb(&Log::new(&disk.rows), &mut disk.held, may_commit)?;
@@ -199,7 +312,11 @@ impl World {
             };
             disk.here.extend(entry.ops.iter().filter_map(version_made).filter(is_here).map(|(seen, _)| seen));
         }
+        if may_commit && log_grew {
+            self.note_forks(index)?;
+        }
         gained.iter().try_for_each(|entry| self.check_forgetting(entry))?;
-        gained.iter().try_for_each(|entry| self.watch_succession(index, entry))
+        gained.iter().try_for_each(|entry| self.watch_succession(index, entry))?;
+        Ok(gained)
     }
 }

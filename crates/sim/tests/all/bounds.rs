@@ -1,10 +1,11 @@
-//! Whatever one site has accepted, it can pass on in batches that the next will accept.
+//! Whatever one site has accepted, it can pass on in batches that the next will accept. No call nests
+//! directories so deep that walking up from them would hold a site up.
 
 use hawser_model::{Attrs, Body, Content, Name, NodeId, codec};
-use hawser_replica::{Command, Log, MAX_MESSAGE_BYTES, Message, Reply};
+use hawser_replica::{Command, Log, MAX_MESSAGE_BYTES, Message, Refusal, Reply};
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, LIAR as RELAY, Replica};
-use hawser_tree::{At, Call, Ino, RenameMode};
+use hawser_tree::{At, Call, CallError, Ino, MAX_DEPTH, RenameMode, View};
 
 fn at(name: &str) -> At {
     At { dir: Ino::ROOT, name: Name::new(name).unwrap() }
@@ -83,7 +84,10 @@ fn a_draft_too_large_for_one_message_is_sealed_as_several_entries() {
         files.push(file.ino);
         // This joins their drafts.
         let (from, to) = (at("open-0"), at(&format!("open-{n}")));
-        call(&mut vessel, Call::Rename { from, to, mode: RenameMode::Exchange, basis: None });
+        call(
+            &mut vessel,
+            Call::Rename { from, to, mode: RenameMode::Exchange, basis: None, just_closed: false },
+        );
     }
     files.into_iter().for_each(|ino| _ = call(&mut vessel, Call::Release { ino, node }));
     vessel.execute(&Command::Seal).unwrap();
@@ -91,4 +95,72 @@ fn a_draft_too_large_for_one_message_is_sealed_as_several_entries() {
     assert!((1..10).contains(&entries), "the drafts did not join, and made {entries} entries");
     let (mut next, ..) = relay(&mut vessel);
     relay(&mut next);
+}
+
+const TOO_DEEP: Result<Reply, Refusal> = Err(Refusal::Call(CallError::TooDeep));
+
+fn mkdir(site: &mut Replica, at: At) -> Result<Reply, Refusal> {
+    let call =
+        Call::Create { at, body: Body::Directory, attrs: Attrs::default(), held_by: None, basis: None };
+    site.execute(&Command::Call { uid: 0, call })
+}
+
+fn rename(site: &mut Replica, from: At, to: At, mode: RenameMode) -> Result<Reply, Refusal> {
+    site.execute(&Command::Call {
+        uid: 0,
+        call: Call::Rename { from, to, mode, basis: None, just_closed: false },
+    })
+}
+
+/// The name `top` in the root, or `d` so many levels below that.
+fn below(site: &Replica, top: &str, levels: usize) -> At {
+    let view = View::new(&site.rows);
+    (0..levels).fold(at(top), |it, _| At { dir: view.lookup(it.dir, &it.name).unwrap().ino, ..at("d") })
+}
+
+fn nest(site: &mut Replica, top: &str, levels: usize) {
+    (0..levels).fold(at(top), |it, _| {
+        let Ok(Reply::Item(made)) = mkdir(site, it) else { panic!("it is refused too early") };
+        At { dir: made.ino, ..at("d") }
+    });
+}
+
+#[test]
+fn no_call_nests_directories_too_deep() {
+    let site = &mut Replica::new(PRIMARY);
+    nest(site, "deep", MAX_DEPTH);
+    nest(site, "two", 2);
+    let bottom = below(site, "deep", MAX_DEPTH);
+    assert_eq!(mkdir(site, bottom.clone()), TOO_DEEP);
+    assert!(rename(site, at("g"), bottom, RenameMode::Replace).is_ok());
+
+    let beside = |site: &Replica, levels| At { name: at("e").name, ..below(site, "deep", levels) };
+    let (last, last_but_one) = (beside(site, MAX_DEPTH - 1), beside(site, MAX_DEPTH - 2));
+    assert_eq!(rename(site, at("two"), last, RenameMode::Replace), TOO_DEEP);
+    assert!(rename(site, at("two"), last_but_one, RenameMode::Replace).is_ok());
+    nest(site, "top", 2);
+    let inner = below(site, "top", 1);
+    assert_eq!(rename(site, inner.clone(), at("deep"), RenameMode::Exchange), TOO_DEEP);
+    assert_eq!(rename(site, at("deep"), inner.clone(), RenameMode::Replace), TOO_DEEP);
+    // What has been taken out of a tree no longer counts.
+    assert!(rename(site, below(site, "deep", 9), at("rest"), RenameMode::Replace).is_ok());
+    assert!(rename(site, at("deep"), inner, RenameMode::Replace).is_ok());
+}
+
+#[test]
+fn concurrent_moves_may_add_up_to_more_and_can_be_taken_apart() {
+    let (mut shore, mut vessel) = (Replica::new(PRIMARY), Replica::new(RELAY));
+    let levels = MAX_DEPTH / 2;
+    ["x", "y", "z"].into_iter().for_each(|top| nest(&mut shore, top, levels));
+    vessel.trade(&mut shore);
+    for (site, outer, inner) in [(&mut shore, "x", "y"), (&mut vessel, "y", "z")] {
+        rename(site, at(inner), below(site, outer, levels), RenameMode::Replace).unwrap();
+    }
+    vessel.trade(&mut shore);
+    for site in [&mut shore, &mut vessel] {
+        assert_eq!(mkdir(site, below(site, "x", 3 * levels)), TOO_DEEP);
+        assert!(rename(site, at("x"), at("w"), RenameMode::Replace).is_ok());
+        assert!(rename(site, below(site, "w", 2 * levels + 9), at("out"), RenameMode::Replace).is_ok());
+        assert!(mkdir(site, below(site, "out", levels - 9)).is_ok());
+    }
 }

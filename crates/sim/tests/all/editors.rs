@@ -3,11 +3,15 @@
 //! The random histories forgive a save that was replaced by anybody who *could* see it. Here each save
 //! says which version its editor had, so the end is known exactly: the versions that no editor built
 //! on remain, each under the drawing's name or as a conflict copy of it, and no others do.
+//! If the editors also resolve conflicts, a version that none of them built on or chose to drop must remain.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
+use hawser_model::Name;
 use hawser_sim::history::{Act, SiteIndex, Step};
 use hawser_sim::programs::Program;
+use hawser_sim::shown::describe;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +23,8 @@ const BACKUP: &str = "f.dwg.bak";
 /// Bytes that any site may come to save, as when a full disk refuses all of a save but its truncation.
 /// Such saves merge, so it is not judged how many remain, only that one does if no editor has built on any.
 const COMMON: &str = "common";
+/// From this seed on the editors also resolve conflicts.
+const RESOLVING: u64 = 500;
 
 /// Any list of turns makes sense, so a failure can be shrunk by dropping some.
 #[derive(Clone, Debug)]
@@ -31,6 +37,8 @@ enum Turn {
     SaveCommon(SiteIndex),
     /// Changes the drawing's attributes, unless a save is under way.
     Label(SiteIndex),
+    /// Resolves the conflict of one of the copies, in one of the first three ways, and reads the drawing again.
+    Resolve(SiteIndex, usize, usize),
     Other(Step),
 }
 
@@ -47,8 +55,9 @@ fn draw(seed: u64) -> Vec<Turn> {
         let (site, peer) = (rng.random_range(0..4), rng.random_range(0..4));
         match rng.random_range(0..20) {
             0..2 => Turn::Load(site, rng.random_ratio(1, 3)),
-            2 if seed % 2 == 1 => Turn::SaveCommon(site),
+            2 if seed % 2 == 1 && seed < RESOLVING => Turn::SaveCommon(site),
             3 if seed % 4 > 1 => Turn::Label(site),
+            4 | 5 if seed >= RESOLVING => Turn::Resolve(site, rng.random_range(0..6), rng.random_range(0..3)),
             2..8 => Turn::Save(site, *Program::ALL.choose(rng).unwrap(), *[1, 2, 9, 9].choose(rng).unwrap()),
             8..11 => Turn::Other(Step::Wait(site, 2_500)),
             11..14 => Turn::Other(Step::Talk(site, peer)),
@@ -75,9 +84,30 @@ fn play(turns: &[Turn]) -> Result<(), String> {
     }
     let (mut leaves, mut saves) = (BTreeSet::from(["v0".to_owned()]), 0);
     let (mut has_saved_common, mut has_built_on_common) = (false, false);
+    let resolves = turns.iter().any(|turn| matches!(turn, Turn::Resolve(..)));
     for turn in turns {
         let mut steps = Vec::new();
         match *turn {
+            // Keeping both can leave the name vacant.
+            Turn::Load(site, _) | Turn::Save(site, ..)
+                if resolves && editors[site].calls.is_empty() && text_of(&story, site).is_none() => {}
+            Turn::Resolve(site, which, how) if editors[site].calls.is_empty() => {
+                story.0.step(&Step::Do(site, 0, Act::Release)).map_err(|broken| broken.to_string())?;
+                editors[site].is_open = false;
+                let conflicts = story.0.view(site).conflicts();
+                let pairs = conflicts.iter().filter_map(|it| Some([&it.copy_path.as_ref()?[0], &it.path[0]]));
+                let pairs = pairs.map(|pair| pair.map(Name::to_string));
+                // The name of a copy that is in two conflicts would not say which is meant.
+                let is_in_one = |copy: &String| pairs.clone().filter(|pair| pair.contains(copy)).count() == 1;
+                let pairs = pairs.clone().filter(|[copy, _]| copy.ends_with(".dwg") && is_in_one(copy));
+                let Some(pair) = pairs.cycle().nth(which) else { continue };
+                let dropped = pair.get(how).and_then(|name| story.0.shown(site).find(name));
+                dropped.into_iter().for_each(|node| _ = leaves.remove(&describe(&node.item.body)[1..]));
+                for act in [Act::Resolve(pair[0].clone(), how), Act::Load(DRAWING.into())] {
+                    story.0.step(&Step::Do(site, 0, act)).map_err(|broken| broken.to_string())?;
+                }
+                editors[site].has = text_of(&story, site).unwrap_or(editors[site].has.clone());
+            }
             Turn::Load(site, keeps_open) if editors[site].calls.is_empty() => {
                 editors[site].has = text_of(&story, site).ok_or(format!("site {site} has no drawing"))?;
                 editors[site].is_open = keeps_open;
@@ -116,7 +146,7 @@ fn play(turns: &[Turn]) -> Result<(), String> {
             // A save that takes over 2 s is no longer promised to be one.
             Turn::Other(Step::Wait(site, _)) if !editors[site].calls.is_empty() => {}
             Turn::Other(ref step) => steps.push(step.clone()),
-            Turn::Load(..) | Turn::SaveCommon(_) | Turn::Label(_) => {}
+            Turn::Load(..) | Turn::SaveCommon(_) | Turn::Label(_) | Turn::Resolve(..) => {}
         }
         steps.iter().try_for_each(|step| story.0.step(step)).map_err(|broken| broken.to_string())?;
     }
@@ -132,15 +162,29 @@ fn play(turns: &[Turn]) -> Result<(), String> {
     let drawings = shown.iter().filter_map(|line| Some(line.split_once(".dwg=")?.1.to_owned()));
     let (common, mut texts): (Vec<String>, Vec<String>) = drawings.partition(|text| text == COMMON);
     texts.sort();
-    let is_right = texts.iter().eq(&leaves)
-        && (!has_saved_common || has_built_on_common || !common.is_empty())
-        && text_of(&story, BERGEN).is_some();
+    let is_right = match resolves {
+        true => leaves.iter().all(|leaf| texts.contains(leaf)),
+        false => {
+            texts.iter().eq(&leaves)
+                && (!has_saved_common || has_built_on_common || !common.is_empty())
+                && text_of(&story, BERGEN).is_some()
+        }
+    };
     if is_right { Ok(()) } else { Err(format!("{leaves:?} should remain, and all show {shown:?}")) }
 }
 
 #[test]
 fn exactly_the_versions_that_no_editor_built_on_remain() {
-    for seed in 0..500 {
+    play_all(0..RESOLVING);
+}
+
+#[test]
+fn a_version_goes_only_by_the_hand_of_somebody_who_had_read_it() {
+    play_all(RESOLVING..RESOLVING + 200);
+}
+
+fn play_all(seeds: Range<u64>) {
+    for seed in seeds {
         let mut turns = draw(seed);
         let Err(mut failure) = play(&turns) else { continue };
         for at in (0..turns.len()).rev().cycle().take(3 * turns.len()) {

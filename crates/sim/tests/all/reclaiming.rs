@@ -1,12 +1,10 @@
-//! What is dropped and when, and what a transfer costs.
+//! What is dropped, and when.
 
-use hawser_model::{Attrs, Body, Name, codec};
-use hawser_replica::transfer::{self, Answer, Inquiry, Step as TransferStep, TransferError};
-use hawser_replica::{Command, EFFORT, Log, Refusal, Reply};
-use hawser_sim::history::{Act, PRIMARY, Step};
-use hawser_sim::hostile::{LIAR, Replica, VICTIM};
+use hawser_model::Name;
+use hawser_replica::Log;
+use hawser_sim::history::{Act, Step};
 use hawser_tree::storage::{Rows, Table};
-use hawser_tree::{At, Call, Ino, View};
+use hawser_tree::{ConflictKind, Ino};
 
 use crate::story::*;
 
@@ -41,7 +39,8 @@ fn history_stays_for_thirty_days_and_then_for_as_long_as_a_site_is_away() {
     let kept = |story: &Story| [Table::Versions, Table::Objects].map(|table| story.rows(SKARV, table));
     let all = kept(&story);
 
-    let story = story.on_day(29).tidy(&[SKARV, TERNE, BERGEN]).on_day(400).tidy(&[SKARV, TERNE, BERGEN]);
+    let story =
+        story.tidy_all().on_day(29).tidy(&[SKARV, TERNE, BERGEN]).on_day(400).tidy(&[SKARV, TERNE, BERGEN]);
     let holding_back = Log::new(story.0.rows(SKARV)).holding_back(hawser_model::Time::from_parts(1 << 40, 0));
     assert_eq!((kept(&story), holding_back), (all, vec![story.0.view(LUNDE).site()]));
     let story = story.on_day(29).tidy_all();
@@ -78,6 +77,17 @@ fn saves_deletes_and_settled_conflicts_leave_nothing_behind() {
 }
 
 #[test]
+fn a_conflict_is_of_the_same_kind_after_its_other_side_is_forgotten() {
+    let story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
+    let story = story.at(SKARV, &[write("f", "s")]).at(TERNE, &[write("f", "t")]).commit(&[SKARV, TERNE]);
+    let story = story.at(LUNDE, &[rm("f (conflict from Terne)")]).settle();
+    let story = story.at(SKARV, &[mv("f", "g")]).at(TERNE, &[write("g", "new")]).commit(&[TERNE, SKARV]);
+    let kinds = |story: &Story| Vec::from_iter(story.0.view(LUNDE).conflicts().iter().map(|it| it.kind));
+    assert_eq!(kinds(&story), [ConflictKind::SameName]);
+    assert_eq!(kinds(&story.tidy_all().settle()), [ConflictKind::SameName]);
+}
+
+#[test]
 fn a_site_that_still_shows_an_old_version_does_not_let_it_be_forgotten() {
     let story = Story::after(&[write("f", "1")]).step(Step::KeepNothing).at(BERGEN, &[write("f", "2")]);
     let story =
@@ -101,117 +111,82 @@ fn a_restored_site_keeps_what_it_saves_on_forgotten_files() {
     );
 }
 
-fn make_directories(site: &mut Replica, prefix: &str, count: usize) {
-    for n in 0..count {
-        let at = At { dir: Ino::ROOT, name: Name::new(format!("{prefix} {n}")).unwrap() };
-        let call =
-            Call::Create { at, body: Body::Directory, attrs: Attrs::default(), held_by: None, basis: None };
-        site.execute(&Command::Call { uid: 0, call }).unwrap();
-        site.execute(&Command::Seal).unwrap();
+#[test]
+fn a_clock_that_is_wrong_for_a_while_neither_holds_history_nor_drops_it_early() {
+    for (site, days) in [(SKARV, 365), (SKARV, -365), (BERGEN, -365)] {
+        let story = Story::after(&[write("f", "1")]).tidy_all().step(Step::Skew(site, days * DAY));
+        let story = story.at(site, &[write("f", "2")]).settle().tidy_all().on_day(0).tidy_all();
+        let story = story.at(BERGEN, &[write("f", "3")]).settle().on_day(1).tidy_all().on_day(29).tidy_all();
+        assert_eq!(story.rows(SKARV, Table::Versions), 2, "{days} days at site {site}");
+        assert_eq!(story.on_day(32).tidy_all().rows(SKARV, Table::Versions), 0, "{days} days at site {site}");
     }
 }
 
-/// Goes through at most `rounds` of a transfer, and returns the bytes said and the last step's outcome.
-fn transfer(site: &mut Replica, source: &Replica, rounds: usize) -> (usize, Result<Reply, Refusal>) {
-    let command = |step| Command::Transfer { id: rounds as u64, step };
-    site.execute(&command(TransferStep::Begin)).unwrap();
-    let (rows, mut bytes) = (site.rows.clone(), 0);
-    let mut inquiry = Inquiry::for_transfer(&rows);
-    for _ in 0..rounds {
-        let question = inquiry.question();
-        let Some(answer) = transfer::answer(&source.rows, &question) else {
-            let outcome =
-                site.execute(&command(TransferStep::Adopt(inquiry.summit().unwrap().clone().into())));
-            while site.execute(&Command::Ingest { batches: Vec::new(), effort: EFFORT }) == Ok(Reply::Again) {
-            }
-            return (bytes, outcome);
-        };
-        bytes += codec::encode(&(&question, &answer)).len();
-        for step in TransferStep::staging(&inquiry.hear(&rows, answer).unwrap()) {
-            site.execute(&command(step)).unwrap();
-        }
-    }
-    (bytes, Ok(Reply::Again))
-}
-
-/// A site and the primary that share so many directories, of which the primary has made `more` since.
-fn parted(shared: usize, more: usize) -> (Replica, Replica) {
-    let (mut site, mut primary) = (Replica::new(LIAR), Replica::new(PRIMARY));
-    make_directories(&mut primary, "old", shared);
-    site.trade(&mut primary);
-    make_directories(&mut primary, "new", more);
-    (site, primary)
+#[test]
+fn a_primary_whose_clock_has_been_ahead_goes_on_reclaiming() {
+    let story = Story::after(&[write("f", "1")]).step(Step::Skew(BERGEN, 365 * DAY));
+    let story = story.at(BERGEN, &[write("f", "2")]).settle().tidy_all().on_day(0).tidy_all();
+    assert_eq!(story.rows(SKARV, Table::Versions), 1);
+    assert_eq!(story.on_day(31).tidy_all().rows(SKARV, Table::Versions), 0);
 }
 
 #[test]
-fn a_transfer_grows_with_the_difference_and_hardly_with_the_tree() {
-    let bytes = |shared, more| {
-        let (mut site, primary) = parted(shared, more);
-        let (bytes, outcome) = transfer(&mut site, &primary, usize::MAX);
-        assert_eq!((outcome, Log::new(&site.rows).csn()), (Ok(Reply::Done), Log::new(&primary.rows).csn()));
-        assert!(View::new(&site.rows).lookup(Ino::ROOT, &Name::new("new 9").unwrap()).is_ok());
-        bytes
+fn a_file_that_is_kept_open_holds_nothing_back_and_its_save_is_kept() {
+    let story = Story::after(&[write("f", "1"), write("g", "2")]).step(Step::KeepNothing);
+    let story = story.step(Step::Do(SKARV, 1, Act::Open("f".into()))).step(Step::Do(
+        SKARV,
+        1,
+        Act::Close("3".into()),
+    ));
+    let story = story.at(BERGEN, &[write("f", "4"), write("g", "5")]).tidy_all();
+    assert_eq!(story.rows(BERGEN, Table::Versions), 0);
+    story
+        .shows(SKARV, &["f=3", "g=5"])
+        .settle()
+        .ends_with(&["f=4", "f (conflict from Skarv)=3", "g=5"], &["edit-edit f: Skarv"]);
+}
+
+/// Skarv comes back from a backup whose files have all been saved over since, and has the log but no new bytes.
+fn restored_with_forgotten_versions() -> Story {
+    let files = |text: &str| {
+        ["edited", "moved", "removed", "untouched"].map(|name| write(name, &format!("{text} {name}")))
     };
-    let (small, large, changed) = (bytes(100, 10), bytes(10_000, 10), bytes(100, 1000));
-    assert!(large < 2 * small && changed > 10 * small, "{small}, {large} and {changed} bytes");
+    let story = Story::after(&files("old")).step(Step::KeepNothing).step(Step::Backup(SKARV));
+    let story = story.at(BERGEN, &files("new")).settle().tidy_all();
+    story.step(Step::Restore(SKARV)).step(Step::Talk(SKARV, BERGEN))
 }
 
 #[test]
-fn a_transfer_that_is_cut_short_shows_nothing_and_leaves_less_for_the_next() {
-    let (mut site, primary) = parted(0, 10_000);
-    let (whole, _) = transfer(&mut site.clone(), &primary, usize::MAX);
-    let before = View::new(&site.rows).totals();
-    let (first, _) = transfer(&mut site, &primary, 4);
-    assert_eq!(View::new(&site.rows).totals(), before);
-    assert!((whole / 3..whole).contains(&first), "{first} of {whole} bytes");
-    let (second, outcome) = transfer(&mut site, &primary, usize::MAX);
-    assert!(outcome.is_ok() && first + second < whole + whole / 10, "{first} and {second} of {whole} bytes");
-
-    // The gateway that began the first has no say any more.
-    let late = Command::Transfer { id: 4, step: TransferStep::Stage(Vec::new()) };
-    assert_eq!(site.execute(&late), Err(TransferError::Overtaken.into()));
+fn a_restored_site_shows_forgotten_versions_until_their_successors_land() {
+    let story = restored_with_forgotten_versions();
+    assert_eq!(Log::new(story.0.rows(SKARV)).csn(), Log::new(story.0.rows(BERGEN)).csn());
+    story
+        .shows(
+            SKARV,
+            &["edited=old edited", "moved=old moved", "removed=old removed", "untouched=old untouched"],
+        )
+        .step(Step::Fetch(SKARV, BERGEN, 0b1000))
+        .step(Step::Land(SKARV))
+        .shows(
+            SKARV,
+            &["edited=old edited", "moved=old moved", "removed=old removed", "untouched=new untouched"],
+        );
 }
 
 #[test]
-fn a_state_that_lacks_some_of_this_sites_commits_is_not_adopted() {
-    let (mut site, _) = parted(5, 0);
-    let items = View::new(&site.rows).totals().items;
-    _ = transfer(&mut site, &Replica::new(VICTIM), usize::MAX);
-    assert_eq!((Log::new(&site.rows).floor().0, View::new(&site.rows).totals().items), (0, items));
-}
-
-#[test]
-fn a_primary_adopts_a_state_only_if_it_has_signed_commits_that_it_lacks() {
-    let cold = Command::Restart { nonce: 7, cold: true };
-    let (site, mut primary) = parted(5, 0);
-    let mut restored = Replica::new(PRIMARY);
-    primary.execute(&cold).unwrap();
-    restored.execute(&cold).unwrap();
-
-    // The site claims one more commit than it has.
-    let Some(Answer::Summit(Some(summit))) = transfer::answer(&site.rows, &transfer::Question::Open) else {
-        panic!()
-    };
-    let mut forged = codec::encode(&summit);
-    forged[1] += 1;
-    let summit: Box<transfer::Summit> = codec::decode(&forged).unwrap();
-    assert_eq!(summit.csn(), Log::new(&primary.rows).csn().next());
-    primary.execute(&Command::Transfer { id: 0, step: TransferStep::Begin }).unwrap();
-    let adopt = Command::Transfer { id: 0, step: TransferStep::Adopt(summit) };
-    assert_eq!(primary.execute(&adopt), Err(TransferError::Unproven.into()));
-
-    assert_eq!(transfer(&mut restored, &site, usize::MAX).1, Ok(Reply::Done));
-}
-
-#[test]
-fn an_answer_out_of_turn_is_refused() {
-    let site = Replica::new(VICTIM);
-    let mut inquiry = Inquiry::for_audit(&site.rows);
-    let summit = transfer::answer(&site.rows, &inquiry.question()).unwrap();
-    assert!(inquiry.hear(&site.rows, Answer::Verdicts(Vec::new())).is_err());
-    inquiry.hear(&site.rows, summit.clone()).unwrap();
-    assert!(
-        inquiry.hear(&site.rows, summit).is_err()
-            && inquiry.hear(&site.rows, Answer::Verdicts(Vec::new())).is_err()
-    );
+fn a_forgotten_version_that_is_still_shown_can_be_changed_like_any_other() {
+    restored_with_forgotten_versions()
+        .at(SKARV, &[write("edited", "skarv"), mv("moved", "aside"), rm("removed")])
+        .shows(SKARV, &["edited=skarv", "aside=old moved", "untouched=old untouched"])
+        .settle()
+        .shows(
+            SKARV,
+            &[
+                "edited=new edited",
+                "edited (conflict from Skarv)=skarv",
+                "aside=new moved",
+                "removed=new removed",
+                "untouched=new untouched",
+            ],
+        );
 }

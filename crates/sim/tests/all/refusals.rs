@@ -57,7 +57,7 @@ fn refusal(site: SiteIndex, batch: Batch) -> BatchError {
 /// Both the primary and another site refuse `bad`, and with it the sound entry before it.
 #[track_caller]
 fn refuses(bad: Entry, expected: BatchError) {
-    for site in [PRIMARY, VICTIM] {
+    for site in [VICTIM, PRIMARY] {
         assert_eq!(refusal(site, signed(LIAR, vec![first(), bad.clone()])), expected);
     }
 }
@@ -159,7 +159,7 @@ fn an_entry_that_sorts_before_something_that_it_names_is_refused() {
 #[test]
 fn an_entry_that_does_not_follow_from_the_log_is_refused() {
     let inapplicable = |op, error| refuses(entry(2, op), BatchError::Inapplicable(lie_id(2), error));
-    let moved = |to| Action::Move { from: place(ROOT, "XXX"), to, pin: false };
+    let moved = |to| Action::Move { from: place(ROOT, "XXX"), to, pin: false, passage: Default::default() };
     inapplicable(
         Op { seen: version(7), action: Action::Delete { from: place(ROOT, "x") } },
         Inapplicable::Unknown,
@@ -172,16 +172,65 @@ fn an_entry_that_does_not_follow_from_the_log_is_refused() {
 }
 
 #[test]
+fn an_entry_cannot_save_a_file_as_if_it_were_forgotten_and_then_make_it() {
+    let save = Action::Write { version: version(2).version, body: Body::File(content("x")), mtime: Time(0) };
+    let ops = vec![
+        Op { seen: version(0), action: save },
+        create(version(0), place(ROOT, "x"), Body::File(content("y"))),
+    ];
+    refuses(Entry { ops: ops.clone(), ..second() }, BatchError::Malformed(lie_id(2), EntryError::Counter));
+    refuses(entry(2, ops[0].clone()), BatchError::Inapplicable(lie_id(2), Inapplicable::Unknown));
+}
+
+#[test]
+fn nor_does_that_stop_a_site_once_later_files_of_that_member_have_been_forgotten() {
+    let (mut victim, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
+    let delete = Op { seen: version(9), action: Action::Delete { from: place(ROOT, "x") } };
+    let past =
+        vec![entry(1, create(version(9), place(ROOT, "x"), Body::File(Content::EMPTY))), entry(2, delete)];
+    primary.execute(&Command::ingest(signed(LIAR, past.clone()))).unwrap();
+    let id = EntryId { origin: Origin { site: View::new(&primary.rows).site(), nonce: 1 }, seq: 1 };
+    let forget = Entry { id, ..entry(3, Op { seen: version(9), action: Action::Forget }) };
+    primary.execute(&Command::ingest(signed(PRIMARY, vec![forget]))).unwrap();
+    victim.trade(&mut primary);
+    assert!(View::new(&victim.rows).object(version(9).object).is_none());
+
+    let save =
+        Action::Write { version: version(10).version, body: Body::File(Content::EMPTY), mtime: Time(0) };
+    let lie = |body| {
+        let ops =
+            vec![Op { seen: version(5), action: save.clone() }, create(version(5), place(ROOT, "y"), body)];
+        Command::ingest(signed(
+            LIAR,
+            [past.clone(), vec![Entry { ops, ..entry(3, first().ops.remove(0)) }]].concat(),
+        ))
+    };
+    let refusal = Refusal::Batch(BatchError::Inapplicable(lie_id(3), Inapplicable::Duplicate));
+    assert_eq!(victim.execute(&lie(Body::Directory)), Err(refusal));
+    victim.execute(&lie(Body::File(Content::EMPTY))).unwrap();
+    (0..2).for_each(|_| drop(victim.trade(&mut primary)));
+    for site in [victim, primary] {
+        assert!(View::new(&site.rows).lookup(Ino::ROOT, &Name::new("y").unwrap()).is_ok());
+    }
+}
+
+#[test]
 fn only_the_primary_may_say_that_bytes_are_ashore_admit_a_site_or_open_an_epoch() {
     let member = View::new(&Replica::new(LIAR).rows).members().remove(0);
     for claim in [
         Entry { ashore: true, ..second() },
         entry(2, Op { seen: version(1), action: Action::Stored }),
         Entry { fleet: Some(FleetChange::Admit(member)), ..second() },
-        Entry { fleet: Some(FleetChange::OpenEpoch(9)), ..second() },
+        Entry {
+            fleet: Some(FleetChange::OpenEpoch(9, hawser_model::Tenure::first(lie_id(1).origin.site))),
+            ..second()
+        },
         entry(2, Op { seen: version(1), action: Action::Forget }),
         Entry { fleet: Some(FleetChange::Retain { seconds: 0 }), ..second() },
-        Entry { fleet: Some(FleetChange::Truncate(hawser_model::Csn(1))), ..second() },
+        Entry {
+            fleet: Some(FleetChange::Truncate { csn: hawser_model::Csn(1), chain: [0; 32] }),
+            ..second()
+        },
     ] {
         refuses(claim, BatchError::NotPrimary(lie_id(2)));
     }

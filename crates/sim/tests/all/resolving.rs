@@ -1,6 +1,6 @@
 //! Settling conflicts, also at two sites at once.
 
-use hawser_sim::history::Act;
+use hawser_sim::history::{Act, Step};
 use hawser_tree::Resolution::{self, Dismiss, KeepBoth, KeepCopy, KeepOriginal, Redo};
 
 use crate::story::*;
@@ -54,6 +54,17 @@ fn whatever_two_sites_choose_each_still_has_what_it_kept() {
 }
 
 #[test]
+fn the_original_is_kept_although_another_sites_choice_of_a_copy_is_on_its_way() {
+    let story = two_edits().at(LUNDE, &[write("f", "lunde")]).meet(SKARV, BERGEN).meet(TERNE, BERGEN);
+    let story = story.meet(BERGEN, SKARV).meet(LUNDE, BERGEN);
+    // Skarv has Terne's copy and not Lunde's, whose bytes it still lacks when it hears that Bergen has kept them.
+    let story =
+        story.at(BERGEN, &[resolve("f (conflict from Lunde)", KeepCopy)]).step(Step::Talk(BERGEN, SKARV));
+    let story = story.at(SKARV, &[resolve("f", KeepOriginal)]).shows(SKARV, &["f=skarv"]).settle();
+    story.shows(BERGEN, &["f=lunde", "f (conflict from Skarv)=skarv"]);
+}
+
+#[test]
 fn a_skipped_move_can_be_made_or_dismissed() {
     let race = Race { before: &[write("f", "x")], skarv: &[mv("f", "a")], terne: &[mv("f", "b")] };
     race.skarv_first().at(LUNDE, &[resolve("a", Redo)]).settle().ends_with(&["b=x"], &[]);
@@ -73,4 +84,23 @@ fn a_kept_directory_whose_record_is_dismissed_outlives_its_contents() {
     let story =
         race.skarv_first().at(LUNDE, &[resolve("d", Dismiss)]).settle().ends_with(&["d/", "d/f=x"], &[]);
     story.at(BERGEN, &[rm("d/f")]).settle().ends_with(&["d/"], &[]);
+}
+
+/// Terne's editor saves, and then reads Skarv's version, which has taken the name. Skarv does `act` without having
+/// heard of Terne's, so the name goes back to that.
+fn the_name_comes_back(before: &[Act], act: Act) -> Story {
+    let story = Story::after(before).at(TERNE, &[write("f", "terne")]).at(SKARV, &[write("f", "skarv")]);
+    let story = story.meet(SKARV, BERGEN).meet(TERNE, BERGEN).begin(TERNE, &[Act::Load("f".into())]);
+    let story = story.at(SKARV, &[act]).meet(SKARV, TERNE);
+    assert!(story.0.shown(TERNE).listing().contains(&"f=terne".to_owned()));
+    story.at(TERNE, &[write("f", "later")]).settle()
+}
+
+#[test]
+fn an_editor_keeps_its_sites_other_version_when_another_site_takes_away_the_one_that_it_read() {
+    for (before, act) in [(&[write("f", "old")][..], rm("f")), (&[], rm("f")), (&[], mv("f", "g"))] {
+        let shown = the_name_comes_back(before, act).0.shown(BERGEN).listing();
+        let has = |text| shown.iter().any(|line| line.ends_with(text));
+        assert!(has("=terne") && has("=later"), "{shown:?}");
+    }
 }

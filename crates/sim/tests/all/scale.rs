@@ -28,7 +28,9 @@ fn reads(files: usize) -> Vec<u64> {
         site.execute(&create(&format!("file {file}"))).unwrap();
         site.execute(&Command::Seal).unwrap();
     }
-    let rename = |from, to| call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None });
+    let rename = |from, to| {
+        call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false })
+    };
     let mut commands = vec![
         create("temporary"),
         rename(at(big, "temporary"), at(big, "file 3")),
@@ -75,8 +77,13 @@ fn notices_that_repeat_or_skip_cost_no_more_reads_than_one() {
             |n| CommitRun { first: EntryId { origin, seq: next + n * stride }, held: 1, entries: vec![] };
         let mut runs: Vec<_> = (0..count).map(notice).collect();
         runs.push(CommitRun { first: EntryId { origin, seq: u64::MAX / 2 }, ..notice(0) });
-        let commits =
-            Some(Commits { first, runs, signature: Signature([[0; 32]; 2]), term: Default::default() });
+        let commits = Some(Commits {
+            first,
+            runs,
+            signature: Signature([[0; 32]; 2]),
+            state: None,
+            term: Default::default(),
+        });
         let rows = Metered::new(&site.rows);
         execute(&rows, Time(0), &Command::ingest(Batch { commits, tentative: vec![] })).reply.unwrap_err();
         rows.reads()
@@ -113,7 +120,7 @@ fn a_large_command_gives_the_same_on_many_threads_as_on_one_and_as_its_batches_d
             vec![Call::Create { at: at(Ino::ROOT, &name), body, attrs, held_by: None, basis: None }];
         if n % 7 == 6 {
             let (from, to) = (at(Ino::ROOT, &format!("new {}", n - 3)), at(Ino::ROOT, &format!("moved {n}")));
-            calls.push(Call::Rename { from, to, mode: RenameMode::Replace, basis: None });
+            calls.push(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false });
         }
         calls.into_iter().for_each(|call| _ = primary.execute(&Command::Call { uid: 0, call }).unwrap());
         primary.execute(&Command::Seal).unwrap();

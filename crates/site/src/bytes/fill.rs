@@ -55,7 +55,9 @@ impl Site {
             self.age_pins(),
             self.keep_room(),
             self.scrub_now_and_then(),
+            self.watch_damage(),
             self.watch_for_cargo(),
+            self.watch_reserves(),
             self.forward_shares()
         );
     }
@@ -126,12 +128,13 @@ impl Site {
 
     async fn sweep_when_needed(&self, needed: &Notify) {
         let (mut filled, mut pause) = (self.sweep().await, SWEEP_PAUSE.start);
+        let mut is_promoted = false;
         loop {
             // A new node must have filled before it votes, so that every majority goes on including a
             // holder of every byte. One that has restarted, perhaps from an old disk, is shown as
-            // catching up until it has looked: only then is it safe to take the next node down.
-            let votes = self.votes();
-            if votes || filled >= Filled::Enough {
+            // catching up until it has too: only then can the site afford to lose the next disk.
+            if filled >= Filled::Enough {
+                is_promoted = true;
                 let _ = self.0.log.promote().await;
             }
             if filled == Filled::Whole {
@@ -139,8 +142,12 @@ impl Site {
                 pause = SWEEP_PAUSE.start;
             }
             sleep(pause).await;
-            // The site cannot afford to lose another node while this one waits to vote.
-            pause = if votes { (pause * 2).min(SWEEP_PAUSE.end) } else { SWEEP_PAUSE.start };
+            // The site cannot afford to lose another node while this one is catching up.
+            pause = if is_promoted && self.votes() {
+                (pause * 2).min(SWEEP_PAUSE.end)
+            } else {
+                SWEEP_PAUSE.start
+            };
             filled = self.sweep().await;
         }
     }

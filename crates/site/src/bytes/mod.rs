@@ -5,8 +5,10 @@
 //! that was not asked [finds out](fill) by itself. Only a small file's bytes may go with its name, as [cargo].
 
 mod ahead;
+mod allowance;
 mod awaiting;
 mod cargo;
+mod damage;
 mod fill;
 mod history;
 mod pull;
@@ -30,6 +32,7 @@ use tokio::sync::{Semaphore, broadcast};
 
 use crate::Site;
 pub use cargo::Cargo;
+pub use damage::Damage;
 use pull::{Goal, Trouble};
 pub use scrub::Scrub;
 pub use search::RoomSearch;
@@ -76,6 +79,7 @@ pub(crate) struct Keeper {
     store: Store,
     awaiting_names: Mutex<awaiting::AwaitingNames>,
     room: room::Room,
+    allowances: allowance::Allowances,
     windows: ahead::Windows,
     direct_reads: Semaphore,
     takes_cargo: AtomicBool,
@@ -85,6 +89,7 @@ pub(crate) struct Keeper {
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
     missed: Mutex<Vec<Content>>,
     shares: broadcast::Sender<Vec<BlobId>>,
+    findings: Mutex<damage::Findings>,
 }
 
 impl Keeper {
@@ -95,12 +100,14 @@ impl Keeper {
             store,
             awaiting_names: Mutex::default(),
             room: Default::default(),
+            allowances: Default::default(),
             windows: Default::default(),
             direct_reads: Semaphore::new(direct_reads),
             convoy: Default::default(),
             takes_cargo: false.into(),
             pulling: Mutex::default(),
             missed: Mutex::default(),
+            findings: Mutex::default(),
             shares: broadcast::Sender::new(QUEUED_SHARES),
         }
     }

@@ -32,7 +32,7 @@ const REST: Duration = Duration::from_secs(7 * 86_400);
 const STEP_DEADLINE: Duration = Duration::from_secs(300);
 const TRIES: usize = 5;
 
-const MAX_NAMED: usize = 1000;
+pub(super) const MAX_NAMED: usize = 1000;
 
 /// How far one node's scrub has come, and what it has found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -214,6 +214,7 @@ impl Site {
 
     async fn check_log(&self, scrub: &mut Scrub) -> content::Result<Stage> {
         scrub.metadata = self.0.log.find_damage().await?;
+        self.0.keeper.findings.lock().log = scrub.metadata.clone();
         if let Some(what) = &scrub.metadata {
             tracing::error!("the site log is damaged ({what}); see `hawser verify`");
         }
@@ -231,12 +232,16 @@ impl Site {
         };
         match blocking(check).await {
             Ok(Some(table)) => Ok(Stage::Tables(Some(table))),
-            Ok(None) => Ok(Stage::Blobs(None)),
+            Ok(None) => {
+                self.0.keeper.findings.lock().tables = None;
+                Ok(Stage::Blobs(None))
+            }
             Err(hawser_store::OpenError::Io(_, error)) => Err(error.into()),
             // Walking the tree would meet the damage, and stop the node.
             Err(damage) => {
                 tracing::error!("{damage}; see `hawser verify`");
                 scrub.metadata = Some(damage.to_string());
+                self.0.keeper.findings.lock().tables = scrub.metadata.clone();
                 Ok(Stage::Done)
             }
         }
@@ -289,7 +294,7 @@ impl Site {
     }
 
     /// The last of the next page of objects, and those of their shown contents that `matter`.
-    async fn find_shown(
+    pub(super) async fn find_shown(
         &self,
         after: Option<ObjectId>,
         matter: fn(&Store, Content) -> content::Result<bool>,

@@ -43,6 +43,8 @@ pub(super) enum Give {
     Room,
     /// Keep this for as long as I pin it. The reply is `bool`: whether it holds it.
     Pin(Content),
+    /// The reply is `bool`: whether the reserve of its disk is low.
+    Reserve,
 }
 
 impl Site {
@@ -105,6 +107,7 @@ impl Site {
                 codec::encode(&ids)
             }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
+            Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
             Ok(Give::Pin(content)) => {
                 lend(content);
                 codec::encode(&store.holds(content).unwrap_or(false))

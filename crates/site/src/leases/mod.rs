@@ -5,8 +5,8 @@
 //! been applied does not return until each tenant has applied it too, or `LEASE` has passed: any lease
 //! that is still running by then came from a barrier that included the call.
 //!
-//! No node grants a lease, so an election changes nothing. A tenant that keeps a writer waiting is
-//! given notice through the log, and struck off one lease later. It then asks the leader for each
+//! No node grants a lease, so an election changes nothing. A tenant that falls silent, or goes on keeping writers
+//! waiting, is given notice through the log, and struck off one lease later. It then asks the leader for each
 //! read, and holds nobody up, until it has been quick for a while.
 
 mod table;
@@ -38,13 +38,17 @@ const MARGIN: Duration = Duration::from_millis(30);
 
 const RENEWAL: Duration = Duration::from_millis(75);
 
-/// A tenant that keeps a writer waiting this long is given notice, unless the writer's own call was
+/// A tenant that keeps a writer waiting this long is late, unless the writer's own call was
 /// as slow: when the whole site is overloaded, taking leases away only adds to the load.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-/// It comes back after this many barriers in a row within [`PATIENCE`]. The number doubles each time
-/// that it loses its place again before it has renewed as often as the most.
-const PROBATION: Range<u32> = 8..128;
+/// A tenant that has been late each time for this long is given notice. One hiccup is no reason: it is over
+/// before the notice takes effect, and reads without a lease are a hundred times slower.
+const LONGEST_LATENESS: Duration = Duration::from_secs(1);
+
+/// It comes back after this many barriers within [`PATIENCE`], with none among them that would have cost it its lease again.
+/// The number doubles each time that it loses its place before it has renewed as often as the most.
+const PROBATION: Range<u32> = 8..64;
 
 #[derive(Default)]
 pub(crate) struct Leases {
@@ -54,6 +58,23 @@ pub(crate) struct Leases {
     evicting: Mutex<HashSet<Tenancy>>,
     /// How far each tenant is known to have come. Locked while it is asked, so that writers share questions.
     confirmed: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<Position>>>>,
+    lateness: Mutex<Lateness>,
+}
+
+/// Since when each tenant has been late for every call of this node, by [`now`].
+#[derive(Default)]
+struct Lateness(HashMap<NodeId, (Tenancy, Duration)>);
+
+impl Lateness {
+    /// Notes how a tenant has answered, and returns whether it is to be given notice.
+    fn note(&mut self, tenancy: Tenancy, is_late: bool, now: Duration) -> bool {
+        let earlier = self.0.remove(&tenancy.node).filter(|(of, _)| *of == tenancy);
+        let since = earlier.map_or(now, |(_, since)| since);
+        if is_late {
+            self.0.insert(tenancy.node, (tenancy, since));
+        }
+        is_late && now - since >= LONGEST_LATENESS
+    }
 }
 
 /// Unlike `Instant`, this clock also runs while the machine is suspended.
@@ -71,6 +92,7 @@ impl Site {
 
     /// A view that includes all that any node had shown when this was called. It asks a majority.
     pub async fn confirmed(&self) -> View {
+        let _lap = self.0.stopwatch.time_request();
         self.ready().await;
         or_wait(self.0.log.barrier().await).await;
         self.view()
@@ -122,12 +144,18 @@ impl Site {
             }
             Some(())
         };
-        let mut confirmed = pin!(confirmed);
-        let refused = match timeout(patience.min(LEASE - MARGIN), &mut confirmed).await {
-            Ok(Some(())) => return,
-            outcome => outcome.is_ok(),
+        let is_reached = async {
+            let (began, mut confirmed) = (now(), pin!(confirmed));
+            let answer = timeout(LEASE - MARGIN, &mut confirmed).await;
+            let is_late = now() - began > patience;
+            if answer != Ok(Some(())) || self.0.leases.lateness.lock().note(tenancy, is_late, now()) {
+                self.evict(tenancy);
+            }
+            match answer {
+                Ok(answer) => answer,
+                Err(_) => confirmed.await,
+            }
         };
-        self.evict(tenancy);
         let struck_off = async {
             let mut positions = self.positions();
             while tenants(&self.view()).values().any(|(current, _)| *current == tenancy) {
@@ -135,7 +163,7 @@ impl Site {
             }
         };
         tokio::select! {
-            Some(()) = confirmed, if !refused => {}
+            Some(()) = is_reached => {}
             () = struck_off => {}
         }
     }
@@ -176,6 +204,7 @@ impl Site {
                     continue;
                 }
                 None if now() - began < PATIENCE => quick_barriers += 1,
+                None if now() - began < LEASE - MARGIN => {}
                 None => quick_barriers = 0,
             }
             sleep(RENEWAL.saturating_sub(now() - began)).await;
@@ -200,5 +229,21 @@ impl Site {
             Some(codec::encode(&()).into())
         };
         timeout(LEASE, done).await.ok().flatten().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_tenant_that_stays_late_is_given_notice() {
+        let [first, second] = [1, 2].map(|since| Tenancy { node: NodeId(7), since });
+        let mut lateness = Lateness::default();
+        let mut note = |tenancy, is_late, ms| lateness.note(tenancy, is_late, Duration::from_millis(ms));
+        assert!(!note(first, true, 0) && !note(first, true, 900));
+        assert!(!note(first, false, 1000) && !note(first, true, 1100), "one quick answer makes up for it");
+        assert!(note(first, true, 2100));
+        assert!(!note(second, true, 9000), "a new tenancy starts afresh");
     }
 }

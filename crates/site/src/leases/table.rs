@@ -13,7 +13,7 @@ use crate::order::Row;
 pub(crate) struct Tenancy {
     pub node: NodeId,
     /// The log index at which it began, so that a late order cannot end a later one.
-    since: u64,
+    pub since: u64,
 }
 
 /// Whether a tenant may renew its lease.
@@ -24,7 +24,7 @@ pub(crate) enum Standing {
     UnderNotice,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// The node that submits this joins the list.
     Enter,

@@ -4,6 +4,7 @@
 //! site log merely swaps them in if nothing is in the way. Locking, unlocking and undoing an abandoned
 //! lock are all that one order, and waiting is only trying again, so the log keeps no queue.
 
+mod limits;
 mod table;
 
 use std::collections::BTreeMap;
@@ -11,13 +12,14 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
+use hawser_model::{NodeId, Place};
 use hawser_replica::Command;
 use hawser_tree::{Call, CallError, Ino, Item};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
 
-use crate::order::{Answer, Life, Order};
+use crate::order::{Answer, Life, Order, life};
 use crate::{Cargo, Site, item_of, or_wait};
 pub(crate) use table::{Holding, release_all, replace};
 
@@ -28,6 +30,11 @@ pub enum Family {
     Posix,
     /// From `flock`, on the whole file.
     Flock,
+    /// Taken by no program: the node has writes to the file, or to its companions, that it cannot save yet.
+    /// Until it has, programs on other nodes get no more locks on them.
+    Unsaved,
+    /// Stands for a mapping that is shared and writable. It is only ever shared.
+    Mapping,
     /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it.
     RightOfWay,
 }
@@ -46,16 +53,31 @@ pub enum Mode {
 pub struct Lock {
     /// On what.
     pub file: Ino,
+    /// Where its handles last saw that. If another site has put a new file there, the lock is on both.
+    pub place: Option<Place>,
     /// Which kind.
     pub family: Family,
     /// Tells owners on one node apart. An owner's locks replace each other and never conflict.
     pub owner: u64,
     /// The process, or 0 if it is on another node.
     pub pid: u32,
+    /// The user.
+    pub uid: u32,
     /// The bytes. Not empty.
     pub range: RangeInclusive<u64>,
     /// Whom it keeps out.
     pub mode: Mode,
+}
+
+/// A program that holds a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holder {
+    /// Where it runs.
+    pub node: NodeId,
+    /// Its user.
+    pub uid: u32,
+    /// Its process id there.
+    pub pid: u32,
 }
 
 /// This node was given up for dead while a program on it held a lock on the file. Another may have
@@ -68,7 +90,7 @@ type Owner = (Ino, Family, u64);
 
 /// What the owners on this node believe that they hold.
 #[derive(Default)]
-pub(crate) struct Holdings(Mutex<BTreeMap<Owner, Belief>>);
+pub(crate) struct Holdings(Mutex<BTreeMap<Owner, Belief>>, Mutex<limits::Counts>);
 
 struct Belief {
     /// Locked while a change is in the log, so that one owner's changes never overlap.
@@ -95,8 +117,9 @@ impl Site {
         let (answer, answered) = oneshot::channel();
         self.spawn(async move {
             let before = turn.holding.clone();
-            let wanted = Holding { pid: lock.pid, ..before.with(&lock.range, Some(lock.mode)) };
-            let result = turn.replace(wanted).await;
+            let wanted =
+                Holding { pid: lock.pid, uid: lock.uid, ..before.with(&lock.range, Some(lock.mode)) };
+            let result = turn.replace(lock.place, wanted).await;
             // As on Linux; otherwise two holders of a shared lock who both upgrade would wait for ever.
             if result.is_err() && lock.family == Family::Flock {
                 turn.reduce(before.with(&(0..=u64::MAX), None)).await;
@@ -113,16 +136,37 @@ impl Site {
         }
     }
 
+    /// Whether its user may hold as many ranges as there would be with `lock`, or with its range unlocked.
+    pub async fn has_room_for(&self, lock: &Lock, unlocks: bool) -> bool {
+        let has_room = |more| self.0.holdings.1.lock().has_room(lock.uid, lock.file, more);
+        // A change of mode in the middle of a range makes three of it.
+        has_room(2) || {
+            let turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
+            let after = turn.holding.with(&lock.range, (!unlocks).then_some(lock.mode));
+            has_room(after.ranges.len().saturating_sub(turn.holding.ranges.len()))
+        }
+    }
+
     /// Whether nothing is in the way of `lock`, as far as this node knows. It asks nobody.
     pub fn seems_free(&self, lock: &Lock) -> bool {
-        table::in_the_way(&self.view(), lock.file, &self.only(lock)).is_none()
+        self.seen_in_the_way(lock).is_none()
+    }
+
+    /// A lock that is in the way of `lock`, as far as this node knows. It may have ended.
+    pub fn seen_in_the_way(&self, lock: &Lock) -> Option<Lock> {
+        table::in_the_way(&self.view(), lock.file, lock.place.as_ref(), &self.only(lock))
     }
 
     /// Waits until `lock` [seems free](Self::seems_free).
     pub async fn until_free(&self, lock: &Lock) {
+        self.watch_locks(|| self.seems_free(lock)).await
+    }
+
+    /// Waits until `is_over`, which is asked again whenever the locks change.
+    pub async fn watch_locks(&self, is_over: impl Fn() -> bool) {
         loop {
             let changed = pin!(self.0.published.locks_changed.notified());
-            if self.seems_free(lock) {
+            if is_over() {
                 return;
             }
             changed.await;
@@ -131,12 +175,18 @@ impl Site {
 
     /// A lock that is in the way of `lock`.
     pub async fn test_lock(&self, lock: Lock) -> Option<Lock> {
-        table::in_the_way(&self.confirmed().await, lock.file, &self.only(&lock))
+        table::in_the_way(&self.confirmed().await, lock.file, lock.place.as_ref(), &self.only(&lock))
     }
 
     /// Whether `owner` has, or is taking, any lock of that family on `file`.
     pub fn is_locking(&self, file: Ino, family: Family, owner: u64) -> bool {
         self.0.holdings.0.lock().contains_key(&(file, family, owner))
+    }
+
+    /// Whether any program on this node has, or is taking, a lock on `file`.
+    pub fn is_locked_here(&self, file: Ino) -> bool {
+        let owners = (file, Family::Posix, 0)..=(file, Family::Mapping, u64::MAX);
+        self.0.holdings.0.lock().range(owners).next().is_some()
     }
 
     /// Releases what `owner` holds in `range`, even if the future is dropped after its first poll.
@@ -164,10 +214,8 @@ impl Site {
         call: Call,
         cargo: Cargo,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
-        let owners = (file, Family::Posix, 0)..=(file, Family::Flock, u64::MAX);
-        let since = self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min();
         let command = Command::Call { uid, call };
-        let order = match since {
+        let order = match self.locked_since(file) {
             Some(since) => Order::Fenced(since, command),
             None => Order::Replica(command),
         };
@@ -178,14 +226,30 @@ impl Site {
         }
     }
 
-    fn only(&self, &Lock { family, owner, pid, ref range, mode, .. }: &Lock) -> Holding {
-        Holding { node: self.node(), family, owner, pid, ranges: vec![(range.clone(), mode)] }
+    /// Whether this node knows that a lock which was taken on `file` through it has been lost.
+    pub fn has_lost_lock(&self, file: Ino) -> bool {
+        self.locked_since(file).is_some_and(|since| life(&self.view(), self.node()) != Some(since))
+    }
+
+    fn locked_since(&self, file: Ino) -> Option<Life> {
+        let owners = (file, Family::Posix, 0)..=(file, Family::Unsaved, u64::MAX);
+        self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min()
+    }
+
+    fn only(&self, &Lock { family, owner, pid, uid, ref range, mode, .. }: &Lock) -> Holding {
+        Holding { node: self.node(), family, owner, pid, uid, ranges: vec![(range.clone(), mode)] }
     }
 
     async fn turn_of(&self, owner: Owner) -> OwnersTurn {
         self.ready().await;
-        let nothing =
-            Holding { node: self.node(), family: owner.1, owner: owner.2, pid: 0, ranges: Vec::new() };
+        let nothing = Holding {
+            node: self.node(),
+            family: owner.1,
+            owner: owner.2,
+            pid: 0,
+            uid: 0,
+            ranges: Vec::new(),
+        };
         let belief = || Belief { holding: Arc::new(Turn::new(nothing)), since: None };
         let holding = self.0.holdings.0.lock().entry(owner).or_insert_with(belief).holding.clone();
         OwnersTurn { site: self.clone(), owner, holding: holding.lock_owned().await }
@@ -193,20 +257,31 @@ impl Site {
 }
 
 impl OwnersTurn {
-    async fn replace(&mut self, wanted: Holding) -> Result<(), Lock> {
-        match self.site.submit(Order::Hold(self.owner.0, wanted.clone())).await {
+    async fn replace(&mut self, place: Option<Place>, wanted: Holding) -> Result<(), Lock> {
+        match self.site.submit(Order::Hold(self.owner.0, place, wanted.clone())).await {
             Answer::Granted(life) => {
                 self.believe(wanted, Some(life));
                 Ok(())
             }
             Answer::InTheWay(lock) => Err(lock),
+            // Poison. As if somebody else held it all.
+            Answer::Replica(_) => Err(Lock {
+                file: self.owner.0,
+                place: None,
+                family: wanted.family,
+                owner: 0,
+                pid: 0,
+                uid: 0,
+                range: 0..=u64::MAX,
+                mode: Mode::Exclusive,
+            }),
             _ => unreachable!("no owner has ranges enough to fill a log entry"),
         }
     }
 
     /// Nothing is in the way of holding less, unless the locks were lost already.
     async fn reduce(&mut self, less: Holding) {
-        if less != *self.holding && self.replace(less.clone()).await.is_err() {
+        if less != *self.holding && self.replace(None, less.clone()).await.is_err() {
             self.believe(less, None);
         }
     }
@@ -215,6 +290,8 @@ impl OwnersTurn {
         if let Some(belief) = self.site.0.holdings.0.lock().get_mut(&self.owner) {
             belief.since = belief.since.or(life).filter(|_| !holding.ranges.is_empty());
         }
+        let count = |holding: &Holding| (holding.uid, holding.ranges.len());
+        self.site.0.holdings.1.lock().exchange(self.owner.0, count(&self.holding), count(&holding));
         *self.holding = holding;
     }
 }
@@ -232,7 +309,7 @@ impl Drop for OwnersTurn {
 impl Drop for Grant {
     fn drop(&mut self) {
         if let Some((mut turn, before)) = self.0.take() {
-            turn.site.clone().spawn(async move { drop(turn.replace(before).await) });
+            turn.site.clone().spawn(async move { drop(turn.replace(None, before).await) });
         }
     }
 }

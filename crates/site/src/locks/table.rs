@@ -2,12 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use hawser_model::NodeId;
-use hawser_tree::Ino;
+use hawser_model::{NodeId, Place};
 use hawser_tree::storage::{Rows, Table, Txn, load};
+use hawser_tree::{Companion, Ino};
 use serde::{Deserialize, Serialize};
 
-use super::{Family, Lock, Mode};
+use super::{Family, Holder, Lock, Mode};
 use crate::order::Row;
 
 /// All that one owner holds of one file.
@@ -17,6 +17,7 @@ pub(crate) struct Holding {
     pub family: Family,
     pub owner: u64,
     pub pid: u32,
+    pub uid: u32,
     /// In order and disjoint. Ranges that touch differ in mode.
     pub ranges: Vec<(RangeInclusive<u64>, Mode)>,
 }
@@ -45,6 +46,15 @@ impl Holding {
         Self { ranges: pieces, ..*self }
     }
 
+    /// Whether one [change](Self::with) that made this of `before` has only given something up.
+    fn is_within(&self, before: &Self) -> bool {
+        let bytes = |holding: &Self, only: Option<Mode>| -> u128 {
+            let ranges = holding.ranges.iter().filter(|(_, mode)| only.is_none_or(|only| only == *mode));
+            ranges.map(|(range, _)| u128::from(range.end() - range.start()) + 1).sum()
+        };
+        [None, Some(Mode::Exclusive)].into_iter().all(|only| bytes(self, only) <= bytes(before, only))
+    }
+
     fn has_owner_of(&self, other: &Self) -> bool {
         (self.node, self.family, self.owner) == (other.node, other.family, other.owner)
     }
@@ -52,53 +62,122 @@ impl Holding {
     fn blocks(&self, wanted: &Self) -> Option<&(RangeInclusive<u64>, Mode)> {
         let others = self.family == wanted.family && !self.has_owner_of(wanted);
         self.ranges.iter().filter(|_| others).find(|(held, held_mode)| {
-            wanted.ranges.iter().any(|(range, mode)| {
-                let overlap = range.start() <= held.end() && held.start() <= range.end();
-                overlap && (*mode == Mode::Exclusive || *held_mode == Mode::Exclusive)
-            })
+            let after =
+                &wanted.ranges[wanted.ranges.partition_point(|(range, _)| range.end() < held.start())..];
+            let mut overlapping = after.iter().take_while(|(range, _)| range.start() <= held.end());
+            overlapping.any(|(_, mode)| *mode == Mode::Exclusive || *held_mode == Mode::Exclusive)
         })
     }
 }
 
-fn holdings(rows: &dyn Rows, file: Ino) -> Vec<Holding> {
+/// A holding, in the row of a file that it counts for.
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    holding: Holding,
+    /// The inode that it was taken on.
+    file: Ino,
+    /// Another site had replaced that by then, so it counts for the new one too. Otherwise a program that
+    /// waited for a lock and one that came later could both have it.
+    successor: Option<Ino>,
+}
+
+fn entries(rows: &dyn Rows, file: Ino) -> Vec<Entry> {
     load(rows, Table::Host, Row::Locks.key().number(file.0)).unwrap_or_default()
 }
 
-fn write(txn: &mut Txn, file: Ino, holdings: &[Holding]) {
-    match holdings {
+/// Returns whether any program holds a lock on the file.
+fn write(txn: &mut Txn, file: Ino, entries: &[Entry]) -> bool {
+    match entries {
         [] => txn.delete(Table::Host, Row::Locks.key().number(file.0)),
-        _ => txn.put(Table::Host, Row::Locks.key().number(file.0), &holdings),
+        _ => txn.put(Table::Host, Row::Locks.key().number(file.0), &entries),
+    }
+    entries.iter().any(|entry| entry.holding.family != Family::RightOfWay)
+}
+
+/// See [`Entry::successor`]. It stays the same for as long as the owner holds anything.
+fn successor(rows: &dyn Rows, file: Ino, place: Option<&Place>, wanted: &Holding) -> Option<Ino> {
+    match entries(rows, file).iter().find(|held| held.file == file && held.holding.has_owner_of(wanted)) {
+        Some(held) => held.successor,
+        None => hawser_tree::View::new(rows).successor_of(file, place?),
     }
 }
 
 /// Another owner's lock that `wanted` cannot be held beside.
-pub(super) fn in_the_way(rows: &dyn Rows, file: Ino, wanted: &Holding) -> Option<Lock> {
-    holdings(rows, file).iter().find_map(|held| {
-        let (range, mode) = held.blocks(wanted)?.clone();
+pub(super) fn in_the_way(
+    rows: &dyn Rows,
+    file: Ino,
+    place: Option<&Place>,
+    wanted: &Holding,
+) -> Option<Lock> {
+    // SQLite's programs share this file through memory, which two nodes do not have in common.
+    let is_index =
+        place.and_then(|place| Companion::of(&place.name)).is_some_and(|it| it.0 == Companion::Index);
+    let files = [file].into_iter().chain(successor(rows, file, place, wanted));
+    let database = place.filter(|_| is_index).and_then(|it| hawser_tree::View::new(rows).database_of(it));
+    let of_database = database.into_iter().flat_map(|(_, database)| entries(rows, database.ino));
+    let unsaved = of_database.filter(|entry| entry.holding.family == Family::Unsaved);
+    files.flat_map(|file| entries(rows, file)).chain(unsaved).find_map(|Entry { holding: held, .. }| {
+        let keeps_other_nodes_out = match held.family {
+            Family::Unsaved => matches!(wanted.family, Family::Posix | Family::Flock),
+            Family::Posix => is_index && wanted.family == Family::Posix && !wanted.ranges.is_empty(),
+            _ => false,
+        };
+        let (range, mode) = match keeps_other_nodes_out && held.node != wanted.node {
+            true => (0..=i64::MAX as u64, Mode::Exclusive),
+            false => held.blocks(wanted)?.clone(),
+        };
         // A process id means nothing on another machine.
         let pid = if held.node == wanted.node { held.pid } else { 0 };
-        Some(Lock { file, family: held.family, owner: held.owner, pid, range, mode })
+        let Holding { family, owner, uid, .. } = held;
+        Some(Lock { file, place: None, family, owner, pid, uid, range, mode })
     })
 }
 
-/// Makes `wanted` all that its owner holds of `file`.
-pub(crate) fn replace(txn: &mut Txn, file: Ino, wanted: Holding) -> Result<(), Lock> {
-    if let Some(lock) = in_the_way(txn, file, &wanted) {
+/// Makes `wanted` all that its owner holds of `file`. Returns the files affected, and whether each is locked.
+pub(crate) fn replace(
+    txn: &mut Txn,
+    file: Ino,
+    place: Option<&Place>,
+    wanted: Holding,
+) -> Result<Vec<(Ino, bool)>, Lock> {
+    let held = entries(txn, file).into_iter().find(|it| it.file == file && it.holding.has_owner_of(&wanted));
+    let is_less = held.map_or(wanted.ranges.is_empty(), |held| wanted.is_within(&held.holding));
+    if let Some(lock) =
+        in_the_way(txn, file, place, &wanted).filter(|it| !is_less || it.family != Family::Unsaved)
+    {
         return Err(lock);
     }
-    let mut all = holdings(txn, file);
-    all.retain(|held| !held.has_owner_of(&wanted));
-    all.extend(Some(wanted).filter(|wanted| !wanted.ranges.is_empty()));
-    write(txn, file, &all);
-    Ok(())
+    let entry = Entry { file, successor: successor(txn, file, place, &wanted), holding: wanted };
+    let replace_in = |row: Ino| {
+        let mut all = entries(txn, row);
+        all.retain(|held| held.file != file || !held.holding.has_owner_of(&entry.holding));
+        all.extend((!entry.holding.ranges.is_empty()).then(|| entry.clone()));
+        (row, write(txn, row, &all))
+    };
+    Ok([file].into_iter().chain(entry.successor).map(replace_in).collect())
 }
 
-/// Releases every lock that was taken on `node`.
-pub(crate) fn release_all(txn: &mut Txn, node: NodeId) {
-    for (file, mut all) in Row::Locks.all::<Vec<Holding>>(txn) {
-        if all.extract_if(.., |held| held.node == node).count() > 0 {
-            write(txn, Ino(file), &all);
+/// Releases every lock that was taken on `node`. Returns what [`replace`] does.
+pub(crate) fn release_all(txn: &mut Txn, node: NodeId) -> Vec<(Ino, bool)> {
+    let mut affected = Vec::new();
+    for (file, mut all) in Row::Locks.all::<Vec<Entry>>(txn) {
+        if all.extract_if(.., |held| held.holding.node == node).count() > 0 {
+            affected.push((Ino(file), write(txn, Ino(file), &all)));
         }
+    }
+    affected
+}
+
+impl crate::View {
+    /// The programs that hold locks on `file`, each once.
+    pub fn lock_holders(&self, file: Ino) -> Vec<Holder> {
+        let holdings = entries(self, file).into_iter().map(|entry| entry.holding);
+        let of_programs = holdings.filter(|held| held.family != Family::RightOfWay);
+        let mut holders: Vec<_> =
+            of_programs.map(|Holding { node, uid, pid, .. }| Holder { node, uid, pid }).collect();
+        holders.sort();
+        holders.dedup();
+        holders
     }
 }
 
@@ -114,7 +193,7 @@ mod tests {
         const BASE: u64 = u64::MAX - 11;
         let mut rng = StdRng::seed_from_u64(1);
         let mut holding =
-            Holding { node: NodeId(1), family: Family::Posix, owner: 1, pid: 1, ranges: vec![] };
+            Holding { node: NodeId(1), family: Family::Posix, owner: 1, pid: 1, uid: 0, ranges: vec![] };
         let mut model = [None; 12];
         for _ in 0..10_000 {
             let first = rng.random_range(0..12);

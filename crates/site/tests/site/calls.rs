@@ -109,7 +109,16 @@ async fn a_node_that_the_log_has_left_behind_is_sent_all_rows_with_the_locks() {
     let leader = group.leader().await;
     let (node, site) = ((leader + 1) % 3, group.site(leader));
     let (behind, file) = (group.site(node), create(&site, "a", Content::EMPTY).await.unwrap().ino);
-    let lock = Lock { file, family: Family::Flock, owner: 1, pid: 1, range: 0..=0, mode: Mode::Exclusive };
+    let lock = Lock {
+        file,
+        place: None,
+        family: Family::Flock,
+        owner: 1,
+        pid: 1,
+        uid: 0,
+        range: 0..=0,
+        mode: Mode::Exclusive,
+    };
     let mut changes = behind.changes();
 
     group.deafen(node, true);

@@ -13,7 +13,7 @@ const ALL: RangeInclusive<u64> = 0..=u64::MAX;
 
 /// Always the same owner number: on different nodes those are different owners.
 fn posix(range: RangeInclusive<u64>, mode: Mode) -> Lock {
-    Lock { file: FILE, family: Family::Posix, owner: 1, pid: 42, range, mode }
+    Lock { file: FILE, place: None, family: Family::Posix, owner: 1, pid: 42, uid: 0, range, mode }
 }
 
 fn flock(mode: Mode) -> Lock {

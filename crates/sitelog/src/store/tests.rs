@@ -18,7 +18,7 @@ impl StateMachine for Rowless {
     fn open(&mut self) -> io::Result<Notes> {
         Ok(Notes::new())
     }
-    fn begin(&mut self, _: Era) -> io::Result<()> {
+    fn begin(&mut self, _: Index, _: Era) -> io::Result<()> {
         Ok(())
     }
     fn execute(&mut self, _: Index, _: &[u8]) -> io::Result<Bytes> {

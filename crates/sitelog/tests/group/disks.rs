@@ -315,3 +315,36 @@ fn a_power_cut_makes_no_node_execute_old_commands_again() {
         assert!(site.disks.values().all(|disk| disk.lock().executed == 1));
     }
 }
+
+/// Node 3 gets a new disk, and so is node 4 at the same address. It has no vote yet when another restarts.
+#[test]
+fn a_site_gets_over_a_restart_while_a_disk_is_being_replaced() {
+    for restarted in [&[1][..], &[2], &[1, 2]] {
+        let mut site = Site::of(3);
+        site.fill(3, 10, 0);
+        site.kill(3);
+        site.write(1).wait();
+        restarted.iter().for_each(|id| site.kill(*id));
+        restarted.iter().for_each(|id| site.start(*id));
+        let write = site.write(2).stays_waiting();
+        site.addresses.insert(4, "host-3".into());
+        site.start(4);
+        write.wait();
+        site.settle();
+        assert_eq!(Vec::from_iter(site.roles(1).into_keys()), [1, 2, 4]);
+        site.check();
+    }
+}
+
+#[test]
+fn a_newcomer_does_not_make_up_for_a_majority_that_has_lost_its_disks() {
+    let mut site = Site::of(3);
+    site.isolate(1);
+    site.write(2).wait();
+    [2, 3].into_iter().for_each(|id| site.kill(id));
+    site.wipe(2);
+    site.addresses.insert(4, "host-3".into());
+    site.heal();
+    [2, 4].into_iter().for_each(|id| site.start(id));
+    site.read(1).stays_waiting();
+}

@@ -58,7 +58,7 @@ impl StateMachine for Ledger {
         Ok(disk.committed.notes.clone())
     }
 
-    fn begin(&mut self, era: Era) -> io::Result<()> {
+    fn begin(&mut self, _: Index, era: Era) -> io::Result<()> {
         self.pending.push(format!("era {} {}", if era.cold { "cold" } else { "warm" }, era.nonce).into());
         Ok(())
     }

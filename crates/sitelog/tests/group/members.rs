@@ -42,6 +42,16 @@ fn a_newcomer_counts_only_once_it_serves() {
 }
 
 #[test]
+fn a_newcomer_does_not_execute_a_long_log() {
+    let mut site = Site::of(2);
+    (0..600).for_each(|_| _ = site.write(1).wait());
+    site.start(3);
+    site.settle();
+    site.check();
+    assert!(site.disks[&3].lock().executed < 100);
+}
+
+#[test]
 fn a_restarted_voter_is_shown_as_catching_up_until_it_serves() {
     let mut site = Site::of(3);
     site.kill(3);

@@ -1,76 +1,120 @@
-//! Keeping a contested name without moving the copies away from it.
+//! Changing a contested name without disturbing the names of its conflict copies.
 //!
-//! A call pins the copies at a place before it changes the holder. Pins are moves, though, and two
-//! sites that each hold the name would each move the other's version off it, leaving it empty. So
-//! where the name is still filled afterwards, the pins are undone, and a new version there *claims*
-//! the name instead. The latest claim holds, and the copies keep their derived names.
+//! A call that takes a file away *pins* the copies, by moving them to the names that they are shown with.
+//! A save must not: two sites that each hold the name would each move the other's version off it, and
+//! leave it empty. So a save *claims* the name. The latest claim holds, and copies keep their derived names.
 
-use hawser_model::{Lamport, Name, ObjectId, Place};
+use std::collections::BTreeSet;
 
-use crate::face::Face;
-use crate::record::Record;
-use crate::sketch::Slot;
-use crate::{Ino, Tree};
+use hawser_model::{Name, ObjectId, Place};
 
-/// Later than any entry, until it is sealed.
-pub(super) const DRAFT: Lamport = Lamport(u64::MAX);
+use super::edit::{Edit, SlotRef};
+use crate::View;
+use crate::face::{DRAFT, Face, Kept};
+use crate::view::{Directory, Thing};
 
-impl Tree<'_> {
-    /// Trades a draft's pins for claims, if that leaves every name as it is shown.
-    pub(super) fn claim_instead_of_pinning(&mut self, pinned: &[(ObjectId, Record)]) {
-        let rules = self.header.names;
-        let slots = || pinned.iter().flat_map(|(_, record)| &record.sketch).flat_map(|sketch| &sketch.slots);
-        if !slots().any(|slot| pinned_at(slot).is_some()) {
-            return;
+impl Edit<'_, '_> {
+    /// The slots of a thing that is about to leave its name. Unless the copies there were pinned, removing
+    /// a file would make its copy appear under its name.
+    pub fn slots_to_move(&mut self, dir: &Directory, thing: &Thing) -> Vec<SlotRef> {
+        let view = self.tree.view();
+        let key = view.key(&thing.leader().place.name).into_owned();
+        // A real name of this form may be the reason why a copy of another place has its second choice.
+        if let Some(original) = view.original_of(dir, &key) {
+            self.pin_copies(dir, &original, |view, copy| view.copy_name(copy.leader(), 0) != copy.name);
         }
-        let view = self.view();
-        let directory = |place: &Place| view.directory_of(place.parent).map(|dir| dir.ino);
-        let same = |a: &Place, b: &Place| rules.same(&a.name, &b.name) && directory(a) == directory(b);
-        let is_filled = |place: &Place| slots().flat_map(|slot| &slot.now).any(|now| same(&now.place, place));
-        let copies_at = |place: &Place| -> Vec<&Face> {
-            let left = slots().filter(|slot| pinned_at(slot).is_some_and(|left| same(left, place)));
-            left.flat_map(|slot| &slot.now).collect()
-        };
+        self.pin_copies(dir, &key, |_, _| true);
+        self.slots_of(thing)
+    }
 
-        let mut claimed = pinned.to_vec();
-        for slot in claimed.iter_mut().flat_map(|(_, record)| &mut record.sketch).flat_map(|s| &mut s.slots) {
-            let unpins = pinned_at(slot).is_some_and(is_filled);
-            let rivals = saved(slot).map_or(Vec::new(), |face| copies_at(&face.place));
-            match (slot.shown_before().cloned(), &mut slot.now) {
-                (Some(Face { place, arrival, pinned_from, claim, .. }), Some(now)) if unpins => {
-                    *now = Face { place, arrival, pinned_from, claim, ..now.clone() };
-                }
-                (_, Some(now)) if !rivals.is_empty() => {
-                    now.claim = DRAFT;
-                    now.apart |= rivals.iter().any(|rival| rival.merges_with(now));
-                }
-                _ => {}
+    /// The slots of a conflict copy that is about to take its name back. Only a pinned one leaves a place.
+    pub fn slots_to_return(&mut self, dir: &Directory, copy: &Thing) -> Vec<SlotRef> {
+        if copy.holds_place { self.slots_to_move(dir, copy) } else { self.slots_of(copy) }
+    }
+
+    /// The slots of a file that is about to be saved. A copy's name comes from its version, so if the file
+    /// is a copy it is pinned. So is any copy that is a draft, which could have as late a claim.
+    pub fn slots_to_save(&mut self, dir: &Directory, file: &Thing) -> Vec<SlotRef> {
+        let key = self.tree.view().key(&file.leader().place.name).into_owned();
+        self.pin_copies(dir, &key, |_, copy| copy.ino() == file.ino() || copy.faces.iter().any(is_draft));
+        self.slots_of(file)
+    }
+
+    fn pin_copies(&mut self, dir: &Directory, key: &[u8], is_meant: impl Fn(&View, &Thing) -> bool) {
+        for copy in self.tree.view().things(dir, key).into_iter().skip(1) {
+            if is_meant(&self.tree.view(), &copy) && self.still_shows(&copy) {
+                let slots = self.slots_of(&copy);
+                self.pin(&slots, &copy.name);
             }
         }
-        let inodes: Vec<Ino> = slots().filter_map(|slot| Some(slot.now.as_ref()?.ino)).collect();
-        let names = self.names_of(&inodes);
-        claimed.into_iter().for_each(|(id, record)| self.store(id, record));
-        // A change of access can make the holder merge with a copy, or a copy lose the name that it was given.
-        if self.names_of(&inodes) != names {
-            pinned.iter().for_each(|(id, record)| self.store(*id, record.clone()));
+    }
+
+    pub fn pin(&mut self, slots: &[SlotRef], name: &Name) {
+        for slot in slots {
+            let face = self.face(*slot);
+            if face.place.name != *name {
+                face.pinned_from = Some(face.place.name.clone());
+            }
+        }
+        self.respell(slots, name);
+    }
+
+    /// Takes back the pins that were made when a file left `place`, since it has turned out not to leave.
+    /// A copy that has been changed, has a copy of its own, or would now merge or get another name, stays pinned.
+    pub fn unpin(&mut self, dir: &Directory, place: &Place) {
+        let mut copies: Vec<(SlotRef, Face, Face)> = Vec::new();
+        for slot in self.slots() {
+            let state = self.slot(slot).clone();
+            let (Some(before), Some(now)) = (state.shown_before(), &state.now) else { continue };
+            let is_pinned =
+                now.pinned_from.as_ref() == Some(&before.place.name) && state.vacancies.is_empty();
+            if is_pinned && self.wants(before, dir, &place.name) && now.place.parent == before.place.parent {
+                copies.push((slot, before.clone(), now.clone()));
+            }
+        }
+        copies.sort_by_key(|(_, before, now)| (now.place.name.clone(), before.precedence()));
+        for merged in copies.chunk_by(|a, b| a.2.place.name == b.2.place.name) {
+            let (_, before, now) = &merged[0];
+            let is_same = (before.seen, &before.attrs) == (now.seen, &now.attrs);
+            let view = self.tree.view();
+            let is_alone = view.tenants(&dir.members, &view.key(&now.place.name)).len() == merged.len()
+                && copies.iter().filter(|(_, other, _)| other.merges_with(before)).count() == merged.len();
+            if is_same && is_alone && view.copy_name(before, 0) == now.place.name {
+                for (slot, before, _) in merged {
+                    self.set_place(*slot, before.place.clone());
+                    self.face(*slot).pinned_from = before.pinned_from.clone();
+                }
+            }
         }
     }
 
-    fn names_of(&self, inodes: &[Ino]) -> Vec<Option<Name>> {
-        inodes.iter().map(|ino| self.view().thing(*ino).ok().map(|thing| thing.name)).collect()
+    /// Has the file in `slots`, which has just been saved, hold its name against any others that want it.
+    pub fn claim(&mut self, dir: &Directory, slots: &[SlotRef]) {
+        let own: Vec<Face> = slots.iter().filter_map(|slot| self.slot(*slot).now.clone()).collect();
+        let (view, name) = (self.tree.view(), &own[0].place.name);
+        let mut others: BTreeSet<ObjectId> =
+            view.tenants(&dir.members, &view.key(name)).iter().map(|tenant| tenant.object).collect();
+        let mut rivals = Vec::new();
+        for (id, record) in &self.records {
+            others.remove(id);
+            rivals.extend(record.faces(*id));
+        }
+        rivals.extend(others.into_iter().flat_map(|id| view.record(id).faces(id)));
+        rivals.retain(|face| self.wants(face, dir, name) && !own.contains(face));
+        for slot in slots.iter().filter(|_| !rivals.is_empty()) {
+            let Some(face) = &mut self.slot(*slot).now else { continue };
+            face.kept =
+                rivals.iter().map(|rival| rival.kept).find(|it| *it == Some(Kept::Name)).unwrap_or(face.kept);
+            (face.claim, face.apart) = (DRAFT, rivals.iter().any(|rival| rival.merges_with(face)));
+        }
+    }
+
+    fn wants(&self, face: &Face, dir: &Directory, name: &Name) -> bool {
+        dir.members.contains(&face.place.parent) && self.tree.header.names.same(&face.place.name, name)
     }
 }
 
-/// The face, if the draft has given it a new version.
-fn saved(slot: &Slot) -> Option<&Face> {
-    slot.now.as_ref().filter(|now| slot.shown_before().is_none_or(|before| before.seen != now.seen))
-}
-
-/// The place that it had, if all that the draft has done to it is to pin it.
-fn pinned_at(slot: &Slot) -> Option<&Place> {
-    let (before, now) = (slot.shown_before()?, slot.now.as_ref()?);
-    let pinned = now.pinned_from.as_ref() == Some(&before.place.name)
-        && now.place.parent == before.place.parent
-        && now.place.name != before.place.name;
-    (pinned && now.seen == before.seen && slot.vacancies.is_empty()).then_some(&before.place)
+/// Whether its label, and so any conflict name that it has, will change when it is sealed.
+pub(super) fn is_draft(face: &Face) -> bool {
+    face.arrival.lamport == DRAFT || face.saved_at == DRAFT
 }

@@ -61,8 +61,11 @@ impl View<'_> {
     fn draft_in_the_way(&self, id: ObjectId, was: &[Face]) -> Option<DraftId> {
         // An import makes files without a draft, and they must show when it returns.
         // A file of this site's that comes back because its delete has lost is not one: it has a note.
-        let is_imported =
-            |face: &Face| was.is_empty() && face.arrival.origin == self.origin() && face.notes.is_empty();
+        let is_imported = |face: &Face| {
+            was.is_empty()
+                && [face.arrival.origin, face.seen.version.origin] == [self.origin(); 2]
+                && face.notes.is_empty()
+        };
         let mut newcomers = self.record(id).faces(id).into_iter();
         newcomers.find_map(|face| {
             if was.iter().any(|old| old.place == face.place) || is_imported(&face) {

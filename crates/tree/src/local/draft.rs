@@ -2,23 +2,28 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Name, NodeId, ObjectId};
+use hawser_model::{Name, ObjectId, Place};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
+use super::stall::Vacated;
 use crate::index::name_key;
 use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
-use crate::{DraftId, Tree, View};
+use crate::{DraftId, Ino, Tree, View};
 
-/// How long a vacated name waits to be refilled.
-const REFILL_MS: u64 = 2_000;
+/// How long a vacated name waits to be refilled, and a file that has been closed stays new.
+pub(super) const REFILL_MS: u64 = 2_000;
 
-/// How long a new file waits, in case it is a temporary one that is about to be renamed or removed.
+/// How long a new file waits, in case it is a temporary one that is about to be renamed or removed. A finished
+/// save waits no longer. The clock counts this much of any stall, so later calls cannot wipe out either.
 const LINGER_MS: u64 = 250;
+
+/// How often a draft that waits for a stalled node is looked at.
+const RETRY_MS: u64 = 100;
 
 /// A chain of renames could join drafts for ever, so one with more objects than this is sealed.
 const MAX_OBJECTS: usize = 64;
@@ -31,25 +36,34 @@ pub(crate) struct Draft {
     pub uid: u32,
     /// `None` while all that it has is content which is held.
     pub timer: Option<Timer>,
+    /// Sealing it meets a bug, so it has no timer until it is changed again.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Timer {
-    started_ms: u64,
+    pub started_ms: u64,
     due_ms: u64,
+    /// If it waits for a name to be refilled.
+    vacated: Option<Vacated>,
 }
 
 impl View<'_> {
-    /// The objects whose drafts have vacated a name.
-    pub(super) fn left_name(&self, dir: &Directory, name: &Name) -> Vec<ObjectId> {
+    /// The objects whose drafts have vacated a name. One may have done so in several members of a merged directory.
+    pub(super) fn left_name(&self, dir: &Directory, name: &Name) -> BTreeSet<ObjectId> {
         let row = |member: &ObjectId| {
             load::<Vec<_>>(self.rows, Table::Vacancies, name_key(*member, &self.key(name)))
         };
         dir.members.iter().filter_map(row).flatten().collect()
     }
 
-    pub(super) fn draft(&self, id: DraftId) -> Option<Draft> {
+    pub(crate) fn draft(&self, id: DraftId) -> Option<Draft> {
         load(self.rows, Table::Drafts, Key::new().number(id.0))
+    }
+
+    /// Whether anything waits for time to pass.
+    pub fn needs_ticks(&self) -> bool {
+        self.header.totals.timed_drafts > 0 || self.header.clock_ms < self.header.new_until_ms
     }
 
     /// Whether there is any draft.
@@ -62,41 +76,52 @@ impl View<'_> {
         rows.map(|(key, value)| (DraftId(Key::split_number(&key).0), decode_row(Table::Drafts, &value)))
             .collect()
     }
+
+    /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.
+    pub(super) fn sealable_drafts(&self) -> Vec<DraftId> {
+        self.all_drafts().into_iter().filter(|(_, draft)| !draft.is_stuck).map(|(id, _)| id).collect()
+    }
 }
 
 impl Edit<'_, '_> {
-    /// Shows the changes, as one draft with every draft that they touch.
+    /// Shows the changes, and seals the drafts that cannot wait.
     pub fn finish(mut self, journal: &mut dyn Journal) {
         if self.records.is_empty() {
             return;
         }
-        let joined: BTreeSet<DraftId> =
-            self.records.iter().filter_map(|(_, record)| record.draft()).collect();
+        self.tree.touched.has_local_change = true;
+        let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
-        let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
-        for object in drafts.iter().flat_map(|draft| &draft.objects) {
-            self.open(*object);
-        }
-        let timer = self.timer(drafts.iter().filter_map(|draft| draft.timer).collect());
-        let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
-        let draft =
-            Draft { objects: self.records.iter().map(|(id, _)| *id).collect(), uid: self.by.uid, timer };
-        for (object, record) in &mut self.records {
-            record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
-            self.tree.store(*object, record.clone());
-        }
-        self.tree.claim_instead_of_pinning(&self.records);
-        self.tree.put_draft(id, &draft);
+        let (id, is_due) = self.show();
         self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
-        if timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms) {
-            match joined.is_empty() && self.follows.is_empty() {
-                true => self.tree.seal_as_it_is(id, journal),
-                false => self.tree.seal(id, journal),
-            }
+        match is_due {
+            true if joined.is_empty() && self.follows.is_empty() => self.tree.seal_as_it_is(id, journal),
+            true => self.tree.seal(id, journal),
+            false => {}
         }
     }
 
-    fn timer(&self, running: Vec<Timer>) -> Option<Timer> {
+    /// Shows the changes, as one draft with every draft that they touch. Returns it, and whether it is due.
+    pub fn show(&mut self) -> (DraftId, bool) {
+        let joined = self.drafts();
+        let running = joined.iter().filter_map(|id| self.tree.take_draft(*id).timer).collect();
+        let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();
+        let timer = self.timer(running, vacated);
+        let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
+        let objects = self.records.iter().map(|(id, _)| *id).collect();
+        for (object, mut record) in std::mem::take(&mut self.records) {
+            record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
+            self.tree.store(object, record);
+        }
+        self.tree.put_draft(id, &Draft { objects, uid: self.by.uid, timer, is_stuck: false });
+        (id, timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms))
+    }
+
+    fn drafts(&self) -> BTreeSet<DraftId> {
+        self.records.iter().filter_map(|(_, record)| record.draft()).collect()
+    }
+
+    fn timer(&self, running: Vec<Timer>, just_vacated: Option<Vacated>) -> Option<Timer> {
         let slots =
             || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|sketch| &sketch.slots);
         let now = self.tree.header.clock_ms;
@@ -106,10 +131,16 @@ impl Edit<'_, '_> {
         let within =
             |patience: u64| (now + patience).min(started_ms + REFILL_MS).min(due.unwrap_or(u64::MAX));
         let held = slots().any(|slot| slot.hold.is_some());
+        let has_vacancies = slots().any(|slot| !slot.vacancies.is_empty());
 
+        let mut vacated = None;
         let due_ms = if self.urgent || self.records.len() > MAX_OBJECTS {
             now
-        } else if slots().any(|slot| !slot.vacancies.is_empty()) {
+        } else if has_vacancies && self.saved.is_some_and(|saved| !self.awaits_other_than(saved)) {
+            within(LINGER_MS)
+        } else if has_vacancies {
+            vacated =
+                just_vacated.or(running.iter().max_by_key(|timer| timer.due_ms).and_then(|it| it.vacated));
             due.filter(|_| !self.vacated).unwrap_or(now + REFILL_MS)
         } else if held && slots().any(Slot::is_ripe) {
             within(REFILL_MS)
@@ -120,43 +151,59 @@ impl Edit<'_, '_> {
         } else {
             now
         };
-        Some(Timer { started_ms, due_ms })
+        Some(Timer { started_ms, due_ms, vacated })
+    }
+
+    /// Whether any name is still vacant, apart from those that the `saved` file or its temporary one has left.
+    fn awaits_other_than(&self, saved: Ino) -> bool {
+        let slots =
+            || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|sketch| &sketch.slots);
+        let is_vacant = |place: &Place| slots().flat_map(|slot| &slot.now).all(|now| now.place != *place);
+        let others = slots().filter(|slot| slot.now.as_ref().is_none_or(|now| now.ino != saved));
+        let mut left = others.flat_map(|slot| &slot.vacancies);
+        left.any(|left| left.uid.is_some() && left.face.ino != saved && is_vacant(&left.face.place))
     }
 }
 
 impl Tree<'_> {
     /// Lets time pass, and seals the drafts that fall due.
     pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
-        let from = Key::new().number(self.header.clock_ms);
-        self.header.clock_ms += elapsed_ms.min(REFILL_MS);
-        let timers = self.rows().scan(Table::Due, &[], from.as_ref());
-        let due = timers.take_while(|(key, _)| Key::split_number(key).0 <= self.header.clock_ms);
-        let due: Vec<DraftId> = due.map(|(_, value)| decode_row(Table::Due, &value)).collect();
-        due.into_iter().for_each(|draft| self.seal(draft, journal));
+        self.note_stopwatch();
+        for id in self.advance_clock(elapsed_ms) {
+            let timer = self.view().draft(id).and_then(|draft| draft.timer);
+            match timer.and_then(|timer| Some((timer, timer.vacated.filter(|it| self.has_stalled(*it))?))) {
+                None => self.seal(id, journal),
+                Some((timer, vacated)) if self.may_wait(vacated) => {
+                    let (draft, due_ms) = (self.take_draft(id), self.header.clock_ms + RETRY_MS);
+                    self.put_draft(id, &Draft { timer: Some(Timer { due_ms, ..timer }), ..draft });
+                }
+                Some(_) => {
+                    let id = self.make_backups(id);
+                    self.seal(id, journal);
+                }
+            }
+        }
     }
 
     /// Seals every draft now. Content that is held stays behind.
     pub fn seal_all(&mut self, journal: &mut dyn Journal) {
-        self.tick(REFILL_MS, journal);
+        self.advance_clock(REFILL_MS).into_iter().for_each(|draft| self.seal(draft, journal));
     }
 
-    /// Ends the holds of a node that has died. What it had saved is sealed; what it had only
-    /// created goes, so that no other site is shown an empty file that nobody saved.
-    pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        for (id, _) in self.view().all_drafts() {
-            let Some(draft) = self.view().draft(id) else { continue };
-            let mut edit = Edit::new(self, draft.uid);
-            for slot in draft.objects.iter().flat_map(|object| edit.open(*object)).collect::<Vec<_>>() {
-                let slot = edit.slot(slot);
-                let ended = slot.hold.take_if(|hold| {
-                    hold.holders.retain(|&(holder, _)| holder != node);
-                    hold.holders.is_empty()
-                });
-                let Some(hold) = ended else { continue };
-                slot.now.take_if(|_| !hold.saved);
-                edit.urgent = true;
-            }
-            edit.finish(journal);
+    /// Returns the drafts that fall due.
+    fn advance_clock(&mut self, elapsed_ms: u64) -> Vec<DraftId> {
+        let from = Key::new().number(self.header.clock_ms);
+        self.header.clock_ms += elapsed_ms.min(REFILL_MS);
+        let timers = self.rows().scan(Table::Due, &[], from.as_ref());
+        let due = timers.take_while(|(key, _)| Key::split_number(key).0 <= self.header.clock_ms);
+        due.map(|(_, value)| decode_row(Table::Due, &value)).collect()
+    }
+
+    /// Stops trying to seal a draft. What it has goes on being shown at this site.
+    pub fn mark_stuck(&mut self, id: DraftId) {
+        if self.view().draft(id).is_some() {
+            let draft = self.take_draft(id);
+            self.put_draft(id, &Draft { timer: None, is_stuck: true, ..draft });
         }
     }
 

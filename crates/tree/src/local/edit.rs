@@ -4,16 +4,12 @@ use std::collections::BTreeSet;
 
 use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time};
 
-use super::claim::DRAFT;
-use crate::face::Face;
+use crate::face::{DRAFT, Face};
 use crate::object::{Arrival, Stamp};
 use crate::record::Record;
-use crate::sketch::{Before, Hold, Sketch, Slot, Vacancy};
+use crate::sketch::{Before, Hold, Sketch, Slot};
 use crate::view::{Directory, Thing};
 use crate::{DraftId, Ino, Tree};
-
-/// The most names that a file may leave before its draft is sealed.
-const MAX_VACANCIES: usize = 4;
 
 /// The most forks of one file that stay merged through a save. Each forks again when two sites save at
 /// once, and merges again if they saved the same bytes, so without a bound their number would multiply.
@@ -26,11 +22,15 @@ pub(super) struct Edit<'t, 'a> {
     pub records: Vec<(ObjectId, Record)>,
     /// A name was vacated, so the draft waits for it to be refilled.
     pub vacated: bool,
+    /// This file has new content, and no later step of that save is to come.
+    pub saved: Option<Ino>,
     /// The draft may not wait.
     pub urgent: bool,
     /// Drafts that must reach the log first. They are sealed only once the call has had its effect,
     /// since sealing can let through changes from other sites, which the caller has not seen.
     pub follows: BTreeSet<DraftId>,
+    /// The change time of the call's file, if that is not now.
+    pub changed_at: Option<Time>,
 }
 
 /// A slot of one of an edit's records.
@@ -54,19 +54,41 @@ pub(super) struct Inode {
 impl<'t, 'a> Edit<'t, 'a> {
     pub fn new(tree: &'t mut Tree<'a>, uid: u32) -> Self {
         let by = Stamp { site: tree.header.origin.site, uid, seconds: tree.now.parts().0 };
-        Self { tree, by, records: Vec::new(), vacated: false, urgent: false, follows: BTreeSet::new() }
+        let (records, follows) = Default::default();
+        Self { tree, by, records, vacated: false, saved: None, urgent: false, follows, changed_at: None }
     }
 
-    /// Takes an object into the edit, and returns its slots.
+    /// An edit of a whole draft, as whoever last changed it. There is none if the draft has been sealed.
+    pub fn of_draft(tree: &'t mut Tree<'a>, id: DraftId) -> Option<Self> {
+        let draft = tree.view().draft(id)?;
+        let mut edit = Self::new(tree, draft.uid);
+        edit.open(draft.objects[0]);
+        Some(edit)
+    }
+
+    /// Takes an object into the edit, with all that are in its draft, and returns its slots.
     pub fn open(&mut self, id: ObjectId) -> Vec<SlotRef> {
-        let record = self.records.iter().position(|(open, _)| *open == id).unwrap_or_else(|| {
-            let mut record = self.tree.view().record(id);
+        let position = |records: &[(ObjectId, Record)]| records.iter().position(|(open, _)| *open == id);
+        if position(&self.records).is_none() {
+            let view = self.tree.view();
+            let mut record = view.record(id);
+            let draft = record.draft().and_then(|draft| view.draft(draft));
             if record.sketch.is_none() {
                 record.sketch = Some(Sketch::frozen(record.faces(id)));
             }
+            let others = draft.into_iter().flat_map(|draft| draft.objects).filter(|other| *other != id);
             self.records.push((id, record));
-            self.records.len() - 1
-        });
+            self.records.extend(others.map(|other| (other, view.record(other))));
+        }
+        self.slots_in(position(&self.records).expect("just opened"))
+    }
+
+    /// The slots of all that is open.
+    pub fn slots(&mut self) -> Vec<SlotRef> {
+        (0..self.records.len()).flat_map(|record| self.slots_in(record)).collect()
+    }
+
+    pub fn slots_in(&mut self, record: usize) -> Vec<SlotRef> {
         (0..self.sketch(record).slots.len()).map(|slot| SlotRef { record, slot }).collect()
     }
 
@@ -111,23 +133,6 @@ impl<'t, 'a> Edit<'t, 'a> {
         slots
     }
 
-    /// Like [`Self::slots_of`], but first fixes every conflict name that the change could disturb.
-    /// Otherwise removing a file would make its copy appear under its name.
-    pub fn pin_around(&mut self, dir: &Directory, thing: &Thing) -> Vec<SlotRef> {
-        let view = self.tree.view();
-        let key = view.key(&thing.leader().place.name).into_owned();
-        // A real name of this form may be the reason why a copy of another place has its second choice.
-        let keys = view.original_of(dir, &key).into_iter().chain([key]);
-        let copies: Vec<Thing> = keys.flat_map(|key| view.things(dir, &key).into_iter().skip(1)).collect();
-        for copy in copies {
-            if self.still_shows(&copy) {
-                let slots = self.slots_of(&copy);
-                self.pin(&slots, &copy.name);
-            }
-        }
-        self.slots_of(thing)
-    }
-
     /// Whether a thing has not been removed or replaced by this very call.
     pub fn still_shows(&mut self, thing: &Thing) -> bool {
         thing.faces.iter().all(|face| {
@@ -138,20 +143,9 @@ impl<'t, 'a> Edit<'t, 'a> {
         })
     }
 
-    pub fn pin(&mut self, slots: &[SlotRef], name: &Name) {
-        for slot in slots {
-            let face = self.face(*slot);
-            if face.place.name != *name {
-                face.pinned_from = Some(face.place.name.clone());
-            }
-        }
-        self.respell(slots, name);
-    }
-
     /// Moves a thing, which stays the same object.
     pub fn move_to(&mut self, slots: &[SlotRef], dir: &Directory, name: &Name) {
         for slot in slots {
-            self.take_up(*slot);
             // Within a merged directory a thing stays in its own member, in case they part again.
             let parent = self.face(*slot).place.parent;
             let parent = if dir.members.contains(&parent) { parent } else { dir.members[0] };
@@ -169,34 +163,26 @@ impl<'t, 'a> Edit<'t, 'a> {
     }
 
     pub fn set_place(&mut self, slot: SlotRef, place: Place) {
-        let moves = self.face(slot).place != place;
-        if let Some(unmoved) = self.slot(slot).shown_before().filter(|before| before.place == place) {
-            let Face { arrival, claim, .. } = *unmoved;
-            let face = self.face(slot);
-            (face.arrival, face.claim) = (arrival, if moves { claim } else { face.claim });
-        } else if moves {
-            (self.face(slot).arrival, self.face(slot).claim) = (self.arrival(), Lamport(0));
+        if self.face(slot).place == place {
+            return;
         }
-        self.face(slot).place = place;
+        let from = self.face(slot).place.parent;
+        if from != place.parent {
+            let seen = self.slot(slot).shown_before().map(|before| before.seen);
+            let left = self.tree.view().barriers_left(seen, from);
+            self.slot(slot).left.extend(left);
+        }
+        let unmoved = self.slot(slot).shown_before().filter(|before| before.place == place);
+        let rank = unmoved.map(|it| (it.arrival, it.claim, it.kept));
+        let rank = rank.unwrap_or_else(|| (self.arrival(), Lamport(0), None));
+        let face = self.face(slot);
+        (face.place, (face.arrival, face.claim, face.kept)) = (place, rank);
     }
 
     /// A draft comes after every entry.
-    pub fn arrival(&mut self) -> Arrival {
+    fn arrival(&mut self) -> Arrival {
         let header = &mut self.tree.header;
         Arrival { csn: None, lamport: DRAFT, origin: header.origin, index: header.next_serial(), by: self.by }
-    }
-
-    /// Remembers that a file is leaving its name, in case this is the start of a save by replacement.
-    pub fn vacate(&mut self, slots: &[SlotRef]) {
-        for slot in slots {
-            let vacancy = Vacancy { uid: self.by.uid, face: self.face(*slot).clone() };
-            let slot = self.slot(*slot);
-            if slot.before != Before::New && !vacancy.face.is_directory() {
-                slot.vacancies.push(vacancy);
-                self.urgent |= slot.vacancies.len() > MAX_VACANCIES;
-                self.vacated = true;
-            }
-        }
     }
 
     pub fn inode(&mut self, slots: &[SlotRef]) -> Inode {
@@ -217,11 +203,14 @@ impl<'t, 'a> Edit<'t, 'a> {
     }
 
     /// Makes `inode` the next version of each of `slots`.
-    pub fn put(&mut self, slots: &[SlotRef], inode: &Inode) {
+    pub fn put(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) {
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
+        let public = |hold: &Option<Hold>| hold.as_ref().map(|hold| hold.public.clone());
+        let publishes_nothing = in_place && public(&inode.hold) == public(&self.inode(slots).hold);
         for (rank, slot) in slots.iter().enumerate() {
-            self.take_up(*slot);
             let mut face = self.face(*slot).clone();
+            // An open file can have merged with another site's. Each goes on being to other sites what it was.
+            let was_public = public(&self.slot(*slot).hold).unwrap_or(Some((face.body.clone(), face.mtime)));
             let siblings = slots[..rank].iter().filter(|earlier| earlier.record == slot.record);
             if siblings.count() >= MAX_MERGED_FORKS {
                 if self.take(&[*slot]).ino == inode.ino {
@@ -241,32 +230,22 @@ impl<'t, 'a> Edit<'t, 'a> {
             if !in_place {
                 face.ino = if *slot == slots[0] { inode.ino } else { self.tree.header.next_ino() };
             }
-            let Inode { body, mtime, attrs, hold, .. } = inode.clone();
+            let Inode { body, mtime, attrs, mut hold, .. } = inode.clone();
+            if let Some(hold) = hold.as_mut().filter(|_| publishes_nothing) {
+                hold.public = was_public;
+            }
             *self.face(*slot) =
                 Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, apart: false, ..face };
             self.slot(*slot).hold = hold;
         }
+        self.claim(dir, slots);
     }
 
-    /// Makes `inode` a new object.
-    pub fn create(&mut self, place: Place, inode: Inode) -> SlotRef {
-        let object = ObjectId(self.tree.header.next_version());
-        self.add(Seen { object, version: object.0 }, Before::New, place, inode)
-    }
-
-    /// Makes `inode` a version that follows `basis`, which is not shown.
-    pub fn continue_from(&mut self, basis: Seen, place: Place, inode: Inode) {
-        let version = self.tree.header.next_version();
-        self.add(Seen { version, ..basis }, Before::Unshown(basis.version), place, inode);
-    }
-
-    fn add(
-        &mut self,
-        seen: Seen,
-        before: Before,
-        place: Place,
-        Inode { ino, body, mtime, attrs, hold }: Inode,
-    ) -> SlotRef {
+    /// Makes `inode` a new object, or else a version that follows `basis`, which is not shown.
+    pub fn add(&mut self, place: Place, inode: Inode, basis: Option<Seen>) -> SlotRef {
+        let (version, Inode { ino, body, mtime, attrs, hold }) = (self.tree.header.next_version(), inode);
+        let seen = Seen { object: basis.map_or(ObjectId(version), |basis| basis.object), version };
+        let before = basis.map_or(Before::New, |basis| Before::Unshown(basis.version));
         self.urgent |= body.is_directory();
         let (line, arrival, author) = (seen.version, self.arrival(), self.by);
         let (pinned_from, removed_by, notes) = (None, None, Vec::new());
@@ -286,6 +265,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             author,
             removed_by,
             notes,
+            kept: None,
         };
         self.open(seen.object);
         let record = self.records.iter().position(|(id, _)| *id == seen.object).expect("just opened");

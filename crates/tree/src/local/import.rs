@@ -9,15 +9,29 @@ use super::save::check_attrs;
 use crate::record::{Landed, Record};
 use crate::storage::{Key, Table};
 use crate::view::Directory;
-use crate::{Call, CallError, Ino, Tree};
+use crate::{Call, CallError, Ino, MAX_DEPTH, Tree};
 
 /// Things to make in one directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shipment {
     /// From the root. Directories that are missing on the way are made.
     pub directory: Vec<Name>,
+    /// For each name in `directory`, how the source protects it, if that is known. Such a directory is never
+    /// made here, and must be protected in the same way: a user may have put another in its place.
+    pub protections: Vec<Option<Protection>>,
     /// The things.
     pub goods: Vec<Imported>,
+}
+
+/// An owner, a group and a mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection(u32, u32, u16);
+
+impl Protection {
+    /// That of something with these attributes.
+    pub fn of(attrs: &Attrs) -> Self {
+        Self(attrs.uid, attrs.gid, attrs.mode)
+    }
 }
 
 /// One thing to make.
@@ -45,8 +59,11 @@ impl Tree<'_> {
         journal: &mut dyn Journal,
     ) -> Vec<Result<(), CallError>> {
         let mut loader = Loader { tree: self, journal, owner, ops: Vec::new() };
-        let outcomes = match loader.directory(&shipment.directory) {
-            Ok(dir) => shipment.goods.iter().map(|thing| loader.add(&dir, thing)).collect(),
+        let outcomes = match loader.directory(shipment) {
+            Ok(dir) => {
+                loader.tree.guard_directory(owner.0, dir.members[0], loader.journal);
+                shipment.goods.iter().map(|thing| loader.add(&dir, thing)).collect()
+            }
             Err(error) => vec![Err(error); shipment.goods.len()],
         };
         loader.flush();
@@ -63,10 +80,16 @@ struct Loader<'t, 'a> {
 }
 
 impl Loader<'_, '_> {
-    fn directory(&mut self, path: &[Name]) -> Result<Directory, CallError> {
+    fn directory(&mut self, shipment: &Shipment) -> Result<Directory, CallError> {
         let mut dir = self.tree.view().directory(Ino::ROOT)?;
-        for name in path {
-            let found = self.tree.view().thing_named(&dir, name).or_else(|| {
+        for (depth, name) in shipment.directory.iter().enumerate() {
+            let (there, wanted) = (self.tree.view().thing_named(&dir, name), shipment.protections.get(depth));
+            if let Some(Some(wanted)) = wanted {
+                let found = there.as_ref().map(|there| Protection::of(&there.leader().attrs));
+                require(found == Some(*wanted), CallError::OtherDirectory)?;
+            }
+            require(there.is_some() || depth < MAX_DEPTH, CallError::TooDeep)?;
+            let found = there.or_else(|| {
                 let attrs = Attrs::new(0o755, self.owner.0, self.owner.1);
                 self.create(
                     &dir,
@@ -90,6 +113,9 @@ impl Loader<'_, '_> {
             self.flush();
         }
         let Some(there) = self.tree.view().thing_named(dir, &thing.name) else {
+            if thing.body.is_directory() {
+                self.tree.view().check_depth(dir)?;
+            }
             self.create(dir, thing);
             return Ok(());
         };

@@ -5,9 +5,9 @@
 
 mod claim;
 mod defer;
-mod dismiss;
 mod draft;
 mod edit;
+mod hold;
 mod import;
 mod life;
 mod namespace;
@@ -15,16 +15,19 @@ mod plan;
 mod replace;
 mod save;
 mod seal;
-
-use std::collections::BTreeSet;
+mod stale;
+mod stall;
 
 use hawser_model::{Op, Seen};
 
 pub(crate) use draft::Draft;
-pub use import::{Imported, Shipment};
+pub use import::{Imported, Protection, Shipment};
 pub use plan::Plan;
+pub use stall::{LEAST_REFILL_MS, Stopwatch};
 
-use crate::{Call, CallError, DraftId, Ino, Item, Save, Tree};
+use crate::record::Record;
+use crate::{Call, CallError, Ino, Item, Save, Tree};
+use edit::Edit;
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -32,61 +35,57 @@ pub trait Journal {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
 }
 
-/// One call under way.
-struct Local<'t, 'a> {
-    tree: &'t mut Tree<'a>,
-    journal: &'t mut dyn Journal,
-    uid: u32,
-    /// See [`edit::Edit::follows`].
-    follows: BTreeSet<DraftId>,
-}
-
 impl Tree<'_> {
     /// Makes a call for the user `uid`, and returns what it made, saved, moved or changed.
+    /// After an error the whole command must be dropped.
     pub fn call(
         &mut self,
         uid: u32,
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
-        let ino = Local { tree: self, journal, uid, follows: BTreeSet::new() }.dispatch(call)?;
+        self.guard_targets(uid, call, journal);
+        self.keep_directories(uid, call, journal);
+        let mut edit = Edit::new(self, uid);
+        let ino = edit.dispatch(call)?;
+        let changed_at = edit.changed_at;
+        edit.finish(journal);
+        if let Some((ctime, id)) =
+            changed_at.zip(ino).and_then(|(at, ino)| Some((at, self.view().owner_of(ino)?)))
+        {
+            self.store(id, Record { ctime, ..self.view().record(id) });
+        }
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))
     }
 }
 
-impl Local<'_, '_> {
+impl Edit<'_, '_> {
     fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, CallError> {
         let current = |basis: &Option<Seen>| basis.map(|basis| self.tree.view().reissued(basis));
-        match call {
+        let ino = match call {
             Call::Create { at, body, attrs, held_by, basis } => {
-                self.create(at, body, attrs, *held_by, current(basis)).map(Some)
+                self.make(at, body, attrs, *held_by, current(basis))?
             }
-            Call::Save(save) => self.save(&Save { basis: current(&save.basis), ..save.clone() }).map(Some),
-            Call::Release { ino, node } => {
-                self.release(*ino, *node);
-                Ok(None)
+            Call::Save(save) => self.save(&Save { basis: current(&save.basis), ..save.clone() })?,
+            Call::Rename { from, to, mode, basis, just_closed } => {
+                self.rename([from, to], *mode, current(basis), *just_closed)?
             }
-            Call::Unlink(at) => self.unlink(at).map(|()| None),
-            Call::RemoveDir(at) => self.remove_dir(at).map(|()| None),
-            Call::Rename { from, to, mode, basis } => self.rename(from, to, *mode, current(basis)).map(Some),
-            Call::SetAttrs { ino, changes, atime } => {
-                self.set_attrs(*ino, changes, *atime).map(|()| Some(*ino))
+            Call::SetAttrs { ino, changes, atime } => self.set_attrs(*ino, changes, *atime)?,
+            Call::Unlink(at) | Call::RemoveDir(at) => {
+                self.remove(at, matches!(call, Call::RemoveDir(_)))?;
+                return Ok(None);
+            }
+            Call::Release { ino, node } | Call::Break { ino, node } => {
+                self.release(*ino, *node, matches!(call, Call::Break { .. }));
+                return Ok(None);
             }
             Call::Dismiss { ino, kind, site } => {
                 self.dismiss(*ino, *kind, *site);
-                Ok(None)
+                return Ok(None);
             }
-        }
-    }
-
-    /// Runs `change` as one edit, and hands the result to its draft.
-    fn edit<R>(&mut self, change: impl FnOnce(&mut edit::Edit) -> R) -> R {
-        let mut edit = edit::Edit::new(self.tree, self.uid);
-        edit.follows = std::mem::take(&mut self.follows);
-        let result = change(&mut edit);
-        edit.finish(self.journal);
-        result
+        };
+        Ok(Some(ino))
     }
 }

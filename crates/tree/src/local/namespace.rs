@@ -1,17 +1,41 @@
-//! The calls that make, move and remove names. Each checks everything before it changes anything.
+//! The calls that make, move and remove names.
 
-use hawser_model::{Attrs, Body, Name, NodeId, ObjectId, Place, Seen};
+use hawser_model::{Attrs, Body, NodeId, ObjectId, Place, Seen};
 
-use super::Local;
+use super::Journal;
 use super::edit::{Edit, Inode};
+use super::replace::is_backup_of;
 use super::save::check_attrs;
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};
-use crate::{At, CallError, Ino, RenameMode};
+use crate::{At, Call, CallError, ConflictKind, Ino, RenameMode, Tree};
 
-impl Local<'_, '_> {
-    pub fn create(
+impl Tree<'_> {
+    /// Undoes the removal of a directory that is shown only for what is in it, now that somebody works there
+    /// or closes its record. Otherwise it would vanish with its last file.
+    pub(super) fn keep_directories(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        let dirs = match call {
+            Call::Create { at, .. } | Call::Unlink(at) | Call::RemoveDir(at) => vec![at.dir],
+            Call::Rename { from, to, .. } => vec![from.dir, to.dir],
+            Call::Dismiss { ino, kind: ConflictKind::DirectoryKept, .. } => vec![*ino],
+            _ => return,
+        };
+        let view = self.view();
+        let members = dirs.into_iter().filter_map(|dir| view.directory(dir).ok()).flat_map(|dir| dir.members);
+        let faces = members.flat_map(|member| view.record(member).faces(member));
+        let removed: Vec<_> = faces.filter(|face| face.removed_by.is_some()).collect();
+        let mut edit = Edit::new(self, uid);
+        for face in removed {
+            let slot = edit.slot_of(&face);
+            edit.face(slot).removed_by = None;
+        }
+        edit.finish(journal);
+    }
+}
+
+impl Edit<'_, '_> {
+    pub fn make(
         &mut self,
         at: &At,
         body: &Body,
@@ -23,224 +47,154 @@ impl Local<'_, '_> {
         require(existing.is_none(), CallError::Exists)?;
         require(body.is_valid() && (held_by.is_none() || matches!(body, Body::File(_))), CallError::Invalid)?;
         check_attrs(attrs)?;
-        let vacated_by = self.vacated_by(&dir, &at.name, !body.is_directory());
-        self.keep(&dir);
-
+        if body.is_directory() {
+            self.tree.view().check_depth(&dir)?;
+        }
         let ino = self.tree.header.next_ino();
-        let hold = held_by.map(|node| Hold { holders: vec![(node, ino)], public: None, saved: false });
+        let hold = held_by.map(|node| Hold::new(node, ino, false));
         let inode = Inode { ino, body: body.clone(), mtime: self.tree.now, attrs: attrs.clone(), hold };
-        self.edit(|edit| {
-            let left = edit.vacancies(&vacated_by, &dir, &at.name);
-            if left.is_empty() {
-                edit.create(Place { parent: dir.members[0], name: at.name.clone() }, inode);
-                return;
-            }
-            let slots = edit.recall(&left);
-            edit.respell(&slots, &at.name);
-            edit.replace(&dir, &slots, inode, basis);
-        });
+        let left = self.vacancies(&dir, &at.name, !body.is_directory());
+        if left.is_empty() {
+            let place = Place { parent: dir.members[0], name: at.name.clone() };
+            // Merged directories may part again, and a database's log must then go where the database does.
+            let database = self.tree.view().database_of(&place);
+            let parent = database.map_or(place.parent, |(_, database)| database.place.parent);
+            self.add(Place { parent, ..place }, inode, None);
+        } else {
+            let slots = self.recall(&dir, &left);
+            self.replace(&dir, &at.name, &slots, inode, basis);
+        }
+        self.keep_new(ino, !body.is_directory());
         Ok(ino)
     }
 
-    pub fn unlink(&mut self, at: &At) -> Result<(), CallError> {
-        let (dir, file) = self.existing(at)?;
-        require(!file.is_directory(), CallError::IsDirectory)?;
-        self.remove(&dir, &file)
-    }
-
-    pub fn remove_dir(&mut self, at: &At) -> Result<(), CallError> {
-        let (dir, target) = self.existing(at)?;
-        require(target.is_directory(), CallError::NotDirectory)?;
-        self.require_empty(&target)?;
-        self.remove(&dir, &target)
-    }
-
-    fn remove(&mut self, dir: &Directory, thing: &Thing) -> Result<(), CallError> {
-        self.end_vacancy(dir, &thing.name);
-        self.keep(dir);
-        self.mark_unlinked(thing);
-        self.edit(|edit| {
-            let slots = edit.pin_around(dir, thing);
-            edit.vacate(&slots);
-            edit.take(&slots);
-        });
+    pub fn remove(&mut self, at: &At, as_directory: bool) -> Result<(), CallError> {
+        let (dir, thing) = self.resolve(at)?;
+        let thing = thing.ok_or(CallError::NotFound)?;
+        self.unlink(&thing, as_directory)?;
+        let slots = self.vacate(&dir, &thing);
+        // A journal that is used again and again would never be seen to go at other sites.
+        if self.tree.view().is_companion_in_use(&thing.leader().place) {
+            slots.iter().for_each(|slot| _ = self.slot(*slot).vacancies.pop());
+            self.vacated = false;
+        }
+        self.take(&slots);
         Ok(())
     }
 
     pub fn rename(
         &mut self,
-        from: &At,
-        to: &At,
+        [from, to]: [&At; 2],
         mode: RenameMode,
         basis: Option<Seen>,
+        just_closed: bool,
     ) -> Result<Ino, CallError> {
-        let (from_dir, source) = self.existing(from)?;
+        let (from_dir, source) = self.resolve(from)?;
+        let source = source.ok_or(CallError::NotFound)?;
         let (to_dir, target) = self.resolve(to)?;
-        match (mode, target) {
+        match (mode, &target) {
             (RenameMode::NoReplace, Some(_)) => return Err(CallError::Exists),
             (RenameMode::Exchange, None) => return Err(CallError::NotFound),
+            // Both names are the same name. That is no change, unless the fleet ignores case.
             (_, Some(target)) if target.ino() == source.ino() => {
-                self.respell(&from_dir, &source, &to.name, mode)
+                if source.name != to.name && mode == RenameMode::Replace {
+                    let slots = self.slots_to_move(&from_dir, &source);
+                    self.respell(&slots, &to.name);
+                    // Of merged directories, one that was spelt so already does not move, and now leads.
+                    slots.iter().for_each(|slot| self.face(*slot).attrs = source.leader().attrs.clone());
+                }
+                return Ok(source.ino());
             }
             (RenameMode::Exchange, Some(target)) => {
-                self.exchange((&from_dir, &source), (&to_dir, &target))?
+                self.exchange([(&from_dir, &source), (&to_dir, target)], just_closed)?;
+                return Ok(source.ino());
             }
-            (_, target) => {
-                self.move_over((&from_dir, &source), (&to_dir, &to.name), target.as_ref(), basis)?
+            _ => self.tree.view().check_move(&source, &from_dir, &to_dir)?,
+        }
+        target.iter().try_for_each(|target| self.unlink(target, source.is_directory()))?;
+
+        let is_file = !source.is_directory();
+        let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
+        let mut left = self.vacancies(&to_dir, &to.name, is_file);
+        let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, basis);
+        let moving = self.vacate(&from_dir, &source);
+        // A rename is durable when it returns, and so then is the file that it names.
+        moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(|hold| hold.saved = true));
+        let replaced = if let Some(target) = target {
+            // However old its file, an editor may not remove a version that it has not seen.
+            let (slots, inode) = (self.slots_of(&target), self.inode(&moving));
+            if is_save || is_file && self.stale_basis(&slots, &inode, basis).is_some() {
+                Some(self.slots_to_save(&to_dir, &target))
+            } else {
+                self.vacate(&to_dir, &target);
+                self.take(&slots);
+                None
             }
+        } else if left.iter().any(|(slot, _)| moving.contains(slot)) {
+            // It only comes back to where it was.
+            left.retain(|(slot, _)| moving.contains(slot));
+            left.iter().for_each(|(slot, vacancy)| self.slot(*slot).vacancies.truncate(*vacancy));
+            None
+        } else {
+            (is_save && !left.is_empty()).then(|| self.recall(&to_dir, &left))
+        };
+        if let Some(replaced) = replaced {
+            let inode = self.take(&moving);
+            self.replace(&to_dir, &to.name, &replaced, inode, basis);
+            // A file that becomes its own backup is about to be saved, however new it is.
+            self.saved = Some(source.ino()).filter(|_| !is_backup_of(&from.name, &to.name));
+        } else {
+            self.move_to(&moving, &to_dir, &to.name);
         }
         Ok(source.ino())
     }
 
-    /// Both names are the same name. That is no change, unless the fleet ignores case.
-    fn respell(&mut self, dir: &Directory, thing: &Thing, name: &Name, mode: RenameMode) {
-        if thing.name != *name && mode == RenameMode::Replace {
-            self.edit(|edit| {
-                let slots = edit.pin_around(dir, thing);
-                edit.respell(&slots, name);
-            });
+    /// If either succeeds the other, that is a save: each keeps its name, and gets the other's content.
+    fn exchange(&mut self, [a, b]: [(&Directory, &Thing); 2], just_closed: bool) -> Result<(), CallError> {
+        let are_files = !a.1.is_directory() && !b.1.is_directory();
+        let is_save = are_files
+            && (self.succeeds(a, (b.0, &b.1.name), just_closed) || self.succeeds(b, (a.0, &a.1.name), false));
+        let mut ends = Vec::new();
+        for ((dir, thing), (to_dir, other)) in [(a, b), (b, a)] {
+            self.tree.view().check_move(thing, dir, to_dir)?;
+            let slots = if is_save { self.slots_to_save(dir, thing) } else { self.slots_to_move(dir, thing) };
+            let others = self.slots_of(other);
+            ends.push((dir, thing, slots, self.inode(&others), to_dir, &other.name));
         }
-    }
-
-    fn move_over(
-        &mut self,
-        (from_dir, source): (&Directory, &Thing),
-        (to_dir, name): (&Directory, &Name),
-        target: Option<&Thing>,
-        basis: Option<Seen>,
-    ) -> Result<(), CallError> {
-        self.require_outside(to_dir, source)?;
-        if let Some(target) = target {
-            require(target.is_directory() || !source.is_directory(), CallError::NotDirectory)?;
-            require(source.is_directory() || !target.is_directory(), CallError::IsDirectory)?;
-            self.require_empty(target)?;
-        }
-        self.end_vacancy(from_dir, &source.name);
-        let vacated_by = self.vacated_by(to_dir, name, !source.is_directory() && target.is_none());
-        self.keep(from_dir);
-        self.keep(to_dir);
-        target.into_iter().for_each(|target| self.mark_unlinked(target));
-
-        self.edit(|edit| {
-            let moving = edit.pin_around(from_dir, source);
-            let mut replaced = target.map(|target| edit.pin_around(to_dir, target)).unwrap_or_default();
-            let left = edit.vacancies(&vacated_by, to_dir, name);
-            edit.vacate(&moving);
-            // A rename is durable when it returns, and so then is the file that it names.
-            for slot in &moving {
-                edit.slot(*slot).hold.iter_mut().for_each(|hold| hold.saved = true);
-            }
-            if source.is_directory() && !replaced.is_empty() {
-                edit.take(&std::mem::take(&mut replaced));
-            } else if left.iter().any(|(slot, _)| moving.contains(slot)) {
-                // It only comes back to where it was.
-                for (slot, vacancy) in left.iter().filter(|(slot, _)| moving.contains(slot)) {
-                    edit.slot(*slot).vacancies.truncate(*vacancy);
-                }
-            } else if !left.is_empty() {
-                replaced = edit.recall(&left);
-            }
-            if replaced.is_empty() {
-                return edit.move_to(&moving, to_dir, name);
-            }
-            let inode = edit.take(&moving);
-            edit.respell(&replaced, name);
-            edit.replace(to_dir, &replaced, inode, basis);
-        });
-        Ok(())
-    }
-
-    fn exchange(
-        &mut self,
-        (a_dir, a): (&Directory, &Thing),
-        (b_dir, b): (&Directory, &Thing),
-    ) -> Result<(), CallError> {
-        self.require_outside(b_dir, a)?;
-        self.require_outside(a_dir, b)?;
-        self.keep(a_dir);
-        self.keep(b_dir);
-        self.edit(|edit| {
-            let (a_slots, b_slots) = (edit.pin_around(a_dir, a), edit.pin_around(b_dir, b));
-            if a.is_directory() || b.is_directory() {
-                edit.move_to(&a_slots, b_dir, &b.name);
-                edit.move_to(&b_slots, a_dir, &a.name);
+        for (dir, thing, slots, inode, to_dir, name) in ends {
+            slots.iter().for_each(|slot| self.record(*slot).makers.retain(|it| it.ino != thing.ino()));
+            if is_save {
+                slots.iter().for_each(|slot| _ = self.slot(*slot).backups.insert(thing.ino()));
+                self.put(dir, &slots, &inode);
             } else {
-                // Programs exchange files in order to save one, so each keeps its name and gets a new version.
-                let (a_inode, b_inode) = (edit.inode(&a_slots), edit.inode(&b_slots));
-                edit.put(&a_slots, &b_inode);
-                edit.put(&b_slots, &a_inode);
+                self.move_to(&slots, to_dir, name);
             }
-        });
-        Ok(())
-    }
-
-    /// Undoes the removal of a directory that is shown only for what is in it, now that somebody
-    /// works there. Otherwise it would vanish with its last file.
-    pub fn keep(&mut self, dir: &Directory) {
-        let view = self.tree.view();
-        let faces = dir.members.iter().flat_map(|member| view.record(*member).faces(*member));
-        let removed: Vec<_> = faces.filter(|face| face.removed_by.is_some()).collect();
-        let mut edit = Edit::new(self.tree, self.uid);
-        for face in removed {
-            let slot = edit.slot_of(&face);
-            edit.face(slot).removed_by = None;
         }
-        edit.finish(self.journal);
+        Ok(())
     }
 
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {
-        let view = self.tree.view();
-        let dir = view.directory(at.dir)?;
-        let thing = view.thing_named(&dir, &at.name);
+        let dir = self.tree.view().directory(at.dir)?;
+        let thing = self.tree.view().thing_named(&dir, &at.name);
         Ok((dir, thing))
     }
 
-    fn existing(&self, at: &At) -> Result<(Directory, Thing), CallError> {
-        let (dir, thing) = self.resolve(at)?;
-        Ok((dir, thing.ok_or(CallError::NotFound)?))
-    }
-
-    fn require_outside(&self, dir: &Directory, thing: &Thing) -> Result<(), CallError> {
-        let (view, mut ancestor) = (self.tree.view(), dir.members[0]);
-        while thing.is_directory() && ancestor != ObjectId::ROOT {
-            require(thing.faces.iter().all(|face| face.seen.object != ancestor), CallError::Invalid)?;
-            ancestor = view.object(ancestor).expect("a shown directory is in the log").trunk().place.parent;
-        }
-        Ok(())
-    }
-
-    /// The deletes and moves that emptied a directory must reach the log before its removal does.
-    fn require_empty(&mut self, thing: &Thing) -> Result<(), CallError> {
+    /// Checks that a thing may lose its name for good, and notes that it does.
+    fn unlink(&mut self, thing: &Thing, as_directory: bool) -> Result<(), CallError> {
+        require(thing.is_directory() || !as_directory, CallError::NotDirectory)?;
+        require(as_directory || !thing.is_directory(), CallError::IsDirectory)?;
         let view = self.tree.view();
-        let members = || thing.faces.iter().filter(|face| face.is_directory()).map(|face| face.seen.object);
-        require(!members().any(|member| view.holds_anything(member)), CallError::NotEmpty)?;
-        for prefix in members().map(Key::of) {
+        for member in thing.faces.iter().filter(|_| as_directory).map(|face| face.seen.object) {
+            require(!view.holds_anything(member), CallError::NotEmpty)?;
+            // The deletes and moves that emptied a directory must reach the log before its removal does.
+            let prefix = Key::of(member);
             for (_, row) in view.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref()) {
                 let objects: Vec<ObjectId> = decode_row(Table::Vacancies, &row);
                 self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
             }
         }
+        self.mark_unlinked(thing);
         Ok(())
-    }
-
-    /// The name is about to be left again, so whatever left it before can no longer come back.
-    fn end_vacancy(&mut self, dir: &Directory, name: &Name) {
-        self.vacated_by(dir, name, false);
-    }
-
-    /// The files that this user has just moved or removed from a name, if the call `refills` it.
-    fn vacated_by(&mut self, dir: &Directory, name: &Name, refills: bool) -> Vec<ObjectId> {
-        let view = self.tree.view();
-        let objects = view.left_name(dir, name);
-        let slots =
-            objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|sketch| sketch.slots);
-        let mut vacancies =
-            slots.flat_map(|slot| slot.vacancies).filter(|left| left.is_at(view.header.names, dir, name));
-        if refills && vacancies.all(|vacancy| vacancy.uid == self.uid) {
-            return objects;
-        }
-        self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
-        Vec::new()
     }
 }
 

@@ -12,6 +12,8 @@ use crate::{At, Call, CallError, Ino, Item, Tree};
 pub struct Plan {
     /// What these names stood for when it was decided. If any has changed, nothing is done.
     pub premises: Vec<(At, Item)>,
+    /// If a program has locked any of these files, nothing is done either.
+    pub unlocked: Vec<Ino>,
     /// In order. Any bytes that they name are durable at this site.
     pub calls: Vec<Call>,
     /// Things to make afterwards, each in its directory.
@@ -21,6 +23,7 @@ pub struct Plan {
 impl Tree<'_> {
     /// Carries out a plan for the user `uid`. After an error the whole command must be dropped.
     pub fn carry_out(&mut self, uid: u32, plan: &Plan, journal: &mut dyn Journal) -> Result<(), CallError> {
+        require(!plan.unlocked.iter().any(|file| self.view().is_locked(*file)), CallError::Changed)?;
         for (at, then) in &plan.premises {
             let is_same = |now: Item| {
                 (now.ino, now.seen, &now.body, &now.attrs) == (then.ino, then.seen, &then.body, &then.attrs)
@@ -37,6 +40,8 @@ impl Tree<'_> {
             };
             require(still_meant, CallError::Changed)?;
             self.call(uid, call, journal)?;
+            // What waits for a lock must not come through between two calls either.
+            self.touched.files = self.freeze_changed_files();
         }
         for (dir, thing) in &plan.goods {
             let Imported { name, body, mtime, attrs } = thing.clone();

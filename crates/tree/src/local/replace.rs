@@ -1,211 +1,194 @@
-//! Putting new content under a name that has, or just had, a file: saves by replacement, and saves
-//! by an editor that has not seen the file's current version.
+//! Saves by replacement: a *new* file that takes a name is the next version of the file that has, or
+//! just had, that name. Any other file that takes a name has only moved there, and stays the file that it was.
 
-use hawser_model::{Name, ObjectId, Place, Seen};
+use hawser_model::{Name, Seen};
 
+use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef};
+use crate::Ino;
+use crate::conflict_name::split_extension;
 use crate::face::Face;
+use crate::record::Maker;
+use crate::sketch::{Before, Slot, Vacancy};
 use crate::view::{Directory, Thing};
+
+/// The most names that a file may leave before its draft is sealed.
+const MAX_VACANCIES: usize = 4;
+
+/// How the names end under which programs keep a file's previous version.
+const BACKUP_ENDINGS: [&str; 6] = ["~", "bak", ".backup", ".old", ".orig", ".tmp"];
 
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
 
 impl Edit<'_, '_> {
-    /// The slots of `objects` that have left `name`.
-    pub fn vacancies(&mut self, objects: &[ObjectId], dir: &Directory, name: &Name) -> Vec<Left> {
-        let rules = self.tree.header.names;
-        let slots: Vec<SlotRef> = objects.iter().flat_map(|object| self.open(*object)).collect();
-        let left =
-            |slot| Some((slot, self.slot(slot).vacancies.iter().rposition(|v| v.is_at(rules, dir, name))?));
-        slots.into_iter().filter_map(left).collect()
+    /// Whether a file that takes a name is the next version of what was there. It is if it is *new*: this user
+    /// created it, it has had no other name, and it was open a moment ago. So is a conflict copy of that name.
+    pub fn succeeds(
+        &mut self,
+        (dir, file): (&Directory, &Thing),
+        to: (&Directory, &Name),
+        just_closed: bool,
+    ) -> bool {
+        if dir == to.0 && file.original_name().is_some_and(|name| self.tree.header.names.same(name, to.1)) {
+            return true;
+        }
+        self.is_new(file, just_closed)
     }
 
-    /// Brings a file back to the name that it left, to be replaced there. Whatever it has become
-    /// meanwhile, usually a backup, goes on as a new object.
-    pub fn recall(&mut self, left: &[Left]) -> Vec<SlotRef> {
-        // A new object arrives last, which would change the conflict names where it is.
-        for &(slot, _) in left {
-            let Some(face) = self.slot(slot).now.clone() else { continue };
-            let view = self.tree.view();
-            if let (Some(dir), Ok(backup)) = (view.directory_of(face.place.parent), view.thing(face.ino)) {
-                self.pin_around(&dir, &backup);
-            }
-        }
-        let mut moved: Vec<(Face, Inode)> = Vec::new();
-        for &(slot, vacancy) in left {
-            if let Some(face) = self.slot(slot).now.clone() {
-                moved.push((face, self.take(&[slot])));
-            }
-            let face = self.slot(slot).vacancies.split_off(vacancy).swap_remove(0).face;
-            let place = face.place.clone();
-            (self.slot(slot).now, self.slot(slot).absorbed) = (Some(face), false);
-            self.set_place(slot, place);
-            self.face(slot).ino = self.tree.header.next_ino();
-        }
-        // Files that had merged moved together, and make one backup.
-        moved.sort_by_key(|(face, _)| (face.place.name.clone(), face.ino));
-        moved.dedup_by(|(a, _), (b, _)| a.place.name == b.place.name && a.merges_with(b));
-        for (face, inode) in moved {
-            let backup = self.create(face.place, inode);
-            self.face(backup).pinned_from = face.pinned_from;
-        }
-        left.iter().map(|(slot, _)| *slot).collect()
-    }
-
-    /// Makes `inode` the next version of the file in `slots`, unless that would replace another
-    /// site's version which the caller, working from `basis`, has not seen.
-    pub fn replace(&mut self, dir: &Directory, slots: &[SlotRef], inode: Inode, basis: Option<Seen>) {
-        match self.stale_basis(slots, &inode, basis) {
-            Some(basis) => self.keep_both(dir, slots, inode, basis),
-            None => self.put(slots, &inode),
-        }
-    }
-
-    /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
-    pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
-        let site = self.by.site;
-        let foreign = slots.iter().all(|slot| {
-            let Face { author, seen, .. } = *self.face(*slot);
-            author.site != site || basis != Some(seen) && self.tree.view().has_returned(seen.version)
-        });
-        // A version that is still a draft may be half-written, and its writers share its inode.
-        let sealed = slots.iter().all(|slot| {
-            self.slot(*slot).shown_before().map(|before| before.seen) == Some(self.face(*slot).seen)
-        });
-        basis.filter(|basis| {
-            (foreign || sealed && self.is_rival(slots, *basis)) && !self.has_seen(slots, *basis, inode)
+    fn is_new(&mut self, file: &Thing, just_closed: bool) -> bool {
+        self.slots_of(file).iter().all(|slot| {
+            let is_open = just_closed || self.slot(*slot).hold.is_some();
+            let (own, now) = ((self.face(*slot).ino, self.by.uid), self.tree.header.clock_ms);
+            self.record(*slot)
+                .makers
+                .iter()
+                .any(|it| (it.ino, it.uid) == own && (is_open || now < it.new_until_ms))
         })
     }
 
-    /// Whether `basis` is on another side of a conflict than the file in `slots`. Within a site the last
-    /// save wins, but only among saves of one file, and a name can pass from one side to the other.
-    fn is_rival(&mut self, slots: &[SlotRef], basis: Seen) -> bool {
-        let versions: Vec<Seen> = slots.iter().map(|slot| self.face(*slot).seen).collect();
-        let (place, view) = (self.face(slots[0]).place.clone(), self.tree.view());
-        let Some(object) = view.object(basis.object) else { return false };
-        let Some(read) = view.find(&object, basis) else { return false };
-        let same_object = || versions.iter().filter(|seen| seen.object == basis.object);
-        let mut versions = same_object().filter_map(|seen| view.find(&object, *seen));
-        let branch = &object.branches[read.branch];
-        let wants_name = [Some(&branch.place.name), branch.pinned_from.as_ref()].contains(&Some(&place.name));
-        let is_shown =
-            || view.record(basis.object).faces(basis.object).iter().any(|face| face.place == branch.place);
-        !versions.any(|version| {
-            version.branch == read.branch || object.descends(version.position(), read.position())
-        }) && branch.removal().is_none()
-            && (same_object().next().is_some()
-                || wants_name && branch.place.parent == place.parent && is_shown())
+    /// Whether a file that is no longer new, and takes the name that others have `left`, is a stale editor's save.
+    /// As a move, it would leave a version that the editor has not seen to be deleted, now or as a backup.
+    pub fn is_late_stale_save(&mut self, file: &Thing, left: &[Left], basis: Option<Seen>) -> bool {
+        let is_on_its_way_out = |&(slot, vacancy): &Left| {
+            let Slot { now, vacancies, .. } = self.slot(slot);
+            now.as_ref().is_none_or(|now| is_backup_of(&vacancies[vacancy].face.place.name, &now.place.name))
+        };
+        if left.is_empty() || !left.iter().all(is_on_its_way_out) || !self.is_new(file, true) {
+            return false;
+        }
+        let as_it_was = |&(slot, vacancy): &Left| (slot, self.slot(slot).vacancies[vacancy].face.clone());
+        let (were, slots) = (Vec::from_iter(left.iter().map(as_it_was)), self.slots_of(file));
+        let inode = self.inode(&slots);
+        self.is_unseen(&were, &inode, basis)
     }
 
-    /// Saves `inode` under the name that `usurper` took from the file in `copy` after that was opened.
-    /// If the caller is `stale` and has not seen the copy either, that stays as it is.
-    pub fn take_name_back(
-        &mut self,
-        dir: &Directory,
-        copy: &[SlotRef],
-        usurper: &Thing,
-        mut inode: Inode,
-        stale: Option<Seen>,
-    ) {
-        let holder = self.pin_around(dir, usurper);
-        if let Some(basis) = stale {
-            self.yield_number(copy, &inode);
-            inode.hold.iter_mut().for_each(|hold| hold.public = None);
-            // The holder is another inode, so even a save from this site is not the caller's to overwrite.
-            // Nor is a backup, though it has the very bytes that the caller read.
-            let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
-            return match same_file && self.has_seen(&holder, basis, &inode) {
-                true => self.put(&holder, &inode),
-                false => self.keep_both(dir, &holder, inode, basis),
+    /// Notes that the file `ino` has just been written or closed, and whether it has just been `created` too.
+    pub fn keep_new(&mut self, ino: Ino, created: bool) {
+        let new_until_ms = self.tree.header.clock_ms + REFILL_MS;
+        let earlier = self.records.iter().flat_map(|(_, record)| &record.makers).find(|it| it.ino == ino);
+        let Some(uid) = created.then_some(self.by.uid).or(earlier.map(|it| it.uid)) else { return };
+        self.tree.header.new_until_ms = new_until_ms;
+        // A stale editor's save may have taken the inode to another object.
+        for (id, record) in &mut self.records {
+            let shown: Vec<Ino> = record.faces(*id).iter().map(|face| face.ino).collect();
+            record.makers.retain(|maker| maker.ino != ino && shown.contains(&maker.ino));
+            record.makers.extend(shown.contains(&ino).then_some(Maker { ino, uid, new_until_ms }));
+        }
+    }
+
+    /// The slots of a thing that is leaving its name. A file remembers that, in case this is the start of a
+    /// save by replacement, and those that left the name earlier can then no longer come back to it.
+    pub fn vacate(&mut self, dir: &Directory, thing: &Thing) -> Vec<SlotRef> {
+        let (slots, name) = (self.slots_to_move(dir, thing), &thing.name);
+        for (slot, vacancy) in self.vacancies(dir, name, !thing.is_directory()) {
+            self.slot(slot).vacancies[vacancy].uid = None;
+        }
+        for slot in &slots {
+            let vacancy = Vacancy { uid: Some(self.by.uid), face: self.face(*slot).clone() };
+            self.record(*slot).makers.retain(|maker| maker.ino != vacancy.face.ino);
+            let slot = self.slot(*slot);
+            if slot.before != Before::New && !vacancy.face.is_directory() {
+                slot.vacancies.push(vacancy);
+                self.urgent |= slot.vacancies.len() > MAX_VACANCIES;
+                self.vacated = true;
+            }
+        }
+        slots
+    }
+
+    /// The files that this user has just taken from `name`, for a call that brings a file there or takes one away.
+    /// If another user has, or the call is about a directory, they cannot come back, and must reach the log first.
+    pub fn vacancies(&mut self, dir: &Directory, name: &Name, is_file: bool) -> Vec<Left> {
+        let (view, rules, uid) = (self.tree.view(), self.tree.header.names, self.by.uid);
+        let objects = view.left_name(dir, name);
+        let sketches: Vec<_> = objects.iter().filter_map(|object| view.record(*object).sketch).collect();
+        let mut all = sketches.iter().flat_map(|sketch| &sketch.slots).flat_map(|slot| &slot.vacancies);
+        if !is_file || all.any(|left| left.uid.is_some_and(|by| by != uid) && left.is_at(rules, dir, name)) {
+            self.follows.extend(sketches.iter().filter_map(|sketch| sketch.draft));
+            return Vec::new();
+        }
+        let is_it = |left: &Vacancy| left.uid.is_some() && left.is_at(rules, dir, name);
+        let slots: Vec<SlotRef> = objects.iter().flat_map(|object| self.open(*object)).collect();
+        slots
+            .into_iter()
+            .filter_map(|slot| Some((slot, self.slot(slot).vacancies.iter().rposition(is_it)?)))
+            .collect()
+    }
+
+    /// Brings a file back to the name that it left, to be replaced there. If it was only renamed, a backup stays.
+    pub fn recall(&mut self, dir: &Directory, left: &[Left]) -> Vec<SlotRef> {
+        let slots: Vec<SlotRef> = left.iter().map(|(slot, _)| *slot).collect();
+        self.leave_backup(&slots);
+        self.put_back(dir, left)
+    }
+
+    /// Removes the renamed files among `slots`, and has their inodes go on as other objects in the same places.
+    pub fn leave_backup(&mut self, slots: &[SlotRef]) {
+        let mut moved: Vec<(Directory, Face, Inode)> = Vec::new();
+        let faces: Vec<_> =
+            slots.iter().filter_map(|slot| Some((*slot, self.slot(*slot).now.clone()?))).collect();
+        for (slot, face) in faces {
+            let backup = self.tree.view().thing(face.ino).expect("the call has not moved it");
+            let dir = self.directory_of(&backup);
+            // A new object arrives last, which would change the conflict names where it is.
+            if self.still_shows(&backup) {
+                self.slots_to_move(&dir, &backup);
+            }
+            moved.push((dir, self.face(slot).clone(), self.take(&[slot])));
+        }
+        // Files that had merged moved together, and make one backup.
+        moved.sort_by_key(|(dir, face, _)| (dir.ino, face.place.name.clone(), face.ino));
+        moved.dedup_by(|(here, a, _), (there, b, _)| {
+            here == there && a.place.name == b.place.name && a.merges_with(b)
+        });
+        for (dir, Face { place, pinned_from, .. }, inode) in moved {
+            slots.iter().for_each(|slot| _ = self.slot(*slot).backups.insert(inode.ino));
+            let makers: Vec<Maker> =
+                slots.iter().flat_map(|slot| self.record(*slot).makers.clone()).collect();
+            // The backup that was deleted to make room for this one gets a new version, like any saved file.
+            let mut last = self.vacancies(&dir, &place.name, true);
+            last.retain(|(slot, _)| self.slot(*slot).now.is_none() && !slots.contains(slot));
+            // That would part it from an equal file that it has merged with.
+            let has_merged = self.tree.view().thing(inode.ino).is_ok_and(|it| it.faces.len() > 1);
+            let backup = if last.is_empty() || has_merged || !ends_like_a_backup(&place.name) {
+                let backup = self.add(place, inode.clone(), None);
+                self.face(backup).pinned_from = pinned_from;
+                backup
+            } else {
+                let last = self.put_back(&dir, &last);
+                self.replace(&dir, &place.name, &last, inode.clone(), None);
+                last[0]
             };
-        }
-        let place = self.displace(dir, &holder, &inode);
-        self.move_to(copy, dir, &place.name);
-        self.put(copy, &inode);
-    }
-
-    /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
-    pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
-        let view = self.tree.view();
-        let read = view.object(basis.object).and_then(|object| view.find(&object, basis));
-        let body = self.face(slots[0]).body.clone();
-        // An open file's content is not final, so that it matches says nothing.
-        (inode.hold.is_none() && inode.body == body)
-            || read.is_some_and(|read| read.version.body == body)
-            || slots.iter().any(|slot| self.face(*slot).seen == basis)
-    }
-
-    /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
-    pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Seen) {
-        let name = self.face(unseen[0]).place.name.clone();
-        let own_copy = self.own_copy(dir, &name, basis);
-        let same_file = unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object);
-        let place = self.displace(dir, unseen, &inode);
-        // What was public of this inode may be the version just displaced.
-        if let Some(hold) = &mut inode.hold {
-            hold.public = None;
-        }
-        match own_copy {
-            // Two editors that keep saving trade places, instead of making a copy each time.
-            Some(slots) => {
-                self.move_to(&slots, dir, &place.name);
-                self.put(&slots, &inode);
-            }
-            None if same_file && self.can_continue_from(basis) => self.continue_from(basis, place, inode),
-            None => _ = self.create(place, inode),
+            self.record(backup).makers.extend(makers.into_iter().find(|maker| maker.ino == inode.ino));
         }
     }
 
-    /// Moves a file to its conflict name to make way for `inode`, and returns the place that it had.
-    pub fn displace(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) -> Place {
-        let faces = slots.iter().map(|slot| self.face(*slot).clone());
-        let face = faces.min_by_key(Face::precedence).expect("a thing has a face");
-        let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
-        let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
-        let name = self.tree.view().free_copy_name(dir, &face, &taken.iter().collect::<Vec<_>>());
-        self.pin(slots, &name);
-        self.yield_number(slots, inode);
-        face.place
-    }
-
-    fn yield_number(&mut self, slots: &[SlotRef], inode: &Inode) {
-        for slot in slots {
-            if self.face(*slot).ino == inode.ino {
-                self.face(*slot).ino = self.tree.header.next_ino();
-            }
+    /// Shows removed files as they were before they left a name.
+    fn put_back(&mut self, dir: &Directory, left: &[Left]) -> Vec<SlotRef> {
+        for &(slot, vacancy) in left {
+            let face = self.slot(slot).vacancies.split_off(vacancy).swap_remove(0).face;
+            // Its content is about to be replaced, so it is no longer the file that left any earlier name.
+            self.slot(slot).vacancies.iter_mut().for_each(|earlier| earlier.uid = None);
+            (self.slot(slot).now, self.slot(slot).absorbed) = (Some(face), false);
+            self.face(slot).ino = self.tree.header.next_ino();
         }
+        let place = self.face(left[0].0).place.clone();
+        self.unpin(dir, &place);
+        left.iter().map(|(slot, _)| *slot).collect()
     }
+}
 
-    /// The caller's last save, if it has since become a conflict copy of `name`. A copy of another name
-    /// has only passed through this one, as an original does on its way to becoming a backup.
-    fn own_copy(&mut self, dir: &Directory, name: &Name, basis: Seen) -> Option<Vec<SlotRef>> {
-        let view = self.tree.view();
-        let face =
-            view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
-        let copy = view.thing(face.ino).ok().filter(|thing| !thing.is_directory())?;
-        let mut originals = copy.original_name().into_iter().chain(&face.pinned_from);
-        originals.find(|original| view.header.names.same(original, name))?;
-        // Somebody else at this site may still be writing it.
-        let mut slots = view.record(basis.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
-        let held = slots.any(|slot| slot.hold.is_some() && slot.now.is_some_and(|now| now.ino == face.ino));
-        (!held && self.still_shows(&copy) && dir.members.contains(&face.place.parent))
-            .then(|| self.pin_around(dir, &copy))
-    }
+/// Whether a file that is renamed from `original` to `name` is surely being saved, and not renumbered.
+pub(super) fn is_backup_of(original: &Name, name: &Name) -> bool {
+    // Revit keeps `hull.rvt` as `hull.0001.rvt`.
+    let (stem, extension) = split_extension(original.as_bytes());
+    let inserted = name.as_bytes().strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension));
+    matches!(inserted, Some([b'.', number @ ..]) if number.len() == 4 && number.iter().all(u8::is_ascii_digit))
+        || ends_like_a_backup(name)
+}
 
-    /// Whether a write on top of `basis` leaves all that is shown as it is: it forks, or revives.
-    pub fn can_continue_from(&mut self, basis: Seen) -> bool {
-        let view = self.tree.view();
-        let Some(object) = view.object(basis.object) else { return false };
-        let Some(found) = view.find(&object, basis) else { return false };
-        let branch = &object.branches[found.branch];
-        let forks_or_revives = branch.head.id != basis.version || branch.removal().is_some();
-        // A write hides what it descends from, which must not be something that the draft has.
-        let mut shown = Vec::new();
-        for slot in self.open(basis.object) {
-            shown.extend(self.slot(slot).shown_before().map(|face| face.seen));
-        }
-        let view = self.tree.view();
-        let mut shown = shown.into_iter().filter_map(|seen| view.find(&object, seen));
-        forks_or_revives && !shown.any(|shown| object.descends(found.position(), shown.position()))
-    }
+fn ends_like_a_backup(name: &Name) -> bool {
+    let name = name.as_bytes().to_ascii_lowercase();
+    BACKUP_ENDINGS.iter().any(|ending| name.ends_with(ending.as_bytes()))
 }

@@ -3,12 +3,13 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{Action, AttrChange, Lamport, ObjectId, Op, Place, Seen};
+use hawser_model::{Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
 
-use super::claim::DRAFT;
+use super::claim::is_draft;
 use super::edit::Edit;
+use super::replace::is_backup_of;
 use super::{Draft, Journal};
-use crate::face::Face;
+use crate::face::{DRAFT, Face};
 use crate::sketch::{Before, Sketch, Slot};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
@@ -19,24 +20,27 @@ impl Tree<'_> {
     ///
     /// Other sites' entries may have made conflict copies of its files meanwhile. Those are pinned,
     /// because a copy's name comes from its entry, and so would change under the user's eyes.
-    pub(super) fn seal(&mut self, id: DraftId, journal: &mut dyn Journal) {
-        let view = self.view();
-        let Some(draft) = view.draft(id) else { return };
-        let slots = draft.objects.iter().flat_map(|object| view.record(*object).sketch).flat_map(|s| s.slots);
-        let faces = slots.filter(Slot::is_ripe).filter_map(|slot| slot.public());
-        let renamed = faces.filter(|face| face.arrival.lamport == DRAFT || face.saved_at == DRAFT);
-        let things = renamed.filter_map(|face| view.thing(face.ino).ok());
-        let copies: Vec<Thing> = things.filter(|thing| !thing.holds_place).collect();
-        if copies.is_empty() {
-            return self.seal_as_it_is(id, journal);
+    pub fn seal(&mut self, id: DraftId, journal: &mut dyn Journal) {
+        self.freeze_before_sealing(id);
+        let Some(mut edit) = Edit::of_draft(self, id) else { return };
+        // A copy may have merged with a file in another draft, which then joins. No object comes twice.
+        let (mut record, mut has_pinned) = (0, false);
+        while record < edit.records.len() {
+            for slot in edit.slots_in(record) {
+                let slot = edit.slot(slot);
+                let Some(face) = slot.public().filter(|face| slot.is_ripe() && is_draft(face)) else {
+                    continue;
+                };
+                if let Some(copy) = edit.tree.view().thing(face.ino).ok().filter(|it| !it.holds_place) {
+                    let slots = edit.slots_of(&copy);
+                    edit.pin(&slots, &copy.name);
+                    has_pinned = true;
+                }
+            }
+            record += 1;
         }
-        let mut edit = Edit::new(self, draft.uid);
-        edit.urgent = true;
-        for copy in copies {
-            let slots = edit.slots_of(&copy);
-            edit.pin(&slots, &copy.name);
-        }
-        edit.finish(journal);
+        let id = if has_pinned { edit.show().0 } else { id };
+        self.seal_as_it_is(id, journal);
     }
 
     pub(super) fn seal_as_it_is(&mut self, id: DraftId, journal: &mut dyn Journal) {
@@ -56,7 +60,7 @@ impl Tree<'_> {
             sealed.into_iter().filter_map(|(object, slots)| self.thaw(id, object, slots).then_some(object));
         let objects: Vec<ObjectId> = still_held.collect();
         if !objects.is_empty() {
-            self.put_draft(id, &Draft { objects, uid: draft.uid, timer: None });
+            self.put_draft(id, &Draft { objects, uid: draft.uid, timer: None, is_stuck: false });
         }
     }
 
@@ -93,47 +97,77 @@ impl Tree<'_> {
         let Face { seen, place, body, mtime, attrs, .. } = face.clone();
         let write = Action::Write { version: seen.version, body: body.clone(), mtime };
         let mut emit = |seen: Seen, action: Action| ops.push(Op { seen, action });
-        let move_from = |from| Action::Move { from, to: place.clone(), pin: face.pinned_from.is_some() };
+        let view = self.view();
+        // A copy first goes where it wanted to be and is then pinned, so that its record has that name.
+        let wanted = Place { name: face.pinned_from.clone().unwrap_or(place.name.clone()), ..place.clone() };
+        let moves_from = |from: Place| {
+            let passage = match from.parent == place.parent {
+                true => Passage::default(),
+                false => Passage { left: slot.left.clone(), entered: view.barriers(place.parent) },
+            };
+            let to = if from == place { place.clone() } else { wanted.clone() };
+            let pin = (to != place).then(|| Action::Move {
+                from: to.clone(),
+                to: place.clone(),
+                pin: true,
+                passage: Passage::default(),
+            });
+            ((from != to || pin.is_none()).then_some(Action::Move { from, to, pin: false, passage }), pin)
+        };
         let changes = match &slot.before {
             Before::New => {
-                // A copy is made where it wanted to be and then pinned, so that it has its conflict record.
-                let wanted = face.pinned_from.clone().map(|name| Place { name, ..place.clone() });
-                let first = Seen { version: seen.object.0, ..seen };
-                emit(
-                    first,
-                    Action::Create { place: wanted.clone().unwrap_or(place.clone()), body, mtime, attrs },
-                );
-                wanted.into_iter().for_each(|wanted| emit(first, move_from(wanted)));
-                // See `Edit::take_up`.
-                if seen != first {
-                    emit(first, write);
-                }
+                emit(seen, Action::Create { place: wanted.clone(), body, mtime, attrs });
+                moves_from(wanted.clone()).1.into_iter().for_each(|pin| emit(seen, pin));
                 Vec::new()
             }
             Before::Shown(before) => {
                 for Note { by, .. } in before.notes.iter().filter(|note| !face.notes.contains(note)) {
                     emit(before.seen, Action::Close { site: by.site, seconds: by.seconds });
                 }
+                let backups = slot.backups.extract_if(.., |_| before.seen != seen);
+                let backups: Vec<Thing> = backups.filter_map(|ino| view.thing(ino).ok()).collect();
+                if let Some(aside) = backups.iter().find(|it| !is_backup_of(&place.name, &it.name)) {
+                    let (from, to) = (before.place.clone(), aside.leader().place.clone());
+                    emit(before.seen, Action::SetAside { from, attrs: before.attrs.clone(), to });
+                }
                 // The move comes first, so that it takes along a newer version that has yet to land.
                 if before.place != place || before.removed_by != face.removed_by {
-                    emit(before.seen, move_from(before.place.clone()));
+                    let (moved, pin) = moves_from(before.place.clone());
+                    let guard = moved.as_ref().and_then(|moved| view.guard_for_move(before.seen, moved));
+                    [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));
                 }
                 let mut changes = before.attrs.changes_to(&attrs);
+                if !before.attrs.same_access(&attrs)
+                    && before.attrs.uid == attrs.uid
+                    && view.may_change_owner(before.seen)
+                {
+                    changes.push(AttrChange::Uid(attrs.uid));
+                }
                 if before.seen != seen {
                     emit(before.seen, write);
+                    let guard = view.guard_for_save(before.seen, &place, !before.attrs.same_access(&attrs));
+                    guard.into_iter().for_each(|guard| emit(seen, guard));
+                    // What the former owner has changed meanwhile is not for this version.
+                    if before.attrs.uid != attrs.uid {
+                        emit(seen, Action::ReplaceAttrs(attrs));
+                        changes.clear();
+                    }
                 } else if before.mtime != mtime {
                     changes.push(AttrChange::Mtime(mtime));
                 }
                 changes
             }
             Before::Unshown(version) => {
-                let (view, basis) = (self.view(), Seen { version: *version, ..seen });
-                let (began_at, began_with) = view.beginning_of_save(basis);
+                let basis = Seen { version: *version, ..seen };
+                let began_at = view.beginning_of_save(basis);
                 emit(basis, write);
                 if began_at != place {
-                    emit(seen, move_from(began_at));
+                    let (moved, pin) = moves_from(began_at);
+                    moved.into_iter().chain(pin).for_each(|action| emit(seen, action));
                 }
-                began_with.changes_to(&attrs)
+                view.guard_for_save(basis, &place, true).into_iter().for_each(|guard| emit(seen, guard));
+                emit(seen, Action::ReplaceAttrs(attrs));
+                Vec::new()
             }
         };
         if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {
@@ -171,6 +205,7 @@ impl Tree<'_> {
                 slot.before = Before::Shown(Box::new(face));
             }
             slot.vacancies.clear();
+            slot.left.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }
         let shown = sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect();

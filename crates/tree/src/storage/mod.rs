@@ -18,7 +18,7 @@ pub use key::Key;
 pub use memory::MemoryRows;
 pub use reads::Reads;
 pub use remembered::Remembered;
-pub use txn::{Changes, Txn};
+pub use txn::{Changed, Changes, Txn};
 
 /// A separately ordered set of rows. The numbers are part of the format on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,21 +82,29 @@ pub enum Table {
     Folds = 27,
     /// Like `Versions`, as a long replay will leave them.
     Rehearsed = 28,
-    /// (Object, version) → what a draft had done to it at the last cold start.
-    Interrupted = 29,
-    /// (Object, version) that a restored site sealed again → its successor, whose bytes have yet to land.
-    Outdone = 30,
+    /// Directory → how many levels lie below each of the directories in it.
+    Heights = 29,
     /// Object or version → what another site has there, until this one adopts it.
-    Staged = 31,
+    Staged = 30,
     /// (Directory, name, object): things that have been deleted, by the place that they last had.
-    Deleted = 32,
-    /// (CSN, object) → objects as they were before some commits, of which that is the last.
-    Undo = 33,
+    Deleted = 31,
+    /// (Object, position) → an operation whose commit has been taken back, until the object is adopted.
+    TakenBack = 32,
+    /// Number → a piece of another site's log, until this one adopts it.
+    StagedLog = 33,
+    /// (Content, version) → a version in `Staged` that has these bytes.
+    StagedBytes = 34,
+    /// The inodes that are locked, and the objects that are frozen.
+    Locked = 35,
+    /// Bucket of objects → the commit chain at the last commit that touched one of them.
+    Stamps = 36,
+    /// Like `Staged`, for `Stamps`.
+    StagedStamps = 37,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 34] = {
+    pub const ALL: [Self; 38] = {
         use Table::*;
         [
             Meta,
@@ -128,11 +136,15 @@ impl Table {
             Doubted,
             Folds,
             Rehearsed,
-            Interrupted,
-            Outdone,
+            Heights,
             Staged,
             Deleted,
-            Undo,
+            TakenBack,
+            StagedLog,
+            StagedBytes,
+            Locked,
+            Stamps,
+            StagedStamps,
         ]
     };
 }

@@ -1,5 +1,6 @@
 //! Changes that are read back before they are made, and made all together or not at all.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -32,6 +33,13 @@ impl Changes {
         self
     }
 
+    /// Adds changes that were made on top of these.
+    pub fn absorb(&mut self, later: Self) {
+        for (rows, later) in self.0.iter_mut().zip(later.0) {
+            if rows.is_empty() { *rows = later } else { rows.extend(later) }
+        }
+    }
+
     /// Each row, with its new value or `None` if it goes.
     pub fn into_rows(self) -> impl Iterator<Item = (Table, Vec<u8>, Option<Vec<u8>>)> {
         let tables = Table::ALL.into_iter().zip(self.0);
@@ -41,10 +49,20 @@ impl Changes {
     }
 }
 
-/// Some rows as they would be after some changes. Dropping it undoes them.
-pub struct Txn<'a> {
+/// Some rows as they would be after some changes, which it owns or borrows.
+pub struct Changed<'a, C> {
     below: &'a dyn Rows,
-    changes: Changes,
+    changes: C,
+}
+
+/// Changes that are being made. Dropping it undoes them.
+pub type Txn<'a> = Changed<'a, Changes>;
+
+impl<'a, C> Changed<'a, C> {
+    /// Goes on from changes that have not been made to `below` yet.
+    pub fn resume(below: &'a dyn Rows, changes: C) -> Self {
+        Self { below, changes }
+    }
 }
 
 impl<'a> Txn<'a> {
@@ -53,9 +71,9 @@ impl<'a> Txn<'a> {
         Self { below, changes: Changes::default() }
     }
 
-    /// Goes on from changes that have not been made to `below` yet.
-    pub fn resume(below: &'a dyn Rows, changes: Changes) -> Self {
-        Self { below, changes }
+    /// The rows without the changes.
+    pub(crate) fn below(&self) -> &'a dyn Rows {
+        self.below
     }
 
     /// Encodes and puts one row.
@@ -75,9 +93,7 @@ impl<'a> Txn<'a> {
 
     /// Adds changes that were made on top of this transaction.
     pub fn absorb(&mut self, later: Changes) {
-        for (rows, later) in self.changes.0.iter_mut().zip(later.0) {
-            if rows.is_empty() { *rows = later } else { rows.extend(later) }
-        }
+        self.changes.absorb(later);
     }
 
     /// The changes, for the store to make.
@@ -86,9 +102,12 @@ impl<'a> Txn<'a> {
     }
 }
 
-impl Rows for Txn<'_> {
+impl<C: Borrow<Changes> + Sync> Rows for Changed<'_, C> {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        self.changes.0[table as usize].get(key).cloned().unwrap_or_else(|| self.below.get(table, key))
+        self.changes.borrow().0[table as usize]
+            .get(key)
+            .cloned()
+            .unwrap_or_else(|| self.below.get(table, key))
     }
 
     fn expect(&self, keys: Vec<(Table, Key)>) {
@@ -96,7 +115,7 @@ impl Rows for Txn<'_> {
     }
 
     fn begin(&self, reads: &Arc<Reads>) {
-        reads.answer(|table, key| self.changes.0[table as usize].get(key).cloned());
+        reads.answer(|table, key| self.changes.borrow().0[table as usize].get(key).cloned());
         self.below.begin(reads);
     }
 
@@ -107,8 +126,8 @@ impl Rows for Txn<'_> {
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
         let mut below = self.below.scan(table, prefix, from).peekable();
         let prefix = prefix.to_vec();
-        let changed =
-            self.changes.0[table as usize].range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let changed = self.changes.borrow().0[table as usize]
+            .range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let mut changed = changed.take_while(move |(key, _)| key.as_ref().starts_with(&prefix)).peekable();
         Box::new(std::iter::from_fn(move || {
             while let Some((key, value)) = changed

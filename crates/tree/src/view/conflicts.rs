@@ -23,7 +23,7 @@ pub struct Conflict {
     pub path: Vec<Name>,
     /// Where the conflict copy is.
     pub copy_path: Option<Vec<Name>>,
-    /// Where a skipped move wanted to put it, if that directory is still shown.
+    /// Where a skipped move wanted to put it, or where what it replaced was put, if that directory is still shown.
     pub wanted: Option<Vec<Name>>,
     /// The site whose change gave way.
     pub site: SiteId,
@@ -54,6 +54,9 @@ pub enum ConflictKind {
     LostSave,
     /// A site that was restored from an old backup saved a file which had been deleted and forgotten.
     Recovered,
+    /// A file was moved or its attributes changed, while another site renamed it and put a new one in its
+    /// place. The change went to the new one.
+    ChangeReplace,
 }
 
 impl ConflictKind {
@@ -69,6 +72,7 @@ impl ConflictKind {
             Self::MoveCycle => "move-cycle",
             Self::LostSave => "lost-save",
             Self::Recovered => "recovered",
+            Self::ChangeReplace => "change-replace",
         }
     }
 }
@@ -81,6 +85,7 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,
+            NoteKind::ChangeMetReplace(_) => Self::ChangeReplace,
             NoteKind::MoveMetMove(_) => Self::MoveMove,
             NoteKind::MoveMetCycle(_) => Self::MoveCycle,
         }

@@ -40,7 +40,10 @@ impl View<'_> {
         // Merged members have the same history, and are one conflict.
         let identity =
             |finding: &Finding| (finding.ino, finding.original.clone(), finding.kind, finding.by.site);
-        search.found.sort_by_cached_key(|finding| (identity(finding), finding.by.seconds, finding.by.uid));
+        search.found.sort_by_cached_key(|finding| {
+            let wanted = finding.wanted.clone().map(|place| (place.parent, place.name));
+            (identity(finding), finding.by.seconds, finding.by.uid, wanted)
+        });
         search.found.dedup_by_key(|finding| identity(finding));
         search.found
     }
@@ -86,7 +89,7 @@ impl Search<'_> {
             self.copy(&dir, &thing, original, face.author);
         }
         // Nobody has removed it: it begins that way.
-        if face.seen.object == ObjectId::RECOVERED {
+        if face.seen.object.is_shown_on_demand() {
             face.removed_by = None;
             face.notes.retain(|note| note.kind != NoteKind::DeleteMetContents);
         }
@@ -95,7 +98,9 @@ impl Search<'_> {
         for note in face.notes {
             let kind = ConflictKind::from(&note.kind);
             let wanted = match note.kind {
-                NoteKind::MoveMetMove(place) | NoteKind::MoveMetCycle(place) => Some(place),
+                NoteKind::MoveMetMove(place)
+                | NoteKind::MoveMetCycle(place)
+                | NoteKind::ChangeMetReplace(place) => Some(place),
                 _ => None,
             };
             self.found.push(Finding { wanted, ..finding(&dir, &thing, kind, note.by) });
@@ -103,7 +108,10 @@ impl Search<'_> {
     }
 
     fn copy(&mut self, dir: &Directory, copy: &Thing, original: &Name, by: Stamp) {
-        let forked = self.view.object(copy.leader().seen.object).is_some_and(|object| object.has_forked());
+        let Face { seen, line, .. } = *copy.leader();
+        // A fork that has been deleted does not count, or forgetting it would change the kind.
+        let forked =
+            line != seen.object.0 || self.view.record(seen.object).living().any(|it| it.fork.is_some());
         let kind = if forked { ConflictKind::EditEdit } else { ConflictKind::SameName };
         self.found.push(Finding { original: Some(original.clone()), ..finding(dir, copy, kind, by) });
     }

@@ -23,7 +23,7 @@ use crate::object::{Object, OldVersion};
 use crate::record::Record;
 use crate::storage::{Key, Rows, Table, decode_row, load};
 use crate::tree::member_key;
-use crate::{At, CallError, Ino, Totals};
+use crate::{Ascent, At, CallError, Ino, Totals};
 
 /// The tree as this site shows it, in one consistent state.
 pub struct View<'a> {
@@ -158,9 +158,10 @@ impl<'a> View<'a> {
 
     /// The names that lead from the root to something.
     pub fn path(&self, mut ino: Ino) -> Option<Vec<Name>> {
-        let mut path = Vec::new();
+        let (mut path, mut ascent) = (Vec::new(), Ascent::default());
         while ino != Ino::ROOT {
             let at = self.locate(ino)?;
+            ascent.pass(self.owner_of(ino)?);
             path.push(at.name);
             ino = at.dir;
         }
@@ -172,6 +173,15 @@ impl<'a> View<'a> {
     /// There are several if equal files or directories have merged.
     pub fn members_of(&self, ino: Ino) -> Result<Vec<(Seen, Place)>, CallError> {
         Ok(self.thing(ino)?.faces.into_iter().map(|face| (face.seen, face.place)).collect())
+    }
+
+    /// The numbers under which an object is shown. It has several if it has forked.
+    pub fn inodes_of(&self, id: ObjectId) -> Vec<Ino> {
+        self.record(id)
+            .faces(id)
+            .into_iter()
+            .filter_map(|face| Some(self.thing(face.ino).ok()?.ino()))
+            .collect()
     }
 
     /// The replicated state of an object, after all entries held.

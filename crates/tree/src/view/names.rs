@@ -6,6 +6,7 @@
 //! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use hawser_model::{Name, ObjectId};
 
@@ -14,7 +15,7 @@ use crate::conflict_name::{self, Label, Original};
 use crate::face::Face;
 use crate::index::{Tenant, name_key};
 use crate::storage::{Key, Table, load};
-use crate::{CallError, Ino};
+use crate::{Ascent, CallError, Ino};
 
 /// What one name stands for.
 #[derive(Clone, Debug)]
@@ -92,8 +93,15 @@ impl View<'_> {
     /// The things that want one place, starting with the one that holds it.
     pub(crate) fn things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
         let tenants = self.tenants(&dir.members, key);
-        let mut faces: Vec<Face> =
-            tenants.iter().map(|tenant| self.face(tenant.object, tenant.ino)).collect();
+        // The forks of one file are all in its record, which is long if they are many. So each is read once.
+        let mut of_object = BTreeMap::new();
+        let mut take = |Tenant { object, ino, .. }: &Tenant| {
+            let faces: &mut Vec<Face> =
+                of_object.entry(*object).or_insert_with(|| self.record(*object).faces(*object));
+            let at = faces.iter().position(|face| face.ino == *ino);
+            faces.swap_remove(at.expect("the indexes list only faces that are shown"))
+        };
+        let mut faces: Vec<Face> = tenants.iter().map(&mut take).collect();
         faces.sort_by_key(Face::precedence);
 
         let mut things: Vec<Thing> = Vec::new();
@@ -113,17 +121,22 @@ impl View<'_> {
 
     /// The first conflict name for `face` that is not a real name in `dir`, nor among `taken`.
     pub(crate) fn free_copy_name(&self, dir: &Directory, face: &Face, taken: &[&Name]) -> Name {
-        let (rules, from) = (self.header.names, face.label());
-        let site =
-            self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
-        let label = Label { site: &site, time: from.time(), line: face.line };
         (0..)
-            .map(|attempt| conflict_name::derive(rules, &face.place.name, &label, attempt))
+            .map(|attempt| self.copy_name(face, attempt))
             .find(|name| {
-                !taken.iter().any(|taken| rules.same(taken, name))
+                !taken.iter().any(|taken| self.header.names.same(taken, name))
                     && self.tenants(&dir.members, &self.key(name)).is_empty()
             })
             .expect("a directory has fewer names than there are attempts")
+    }
+
+    /// The conflict name that `face` tries after so many others.
+    pub(crate) fn copy_name(&self, face: &Face, attempt: u32) -> Name {
+        let from = face.label();
+        let site =
+            self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
+        let label = Label { site: &site, time: from.time(), line: face.line };
+        conflict_name::derive(self.header.names, &face.place.name, &label, attempt)
     }
 
     /// The key of the place whose copies `key` would name, if it has the form of a conflict name.
@@ -175,9 +188,9 @@ impl View<'_> {
         let face_of = |id: ObjectId| self.record(id).faces(id).pop().filter(Face::is_directory);
         let mut top = face_of(id)?;
         // Whether two directories merge depends on whether their parents did, so start from the root.
-        let mut below = Vec::new();
+        let (mut below, mut ascent) = (Vec::new(), Ascent::default());
         while self.header.shared_places > 0 && top.seen.object != ObjectId::ROOT {
-            let parent = face_of(top.place.parent)?;
+            let parent = face_of(ascent.pass(top.place.parent))?;
             below.push(std::mem::replace(&mut top, parent));
         }
         let top = Thing::alone(top).as_directory();

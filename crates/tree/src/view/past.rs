@@ -30,13 +30,13 @@ impl View<'_> {
                 versions.extend((of == id).then_some(row));
             }
             let branches = record.object.as_ref().map_or(&[][..], |object| &object.branches);
-            let heads = branches.iter().enumerate();
-            let heads = heads.map(|(branch, line)| OldVersion { branch, version: line.head.clone() });
-            versions.extend(heads);
+            versions.extend(
+                record.object.iter().flat_map(|object| (0..branches.len()).map(|at| object.head(at))),
+            );
 
             let saved = |row: &OldVersion| ((row.branch, row.version.depth), row.version.by.seconds);
             let saved: HashMap<_, _> = versions.iter().map(saved).collect();
-            let past = versions.iter().filter_map(|OldVersion { branch, version }| {
+            let past = versions.iter().filter_map(|OldVersion { branch, version, .. }| {
                 let line = branches.get(*branch);
                 let deleted = line.and_then(|line| line.dismissed.as_ref());
                 let deleted = deleted.filter(|dismissal| dismissal.depth >= version.depth);

@@ -7,8 +7,9 @@ use crate::face::Face;
 use crate::local::Draft;
 use crate::object::Position;
 use crate::record::Record;
+use crate::sketch::Hold;
 use crate::storage::{Key, Table, decode_row};
-use crate::{DraftId, Ino};
+use crate::{DraftId, Ino, Writing};
 
 /// A version whose bytes this site should fetch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +48,10 @@ pub struct DraftInfo {
     pub id: DraftId,
     /// It has something for the log, and a tick will seal it.
     pub timed: bool,
+    /// If so, when it began to wait, by [`View::draft_clock_ms`].
+    pub started_ms: Option<u64>,
+    /// It has something for the log, but sealing it meets a bug.
+    pub is_stuck: bool,
     /// Files that have been saved by a close, and are still open.
     pub held_saves: Vec<(Ino, Content)>,
     /// It hides a change from another site until it is sealed.
@@ -96,16 +101,20 @@ impl View<'_> {
             && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
     }
 
-    /// Whether a version was committed at `place`, and has been held back there since.
-    pub fn was_committed_at(&self, seen: Seen, place: &Place) -> bool {
-        let sketch = self.record(seen.object).sketch;
-        sketch.is_some_and(|sketch| sketch.committed.contains(&(seen, place.clone())))
+    /// Where an object is shown.
+    pub fn paths_of(&self, id: ObjectId) -> Vec<Vec<Name>> {
+        self.record(id).faces(id).into_iter().filter_map(|face| self.path(face.ino)).collect()
     }
 
-    /// Whether a newer version of a shown file is on its way.
+    /// Whether a newer version of a shown file is on its way, or another site's change waits for a lock.
     pub fn is_incoming(&self, ino: Ino) -> bool {
         let faces = self.thing(ino).map(|thing| thing.faces).unwrap_or_default();
-        faces.iter().any(|face| self.record(face.seen.object).incoming().next().is_some())
+        faces.iter().map(|face| face.seen.object).any(|id| {
+            let record = self.record(id);
+            record.incoming().next().is_some()
+                || record.frozen.is_some()
+                || self.is_locked(ino) && record.is_masking(id)
+        })
     }
 
     /// The newest version of each file whose bytes the primary does not hold.
@@ -197,6 +206,7 @@ impl View<'_> {
             let faces = [slot.now.clone(), slot.public(), slot.shown_before().cloned()].into_iter().flatten();
             needs.extend(faces.chain(vacated).map(|face| (face.body, Need::Shown)));
         }
+        needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));
         if let Some(object) = &record.object {
             needs.extend(record.landed_versions().map(|(here, _)| {
                 let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };
@@ -218,12 +228,26 @@ impl View<'_> {
         held.filter_map(|slot| Some(slot.now?.ino)).collect()
     }
 
+    /// What is known of a file's content, if that is held.
+    pub fn writing(&self, ino: Ino) -> Option<Writing> {
+        let slots = self.record(self.owner_of(ino)?).sketch?.slots;
+        let slot = slots.into_iter().find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == ino))?;
+        Some(slot.hold?.writing)
+    }
+
+    /// The time that ticks have let pass.
+    pub fn draft_clock_ms(&self) -> u64 {
+        self.header.clock_ms
+    }
+
     /// All drafts, oldest first.
     pub fn drafts(&self) -> Vec<DraftInfo> {
         let describe = |(id, draft): (DraftId, Draft)| {
             let mut info = DraftInfo {
                 id,
                 timed: draft.timer.is_some(),
+                started_ms: draft.timer.map(|timer| timer.started_ms),
+                is_stuck: draft.is_stuck,
                 held_saves: Vec::new(),
                 masking: false,
                 objects: draft.objects.clone(),
@@ -231,7 +255,7 @@ impl View<'_> {
             };
             for object in draft.objects {
                 let record = self.record(object);
-                info.masking |= record.is_masking(object);
+                info.masking |= record.is_masking(object) || self.has_waiting_companion(object);
                 let size = |face: &Face| face.body.bytes_apart().map_or(0, |content| content.size);
                 for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
                     let earlier =
@@ -241,7 +265,7 @@ impl View<'_> {
                     info.retired_bytes = info.retired_bytes.saturating_add(gone.map(size).max().unwrap_or(0));
                 }
                 let slots = record.sketch.into_iter().flat_map(|sketch| sketch.slots);
-                let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.saved));
+                let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(Hold::is_awaited));
                 let content = |face: Face| (face.ino, face.body.bytes_apart().unwrap_or(Content::EMPTY));
                 info.held_saves.extend(held.filter_map(|slot| slot.now).map(content));
             }

@@ -19,7 +19,7 @@ type Result<T> = std::result::Result<T, DecodeError>;
 pub(super) fn batch(bytes: &[u8], recent: &mut Recent) -> Result<Batch> {
     let mut coder = Coder { input: Reader::new(bytes)?, recent, room: MAX_MEMORY_BYTES };
     let commits = coder.input.take::<Option<usize>>(Shape)?.map(|runs| -> Result<Commits> {
-        let (first, signature) = (coder.input.take(Numbers)?, coder.input.take(Random)?);
+        let (first, (signature, state)) = (coder.input.take(Numbers)?, coder.input.take(Random)?);
         coder.recent.term = coder.input.take::<Option<_>>(Shape)?.unwrap_or(coder.recent.term);
         let runs = coder.list(runs, |coder| {
             let first = EntryId { origin: coder.origin()?, seq: coder.input.take(Numbers)? };
@@ -27,7 +27,7 @@ pub(super) fn batch(bytes: &[u8], recent: &mut Recent) -> Result<Batch> {
             let entries = coder.entries(Some(EntryId { seq: first.seq.wrapping_add(held), ..first }))?;
             Ok(CommitRun { first, held, entries })
         })?;
-        Ok(Commits { first, runs, signature, term: coder.recent.term })
+        Ok(Commits { first, runs, signature, state, term: coder.recent.term })
     });
     let commits = commits.transpose()?;
     let runs = coder.input.take(Shape)?;
@@ -100,7 +100,8 @@ impl Coder<'_, '_> {
                 Action::Write { version, body, mtime }
             }
             Verb::Move => {
-                Action::Move { pin: self.input.take(Shape)?, from: self.place()?, to: self.place()? }
+                let (pin, passage) = (self.input.take(Shape)?, self.input.take(Rest)?);
+                Action::Move { from: self.place()?, to: self.place()?, pin, passage }
             }
             Verb::Delete => Action::Delete { from: self.place()? },
             Verb::Other => self.input.take(Rest)?,

@@ -38,7 +38,12 @@ impl Maker {
                 attrs: Attrs::new(0o644, self.0.random_range(0..2), 0),
             },
             1 => Action::Write { version: self.version(), body, mtime },
-            2 => Action::Move { from: self.place(), to: self.place(), pin: self.0.random() },
+            2 => Action::Move {
+                from: self.place(),
+                to: self.place(),
+                pin: self.0.random(),
+                passage: Default::default(),
+            },
             3 => Action::Delete { from: self.place() },
             4 => Action::SetAttrs(vec![AttrChange::Mtime(mtime)]),
             _ => Action::Stored,
@@ -57,7 +62,10 @@ impl Maker {
                 uid: self.0.random(),
                 ashore: self.0.random(),
                 ops: vec![op, again, self.op()],
-                fleet: self.0.random_bool(0.1).then_some(FleetChange::OpenEpoch(3)),
+                fleet: self.0.random_bool(0.1).then_some(FleetChange::OpenEpoch(
+                    3,
+                    hawser_model::Tenure::first(hawser_model::SiteId(1)),
+                )),
             }
         };
         (0..10).map(entry).collect()
@@ -69,8 +77,14 @@ impl Maker {
         let runs = vec![CommitRun { first, held: self.0.random_range(0..2), entries: self.entries(first) }];
         let term = hawser_replica::Term { number: self.0.random_range(0..2), ..Default::default() };
         let salvage = self.0.random_bool(0.1).then(Default::default);
-        let commits =
-            Some(Commits { first: Csn(self.number()), runs, signature, term }).filter(|_| self.0.random());
+        let commits = Some(Commits {
+            first: Csn(self.number()),
+            runs,
+            signature,
+            state: Some(hawser_replica::StateHash(self.0.random())),
+            term,
+        })
+        .filter(|_| self.0.random());
         Batch { commits, tentative: vec![Run { entries: self.entries(first), signature, salvage }] }
     }
 }

@@ -12,7 +12,7 @@ pub(super) fn batch(batch: &Batch, recent: &mut Recent) -> Writer {
     coder.out.put(Shape, &batch.commits.as_ref().map(|commits| commits.runs.len()));
     if let Some(commits) = &batch.commits {
         coder.out.put(Numbers, &commits.first);
-        coder.out.put(Random, &commits.signature);
+        coder.out.put(Random, &(commits.signature, commits.state));
         let term = std::mem::replace(&mut coder.recent.term, commits.term);
         coder.out.put(Shape, &(term != commits.term).then_some(commits.term));
         for run in &commits.runs {
@@ -89,8 +89,9 @@ impl Coder<'_> {
                 self.version(*version);
                 self.content(body, *mtime);
             }
-            Action::Move { from, to, pin } => {
+            Action::Move { from, to, pin, passage } => {
                 self.out.put(Shape, &(Verb::Move, pin));
+                self.out.put(Rest, passage);
                 self.place(from);
                 self.place(to);
             }

@@ -181,6 +181,30 @@ fn a_client_that_never_read_the_other_sites_version_keeps_it_as_a_copy() {
 }
 
 #[test]
+fn a_lock_file_that_loses_its_name_while_it_is_open_goes_when_it_is_closed() {
+    if !privileged() {
+        return;
+    }
+    let lab = shore_and_vessel(&[]);
+    let (mut alice, mut bob) = (Client::new(&lab, "shore", "alice"), Client::new(&lab, "vessel", "bob"));
+    lab.cut("vessel").unwrap();
+    alice.put("~$hull.doc", "alice");
+    bob.put("~$hull.doc", "bob");
+    let close = bob.hold("~$hull.doc");
+    seal(&lab, "shore");
+    lab.heal("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(bob.names("*").len(), 2);
+
+    // Each program closes its document, and removes the mark by the name that it gave it.
+    bob.run(&close);
+    bob.run("del ~$hull.doc");
+    converge(&lab);
+    assert_eq!(listing(lab.mount("shore")), [""; 0]);
+    assert!(lab.conflicts("shore").unwrap().is_empty());
+}
+
+#[test]
 fn a_lock_file_that_a_stale_client_writes_over_leaves_no_copy_either() {
     if !privileged() {
         return;

@@ -212,7 +212,9 @@ impl Puller {
             let backlog = &mut self.intake.backlogs[class];
             let Some((author, seen)) = backlog.next(now, &passed_over).filter(|_| has_room) else { return };
             let wanted = wants.still(seen);
-            if wanted.is_some_and(|wanted| !wanted.stored) && spares_authors && backlog.is_waiting(primary) {
+            // During a handover the primary calls nothing stored, not even its own saves.
+            let is_elsewhere = author != primary && wanted.is_some_and(|wanted| !wanted.stored);
+            if is_elsewhere && spares_authors && backlog.is_waiting(primary) {
                 passed_over.push(author);
                 continue;
             }

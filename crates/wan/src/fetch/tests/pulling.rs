@@ -236,3 +236,16 @@ fn a_long_link_does_not_idle_while_a_new_file_has_its_lists_sent() {
         assert!(world.sites[AUTHOR].sent_bytes - before >= 10 * MIB);
     }
 }
+
+#[test]
+fn the_primarys_own_saves_arrive_while_it_calls_nothing_stored() {
+    let mut world = World::unlinked(3, None);
+    world.connect_all();
+    world.run(1);
+    for file in 0..500 {
+        world.announce(HERE, file, world.store(PRIMARY, &noise(file, 2000)));
+        world.sites[HERE].tree.0.entry(object(file)).and_modify(|wanted| wanted.author = id(PRIMARY));
+    }
+    world.run(30);
+    assert_eq!(world.sites[HERE].landed.len(), 500);
+}

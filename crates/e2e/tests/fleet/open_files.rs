@@ -1,0 +1,102 @@
+//! Files that stay open, and are never synced.
+
+use std::fs;
+use std::time::Duration;
+
+use hawser_e2e::{Lab, Program, Site, Topology, converge, eventually, fleet, listing, noise, privileged, sh};
+
+use crate::locks::status;
+
+/// Appends to a log, writes a new file, maps one, and is half-way through rewriting three in three ways.
+fn start_writing(lab: &Lab, node: &str) -> Program {
+    sh(
+        lab.mount("shore"),
+        "umask 077; for name in log mapped emptied patched recreated; do echo whole > $name; done",
+    );
+    converge(lab);
+    let mut program = Program::start(lab.mount(node));
+    program.run("os.umask(0o77); os.unlink('recreated')");
+    program.run("ways = {'recreated': 'wb', 'log': 'ab', 'new': 'wb', 'emptied': 'wb', 'patched': 'r+b'}");
+    program.run("files = [open(name, mode, buffering=0) for name, mode in ways.items()]");
+    program.run("for file in files: file.write(b'half')");
+    program.run("file = open('mapped', 'r+b'); pages = mmap.mmap(file.fileno(), 0)");
+    program
+}
+
+fn assert_nothing_is_lost(lab: &Lab, copies: &str) {
+    converge(lab);
+    let shore = lab.mount("shore");
+    assert_eq!(sh(&shore, "cat log new emptied patched recreated"), "whole\nhalfhalfwhole\nwhole\nwhole\n");
+    assert_eq!(sh(&shore, "cat *conflict*"), copies, "{:?}", listing(&shore));
+    assert_eq!(sh(&shore, "stat -c %a * | sort -u"), "600\n");
+}
+
+#[test]
+fn writes_become_durable_by_themselves_and_only_a_log_goes_to_other_sites() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel").nodes(3)]));
+    fs::write(lab.mount("shore").join("long"), noise(1, 4 << 20)).unwrap();
+    sh(lab.mount("shore"), "chmod 600 long");
+    let mut program = start_writing(&lab, "vessel-1");
+    let sent = lab.wire("vessel").sent_bytes;
+    program.run("long = open('long', 'ab', buffering=0); long.write(b'more')");
+    for at in ["vessel-1", "vessel-2"] {
+        let log = status(&lab, at, "log");
+        assert!(log["state"] == "tentative" && log["unsaved"] == true, "{log}");
+        assert!(status(&lab, at, ".")["beneath"]["total"]["tentative"].as_u64() >= Some(6));
+    }
+    let grown = |name: &str, size| fs::metadata(lab.mount("shore").join(name)).unwrap().len() == size;
+    eventually("the logs to arrive", || grown("log", 10) && grown("long", (4 << 20) + 4));
+    assert!(lab.wire("vessel").sent_bytes - sent < 100_000);
+    eventually("the rest to be saved", || status(&lab, "vessel-2", "patched")["unsaved"] == false);
+    assert_eq!(status(&lab, "vessel-2", "new")["unfinished"], true);
+    lab.wait("shore", &[], Duration::from_secs(180)).unwrap();
+    assert_eq!(
+        sh(lab.mount("shore"), "cat emptied patched recreated; ! test -e new"),
+        "whole\nwhole\nwhole\n"
+    );
+
+    lab.kill("vessel-1").unwrap();
+    assert_nothing_is_lost(&lab, "halfhalfe\nhalf");
+}
+
+#[test]
+fn a_clean_stop_saves_them_even_when_the_whole_site_stops_node_by_node() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel").nodes(3)]));
+    let mut program = start_writing(&lab, "vessel-3");
+    program.run("pages[:1] = b'W'; pages.flush(); fd = os.open('counted', os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o600)");
+    program
+        .run("count = 0\ndef log():\n global count\n while os.write(fd, b'x'): count += 1; time.sleep(0.01)");
+    program.run("threading.excepthook = lambda _: None; threading.Thread(target=log).start()");
+    lab.nodes("vessel").iter().for_each(|node| lab.stop(node).unwrap());
+    let written = program.run("print(count)");
+    lab.start("vessel").unwrap();
+    assert_nothing_is_lost(&lab, "halfhalfe\nhalf");
+    assert_eq!(sh(lab.mount("shore"), "wc -c < counted").trim(), written);
+}
+
+#[test]
+fn a_stop_saves_mapped_pages_and_syncfs_saves_the_rest() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel")]));
+    let mut program = start_writing(&lab, "vessel");
+    program.run("pages[:1] = b'W'");
+    lab.stop("vessel").unwrap();
+    lab.start("vessel").unwrap();
+    assert_nothing_is_lost(&lab, "halfWhole\nhalfe\nhalf");
+
+    let mut program = Program::start(lab.mount("vessel"));
+    program.run("log = open('log', 'ab', buffering=0); log.write(b' and more')");
+    sh(lab.mount("vessel"), "sync --file-system .");
+    if !fs::read_to_string(lab.log("vessel")).unwrap().contains("does not pass syncfs on") {
+        lab.restart("vessel").unwrap();
+        assert_eq!(sh(lab.mount("vessel"), "cat log"), "whole\nhalf and more");
+    }
+}

@@ -1,0 +1,109 @@
+//! What becomes of writes when a full disk refuses to save them.
+//!
+//! They stay staged while a program can still ask again. A document's writes are then thrown away: when its
+//! last writer has closed it, or gives up its lock. That leaves the last saved version, and the program is told.
+//!
+//! Other writes have been built on by then, so that taking them back would give wrong answers: a log's
+//! commits are in its database's index, and a mapping's pages are in the memory of every program that shares it.
+//! Those are *kept* until there is room. Programs on this node go on seeing them, and those on other nodes
+//! can take no lock on the file or database meanwhile.
+
+use hawser_site::{Family, Lock, Mode};
+
+use crate::file::{OpenFile, State};
+use crate::handles::Handle;
+use crate::save::Turn;
+use crate::{Errno, FileSystem, Result};
+
+impl FileSystem {
+    /// Call it after every save. It begins to keep the file's writes, or ends that.
+    pub(crate) async fn keep_if_refused(&self, file: &OpenFile, turn: &Turn<'_>, saved: Result<()>) {
+        let (site, state) = (&self.0.site, file.state.lock().await);
+        let (was, locked) = (state.kept_under, state.database.unwrap_or(file.ino));
+        let is_built_on = state.unsaved.as_ref().is_some_and(|it| it.is_mapped || state.database.is_some());
+        let keeps = saved == Err(Errno::NOSPC) && is_built_on && site.is_locked_here(locked);
+        let uid = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.uid);
+        drop(state);
+        match was {
+            None if keeps => {
+                let (family, owner, mode) = (Family::Unsaved, file.ino.0, Mode::Shared);
+                site.lock(Lock { file: locked, place: None, family, owner, pid: 0, uid, range: 0..=0, mode })
+                    .await;
+                file.state.lock().await.kept_under = Some(locked);
+                // The new lock must not stand in for one that was lost.
+                self.give_up_if_lock_is_lost(file, turn).await;
+            }
+            Some(_) if !keeps => {
+                if let Err(error) = saved {
+                    self.discard_writes(file, &mut *file.state.lock().await, error);
+                }
+                self.stop_keeping(file).await;
+            }
+            _ => {}
+        }
+    }
+
+    /// A search for room is for a program that waits, so this saves only once there is some.
+    pub(crate) async fn try_kept_writes_again(&self, file: &OpenFile) {
+        let turn = file.turn.lock().await;
+        self.give_up_if_lock_is_lost(file, &turn).await;
+        if file.is_unlinked() || self.space().is_ok_and(|space| space.free_bytes > 0) {
+            // If it is refused again, they are still kept.
+            let _ = self.save_if_written(file, &turn).await;
+        }
+    }
+
+    /// Once this node has been given up for dead, others may have written since.
+    async fn give_up_if_lock_is_lost(&self, file: &OpenFile, _: &Turn<'_>) {
+        let mut state = file.state.lock().await;
+        if state.kept_under.is_some_and(|locked| self.0.site.has_lost_lock(locked)) {
+            self.discard_writes(file, &mut state, Errno::IO);
+            drop(state);
+            self.stop_keeping(file).await;
+        }
+    }
+
+    /// The caller has the file's turn, and its writes have been saved or thrown away.
+    pub(crate) async fn stop_keeping(&self, file: &OpenFile) {
+        let kept_under = file.state.lock().await.kept_under.take();
+        if let Some(locked) = kept_under {
+            self.0.site.unlock(locked, Family::Unsaved, file.ino.0, 0..=0).await;
+        }
+    }
+
+    /// `handle` is being released. If it was the last to have a part in the unsaved writes, their save has failed.
+    pub(crate) fn leave_unsaved_writes(&self, handle: &Handle, state: &mut State) {
+        let Some(unsaved) = &mut state.unsaved else { return };
+        if unsaved.writers.remove(&handle.id).is_none() || handle.file.is_unlinked() {
+            return;
+        }
+        if unsaved.is_mapped {
+            // The kernel writes pages back through any one handle, whoever else has mapped them.
+            let shares = |other: &Handle| other.file.ino == handle.file.ino && other.could_be_mapped();
+            self.0
+                .handles
+                .those(shares)
+                .iter()
+                .for_each(|other| _ = unsaved.writers.entry(other.id).or_default());
+        }
+        if unsaved.writers.is_empty() {
+            let reason = unsaved.refused.unwrap_or(Errno::IO);
+            self.discard_writes(&handle.file, state, reason);
+        }
+    }
+
+    /// Throws the unsaved writes away.
+    pub(crate) fn discard_writes(&self, file: &OpenFile, state: &mut State, reason: Errno) {
+        if state.kept_under.is_some() && state.unsaved.is_some() {
+            let (ino, name) = (file.ino.0, &state.item.place.name);
+            tracing::error!(ino, ?name, "writes that were waiting for room on the disk are lost: {reason}");
+        }
+        state.abandon_writes(reason);
+        self.tell_of_new_size(file);
+    }
+
+    /// For a change that no call has made. A kernel that kept the old size would pad the bytes with zeros.
+    pub(crate) fn tell_of_new_size(&self, file: &OpenFile) {
+        self.0.on_resize.get().inspect(|tell| tell(file.ino));
+    }
+}

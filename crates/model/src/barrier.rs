@@ -1,0 +1,108 @@
+//! The directories that keep people away from what is beneath them.
+//!
+//! A file of mode 0644 is private if it lies in a directory of mode 0700. So operations say which such
+//! directories their author passed, and the rules see to it that nobody else takes work out from under them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ACCESS_ACL, Attrs, codec};
+
+/// The most barriers of one path that are told apart.
+const MAX_ON_A_PATH: usize = 16;
+
+/// The most barriers that an operation may list.
+pub const MAX_BARRIERS: usize = 1024;
+
+/// The group's and the others' rights to list and enter.
+const OPEN_TO_ALL: u16 = 0o055;
+
+/// A hash of the permissions of a directory that not everybody may list and enter. Directories that
+/// admit the same people in the same way are the same barrier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Barrier([u8; 8]);
+
+/// A set of barriers.
+pub type Barriers = BTreeSet<Barrier>;
+
+/// The barriers on both sides of an operation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Passage {
+    /// Those that the author knew the thing to have been behind.
+    pub left: Barriers,
+    /// Those above the place where the author wants it.
+    pub entered: Barriers,
+}
+
+impl Barrier {
+    /// The barriers among the directories of a path, given from the root down.
+    pub fn along(path: impl IntoIterator<Item = Option<Self>>) -> Barriers {
+        let mut found: Vec<Self> = Vec::new();
+        for barrier in path.into_iter().flatten() {
+            match found.last_mut().copied() {
+                _ if found.contains(&barrier) => {}
+                // The innermost ones then count as one, which differs if any of them does.
+                Some(last) if found.len() == MAX_ON_A_PATH => {
+                    found[MAX_ON_A_PATH - 1] = Self::hash(&(last, barrier))
+                }
+                _ => found.push(barrier),
+            }
+        }
+        found.into_iter().collect()
+    }
+
+    fn hash(what: &impl Serialize) -> Self {
+        Self(*blake3::hash(&codec::encode(what)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl Attrs {
+    /// The barrier that a directory with these attributes is, unless it is open to all.
+    pub fn barrier(&self) -> Option<Barrier> {
+        let (list, nt_list) = (self.xattrs.get(ACCESS_ACL), self.nt_acl());
+        let rights = self.mode & OPEN_TO_ALL;
+        // The group makes no difference where it has the same rights as everybody else.
+        let group = (list.is_some() || rights >> 3 != rights & 0o7).then_some(self.gid);
+        // An owner counts as one of a group that is let in, or each folder of a shared project would be a barrier of its own.
+        let owner = (list.is_some() || rights >> 3 != 0o5).then_some(self.uid);
+        (rights != OPEN_TO_ALL || list.is_some() || nt_list.is_some())
+            .then(|| Barrier::hash(&(rights, owner, group, list, nt_list)))
+    }
+}
+
+impl Passage {
+    /// Whether the author passed or knew of all of `barriers`.
+    pub fn covers(&self, barriers: &Barriers) -> bool {
+        barriers.iter().all(|barrier| self.left.contains(barrier) || self.entered.contains(barrier))
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.left.len() <= MAX_BARRIERS && self.entered.len() <= MAX_ON_A_PATH
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn barrier(mode: u16, uid: u32, gid: u32) -> Option<Barrier> {
+        Attrs::new(mode, uid, gid).barrier()
+    }
+
+    #[test]
+    fn a_barrier_changes_only_with_whom_it_admits() {
+        assert_eq!((barrier(0o755, 1, 1), barrier(0o3777, 1, 1)), (None, None));
+        assert_eq!(barrier(0o700, 1, 1), barrier(0o500, 1, 2));
+        assert_eq!(barrier(0o750, 1, 1), barrier(0o2770, 2, 1));
+        let distinct = [(0o700, 1, 1), (0o700, 2, 1), (0o750, 1, 1), (0o750, 1, 2), (0o711, 1, 1)];
+        assert_eq!(Barrier::along(distinct.map(|(mode, uid, gid)| barrier(mode, uid, gid))).len(), 5);
+    }
+
+    #[test]
+    fn a_long_path_has_few_barriers_and_each_still_counts() {
+        let path = |last| (0..100).chain([last]).map(|uid| barrier(0o700, uid, 0));
+        assert_eq!(Barrier::along(path(100)).len(), MAX_ON_A_PATH);
+        assert_ne!(Barrier::along(path(100)), Barrier::along(path(101)));
+    }
+}

@@ -1,0 +1,163 @@
+//! What an administrator must be told. The command line, `/health`, `/metrics` and the console all show this one list.
+
+use std::time::Duration;
+
+use hawser_content::BucketState;
+use hawser_model::Name;
+use hawser_site::Damage;
+use hawser_tree::View;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::SiteReport;
+use crate::access::Caller;
+use crate::home::Home;
+use crate::serve::Node;
+use crate::status::spell;
+
+const RECORD_DAMAGE_EVERY: Duration = Duration::from_millis(500);
+
+/// Something that is wrong, for as long as it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alarm {
+    /// What scripts go by.
+    pub kind: AlarmKind,
+    /// What is wrong and what to do, in words. Anybody may read it, so it names no file.
+    pub message: String,
+    /// The files concerned, as far as they are known and the caller may see them.
+    pub paths: Vec<String>,
+}
+
+/// `docs/operations.md` lists these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum AlarmKind {
+    /// Calls on this node's mount wait.
+    NoMajority,
+    /// Files in the tree cannot be read here.
+    DamagedFiles,
+    /// Bytes are damaged that no file in the tree needs.
+    DamagedHistory,
+    /// This node's site log or metadata is damaged.
+    DamagedMetadata,
+    /// A command has met a bug, and was skipped.
+    Poison,
+    /// This node's bucket does not answer.
+    BucketDown,
+    /// This node cannot get the port that `--http` names.
+    ConsolePortTaken,
+    /// Another site's commit log contradicts this site's.
+    Forked,
+    /// This site or a peer is older than the log that the other keeps, and has yet to adopt its state.
+    OlderThanLog,
+    /// This site refuses what a peer sends, or the other way round.
+    Refused,
+    /// The other sites take this one for the primary, and it has lost the fleet's authority.
+    NoAuthority,
+    /// Another site shows another tree after the same commits.
+    TreesDiffer,
+}
+
+impl AlarmKind {
+    /// Whether `/health` fails for it.
+    pub(crate) fn is_unhealthy(self) -> bool {
+        !matches!(self, Self::DamagedHistory | Self::OlderThanLog)
+    }
+
+    pub(crate) fn because(self, message: impl Into<String>) -> Alarm {
+        Alarm { kind: self, message: message.into(), paths: Vec::new() }
+    }
+}
+
+impl Node {
+    /// The alarms that go with the rest of `report`.
+    pub(crate) fn alarms(&self, caller: &Caller, view: &View, report: &SiteReport) -> Vec<Alarm> {
+        let mut alarms = Vec::new();
+        if !report.usable {
+            alarms.push(AlarmKind::NoMajority.because("this node cannot reach a majority of its site"));
+        }
+        alarms.extend(damage_alarms(caller, view, self.site.damage()));
+        if let count @ 1.. = self.site.poison().len() {
+            let message =
+                format!("commands have met a bug in Hawser and were skipped ({count}); see `hawser poison`");
+            let stuck =
+                view.drafts().into_iter().filter(|draft| draft.is_stuck).flat_map(|draft| draft.objects);
+            let paths =
+                stuck.flat_map(|object| view.paths_of(object)).filter(|path| may_see(caller, view, path));
+            alarms.push(Alarm {
+                paths: paths.map(|path| spell(&path)).collect(),
+                ..AlarmKind::Poison.because(message)
+            });
+        }
+        if self.site.content().bucket_state() == Some(BucketState::Down) {
+            let message = "this node's bucket does not answer, so reads of the files in it may wait";
+            alarms.push(AlarmKind::BucketDown.because(message));
+        }
+        if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
+            alarms.push(AlarmKind::ConsolePortTaken.because(why));
+        }
+        for peer in &report.peers {
+            if peer.diverged {
+                let message = format!("{} shows another tree after the same commits", peer.site);
+                let paths = peer.differing_paths.clone();
+                alarms.push(Alarm { paths, ..AlarmKind::TreesDiffer.because(message) });
+            }
+        }
+        alarms
+    }
+
+    /// Keeps a list of the damaged blobs on the disk, so that a restart does not silence the alarm.
+    pub(crate) async fn remember_damage(&self, home: &Home) {
+        let (store, mut written) = (self.site.content().clone(), block_in_place(|| home.damaged()));
+        let (checker, earlier) = (store.clone(), written.clone());
+        hawser_site::blocking(move || earlier.into_iter().for_each(|blob| checker.check_again(blob))).await;
+        loop {
+            let mut damaged = store.damaged();
+            damaged.sort();
+            if damaged != written && block_in_place(|| home.set_damaged(&damaged)).is_ok() {
+                written = damaged;
+            }
+            tokio::time::sleep(RECORD_DAMAGE_EVERY).await;
+        }
+    }
+
+    /// Whether the file at `path` is known to be damaged, or a file beneath it that the caller could list.
+    pub(crate) fn is_damaged(&self, caller: &Caller, view: &View, path: &[Name]) -> bool {
+        let Ok(item) = caller.resolve(view, path).and_then(|ino| Ok(view.stat(ino)?)) else { return false };
+        let store = self.site.content();
+        match item.body.bytes_apart() {
+            _ if store.damaged().is_empty() => false,
+            Some(content) => store.has_damage_in(content).unwrap_or(true),
+            None => {
+                let top = view.path(item.ino).unwrap_or_default();
+                self.site
+                    .damage()
+                    .paths
+                    .iter()
+                    .any(|file| file.starts_with(&top) && may_see(caller, view, file))
+            }
+        }
+    }
+}
+
+fn damage_alarms(caller: &Caller, view: &View, damage: Damage) -> Vec<Alarm> {
+    let metadata = |what| format!("this node's metadata is damaged ({what}); see `hawser verify`");
+    let mut alarms =
+        Vec::from_iter(damage.metadata.iter().map(|what| AlarmKind::DamagedMetadata.because(metadata(what))));
+    if damage.is_searching || !damage.paths.is_empty() {
+        let message = "files are damaged here, and will be repaired when a site that has them can be reached; \
+                       see `hawser verify`";
+        let paths = damage.paths.iter().filter(|path| may_see(caller, view, path)).map(|path| spell(path));
+        alarms.push(Alarm { paths: paths.collect(), ..AlarmKind::DamagedFiles.because(message) });
+    } else if damage.blobs > 0 {
+        let message = "old versions are damaged here, but no file in the tree is; check this node's disk";
+        alarms.push(AlarmKind::DamagedHistory.because(message));
+    }
+    alarms
+}
+
+fn may_see(caller: &Caller, view: &View, path: &[Name]) -> bool {
+    let dir = path.split_last().and_then(|(_, parents)| caller.resolve(view, parents).ok());
+    dir.is_some_and(|dir| caller.may_list(view, dir))
+}

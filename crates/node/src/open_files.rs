@@ -1,0 +1,199 @@
+//! What programs have open on the site's mounts: writes that are on no disk yet, and locks.
+//!
+//! Only a file's own node knows of its unsaved writes, so the nodes ask each other.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_fs::{FileSystem, Mount};
+use hawser_model::{NodeId, SiteName, codec};
+use hawser_net::{NodeAddr, Service};
+use hawser_site::{Holder, Role, View};
+use hawser_tree::Ino;
+use hawser_wan::{Goal, UnknownSite, Waiting};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{sleep, timeout};
+
+use crate::LockReport;
+use crate::access::Caller;
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::Who;
+
+/// A report does without a node that takes longer. What that shows, it shows to nobody else.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+
+/// How long a node that is stopping waits for saves, its own or its neighbours'.
+const SAVE_LIMIT: Duration = Duration::from_secs(10);
+
+/// Without a majority there is no saving, but an election can look like that for this long.
+const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
+
+/// A node that has said that it is stopping has gone by then.
+const GONE_AFTER: Duration = Duration::from_secs(3);
+
+/// The most locks that a report lists.
+const MAX_LOCKS: usize = 100;
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    /// Which files have unsaved writes?
+    Unsaved,
+    /// This node is stopping. If the site cannot do without it, save now.
+    Farewell,
+}
+
+/// When each neighbour last said farewell.
+type Leaving = Mutex<HashMap<NodeId, Instant>>;
+
+impl Node {
+    pub(crate) fn answer_neighbours(self: &Arc<Self>, fs: &FileSystem) {
+        let fs = self.fs.get_or_init(|| fs.clone()).clone();
+        let (node, leaving) = (Arc::downgrade(self), Arc::<Leaving>::default());
+        self.net.serve(Service::Mount, move |from, question| {
+            let (node, fs, leaving) = (node.upgrade(), fs.clone(), leaving.clone());
+            async move {
+                let unsaved = match (codec::decode(&question), node) {
+                    (Ok(Question::Farewell), Some(node)) => {
+                        leaving.lock().insert(from, Instant::now());
+                        node.save_before_majority_goes(&fs, &leaving).await;
+                        Vec::new()
+                    }
+                    _ => fs.unsaved().await,
+                };
+                Bytes::from(codec::encode(&unsaved))
+            }
+        });
+    }
+
+    /// When a site's nodes are stopped one after another, the last could save nothing. So it saves while
+    /// it can, and takes no more writes until it has a majority again.
+    async fn save_before_majority_goes(&self, fs: &FileSystem, leaving: &Leaving) {
+        let is_leaving = |node: NodeId| leaving.lock().get(&node).is_some_and(|at| at.elapsed() < SAVE_LIMIT);
+        let nodes = self.site.nodes();
+        let staying = nodes.iter().filter(|node| node.role != Role::Down && !is_leaving(node.member.id));
+        if staying.count() > nodes.len() / 2 {
+            return;
+        }
+        // If it is stopping too, it has paused them for good.
+        let paused = timeout(ANSWER_LIMIT, fs.pause_writes()).await;
+        let _ = fs.save_all().await;
+        let site = self.site.clone();
+        tokio::spawn(async move {
+            sleep(GONE_AFTER).await;
+            site.confirmed().await;
+            drop(paused);
+        });
+    }
+
+    /// The first step in stopping.
+    pub(crate) async fn save_open_files(&self, mount: &Mount) {
+        let has_no_majority = async {
+            while timeout(MAJORITY_LIMIT, self.site.confirmed()).await.is_ok() {
+                sleep(ANSWER_LIMIT / 4).await;
+            }
+        };
+        tokio::select! {
+            _ = timeout(SAVE_LIMIT * 3, mount.save_for_good()) => {}
+            () = has_no_majority => {}
+        }
+        let rows = self.site.view();
+        for file in mount.file_system().unsaved().await.into_iter().filter_map(|ino| rows.tree().path(ino)) {
+            let why = "the site has no majority, or no room";
+            tracing::error!(file = ?spell(&file), "the last writes to an open file are lost: {why}");
+        }
+        self.ask_neighbours(Question::Farewell, SAVE_LIMIT).await;
+    }
+
+    /// The files with writes that no disk has, on any node of the site. Ask before taking a view of the site.
+    pub(crate) async fn unsaved(&self) -> HashSet<Ino> {
+        let mut unsaved = self.ask_neighbours(Question::Unsaved, ANSWER_LIMIT).await;
+        if let Some(fs) = self.fs.get() {
+            unsaved.extend(fs.unsaved().await);
+        }
+        unsaved
+    }
+
+    async fn ask_neighbours(&self, question: Question, limit: Duration) -> HashSet<Ino> {
+        let (question, mut answers) = (Bytes::from(codec::encode(&question)), JoinSet::new());
+        for node in self.site.nodes().into_iter().filter(|node| node.role != Role::Down) {
+            let to = NodeAddr { id: node.member.id, address: node.member.address };
+            let (net, question) = (self.net.clone(), question.clone());
+            if to.id != self.identity.node {
+                answers.spawn(async move { timeout(limit, net.call(&to, Service::Mount, question)).await });
+            }
+        }
+        let answers = answers.join_all().await.into_iter().flatten().flatten();
+        answers.filter_map(|answer| codec::decode::<Vec<Ino>>(&answer).ok()).flatten().collect()
+    }
+
+    /// The programs that hold locks on `files`, or map them.
+    pub(crate) fn locks_on(
+        &self,
+        caller: &Caller,
+        rows: &View,
+        files: impl IntoIterator<Item = Ino>,
+    ) -> Vec<LockReport> {
+        let (view, nodes, mut who) = (rows.tree(), self.site.nodes(), Who::default());
+        let holders =
+            files.into_iter().flat_map(|file| rows.lock_holders(file).into_iter().map(move |it| (file, it)));
+        let describe = |(file, Holder { node, uid, pid })| {
+            let may_know = view.locate(file).is_some_and(|at| caller.may_list(&view, at.dir));
+            let address = nodes.iter().find(|it| it.member.id == node).map(|it| it.member.address.clone());
+            LockReport {
+                path: view.path(file).filter(|_| may_know).map(|path| spell(&path)),
+                node: address.unwrap_or_else(|| node.to_string()),
+                uid,
+                user: who.user(uid),
+                pid,
+            }
+        };
+        holders.take(MAX_LOCKS).map(describe).collect()
+    }
+
+    /// The locks that keep a change at another site from this one, or a save at this one from the others.
+    pub(crate) fn locks_in_the_way(&self, caller: &Caller, rows: &View) -> Vec<LockReport> {
+        let view = rows.tree();
+        if view.totals().locked_files == 0 {
+            return Vec::new();
+        }
+        let drafts = view.drafts().into_iter().filter(|draft| draft.masking || !draft.held_saves.is_empty());
+        let drafted = drafts.flat_map(|draft| draft.objects).flat_map(|object| view.locks_over(object));
+        let files: BTreeSet<Ino> =
+            view.frozen().into_iter().filter_map(|it| it.lock).chain(drafted).collect();
+        self.locks_on(caller, rows, files)
+    }
+
+    /// `hawser wait`, which also says who holds any lock that is in its way.
+    pub(crate) async fn wait(
+        &self,
+        caller: &Caller,
+        (sites, goal): (&[SiteName], Goal),
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<(), UnknownSite> {
+        let step = watch::Sender::default();
+        let report = async {
+            loop {
+                let waiting: Waiting = Waiting::clone(&step.borrow());
+                let locks = block_in_place(|| self.locks_in_the_way(caller, &self.site.view()));
+                let locks: Vec<String> = locks.iter().take(3).map(LockReport::to_string).collect();
+                let waiting = match locks.is_empty() {
+                    true => waiting,
+                    false => Waiting::Because(waiting.into(), locks.join("; ")),
+                };
+                progress.send_if_modified(|old| std::mem::replace(old, waiting) != *old);
+                sleep(ANSWER_LIMIT / 20).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = self.wan.wait(sites, goal, &step) => done,
+            never = report => never,
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The status of a path that does not exist here yet, because it is on its way.
+
+use hawser_model::{Name, ObjectId, Place};
+use hawser_tree::{View, Want};
+
+use crate::access::Caller;
+use crate::status::spell;
+use crate::{PathReport, State};
+
+/// `None` unless a file is on its way to `path`, or to somewhere beneath it. The caller learns only what
+/// `stat` and `ls` will tell it once that has arrived.
+pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -> Option<PathReport> {
+    let view = rows.tree();
+    if view.totals().incoming_files == 0 {
+        return None;
+    }
+    let (depth, dir) =
+        (0..path.len()).rev().find_map(|depth| Some((depth, caller.resolve(&view, &path[..depth]).ok()?)))?;
+    let shown = Vec::from_iter(view.members_of(dir).ok()?.iter().map(|(seen, _)| seen.object));
+    let (want, between) = view.wants(None).find_map(|want| {
+        let between = unshown_way(caller, &view, &shown, &path[depth..], &want)?;
+        Some((want, between))
+    })?;
+    let is_on_the_way = |id| id == want.seen.object || between.contains(&id);
+    let is_committed = want.stored && !rows.log().tentative_objects().any(is_on_the_way);
+    Some(PathReport {
+        path: spell(path),
+        state: if is_committed { State::Committed } else { State::Tentative },
+        shown: false,
+        incoming: true,
+        unsaved: false,
+        unfinished: false,
+        locks: Vec::new(),
+        conflict: false,
+        damaged: false,
+        beneath: None,
+    })
+}
+
+/// The directories between the one that is `shown` and `want`, if `rest` leads from the first to the second, or part of the way.
+fn unshown_way(
+    caller: &Caller,
+    view: &View,
+    shown: &[ObjectId],
+    rest: &[Name],
+    want: &Want,
+) -> Option<Vec<ObjectId>> {
+    let Place { mut parent, name } = want.place.clone();
+    let (mut names, mut between) = (vec![name], Vec::new());
+    while !shown.contains(&parent) {
+        if parent == ObjectId::ROOT || between.contains(&parent) {
+            return None;
+        }
+        let dir = view.object(parent).filter(|dir| caller.may_browse(&dir.trunk().attrs))?;
+        between.push(parent);
+        names.push(dir.trunk().place.name.clone());
+        parent = dir.trunk().place.parent;
+    }
+    let rules = view.genesis().names;
+    let leads =
+        rest.len() <= names.len() && rest.iter().zip(names.iter().rev()).all(|(a, b)| rules.same(a, b));
+    leads.then_some(between)
+}

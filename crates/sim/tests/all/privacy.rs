@@ -1,0 +1,132 @@
+//! What was saved in private stays private, whatever other sites did meanwhile. The `Private` check watches
+//! every step, so these stories only say where things end up.
+
+use hawser_sim::history::{Act, SiteIndex, Step, User};
+
+use crate::story::*;
+
+const KARI: User = 1;
+const OLA: User = 3;
+
+fn chmod(path: &str, mode: u16) -> Act {
+    Act::Chmod(path.into(), mode)
+}
+
+fn by(story: Story, site: SiteIndex, user: User, acts: &[Act]) -> Story {
+    acts.iter()
+        .fold(story, |story, act| story.step(Step::Do(site, user, act.clone())))
+        .step(Step::Wait(site, 5_000))
+}
+
+/// Kari works at Skarv and Ola at Terne. Each has a home, and all else is open to both.
+fn race(shared: &[Act], kari: &[Act], ola: &[Act]) -> [Story; 2] {
+    [[SKARV, TERNE], [TERNE, SKARV]].map(|order| {
+        let mut story = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+        for (home, user) in [("kari", KARI), ("ola", OLA)] {
+            story = by(story, BERGEN, user, &[mkdir(home), chmod(home, 0o700)]);
+        }
+        for act in shared {
+            let (Act::Mkdir(path) | Act::Write(path, _)) = act else { panic!("{act:?} makes nothing") };
+            story = by(story, BERGEN, KARI, &[act.clone(), chmod(path, 0o777)]);
+        }
+        by(by(story.settle(), SKARV, KARI, kari), TERNE, OLA, ola).commit(&order)
+    })
+}
+
+#[track_caller]
+fn ends(stories: [Story; 2], tree: &[&str], conflicts: &[&str]) {
+    for story in stories {
+        story.ends_with(&[&["kari/", "ola/"], tree].concat(), conflicts);
+    }
+}
+
+#[test]
+fn a_directory_with_private_work_in_it_stays_where_its_author_put_it() {
+    let kari = [mv("bid", "kari/bid"), write("kari/bid/prices", "secret")];
+    let stories = race(&[mkdir("bid")], &kari, &[mv("bid", "bid2")]);
+    ends(stories, &["kari/bid/", "kari/bid/prices=secret"], &["move-move kari/bid: Terne wanted bid2"]);
+}
+
+#[test]
+fn what_was_only_moved_home_stays_there_too_since_a_program_may_have_it_open() {
+    let (kari, ola) = ([mv("d", "kari/d"), mv("f", "kari/f")], [mv("d", "e"), mv("f", "g")]);
+    let records = ["move-move kari/d: Terne wanted e", "move-move kari/f: Terne wanted g"];
+    ends(race(&[mkdir("d"), write("f", "old")], &kari, &ola), &["kari/d/", "kari/f=old"], &records);
+}
+
+#[test]
+fn so_does_a_file() {
+    let stories =
+        race(&[write("f", "old")], &[mv("f", "kari/f"), write("kari/f", "secret")], &[mv("f", "g")]);
+    ends(stories, &["kari/f=secret"], &["move-move kari/f: Terne wanted g"]);
+}
+
+#[test]
+fn nothing_is_moved_out_of_a_directory_that_was_closed_and_worked_in() {
+    let kari = [chmod("d", 0o700), write("d/sub/f", "secret")];
+    let stories = race(&[mkdir("d"), mkdir("d/sub")], &kari, &[mv("d/sub", "sub")]);
+    ends(stories, &["d/", "d/sub/", "d/sub/f=secret"], &["move-move d/sub: Terne wanted sub"]);
+}
+
+#[test]
+fn what_two_people_have_each_made_private_goes_into_quarantine() {
+    let kari = [mv("bid", "kari/bid"), write("kari/bid/k", "kari's")];
+    let ola = [mv("bid", "ola/bid"), write("ola/bid/o", "ola's")];
+    ends(
+        race(&[mkdir("bid")], &kari, &ola),
+        &["Quarantine/", "Quarantine/bid/", "Quarantine/bid/k=kari's", "Quarantine/bid/o=ola's"],
+        &[
+            "move-move Quarantine/bid: Skarv wanted kari/bid",
+            "move-move Quarantine/bid: Terne wanted ola/bid",
+        ],
+    );
+}
+
+#[test]
+fn two_private_edits_of_one_file_each_stay_at_home() {
+    let (kari, ola) = ([mv("f", "kari/f"), write("kari/f", "k")], [mv("f", "ola/f"), write("ola/f", "o")]);
+    for story in race(&[write("f", "old")], &kari, &ola) {
+        story.shows(BERGEN, &["kari/", "kari/f=k", "ola/", "ola/f=o"]);
+    }
+}
+
+#[test]
+fn a_move_by_somebody_who_was_let_in_takes_a_concurrent_edit_along() {
+    let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+    let start = by(
+        start,
+        BERGEN,
+        KARI,
+        &[mkdir("kari"), mkdir("kari/d"), write("kari/d/f", "old"), chmod("kari", 0o700)],
+    );
+    let moved = by(start.settle(), TERNE, KARI, &[mv("kari/d", "d"), mv("d", "e")]);
+    by(moved, SKARV, KARI, &[write("kari/d/f", "new")])
+        .commit(&[TERNE, SKARV])
+        .ends_with(&["kari/", "e/", "e/f=new"], &[]);
+}
+
+#[test]
+fn each_side_of_a_conflict_keeps_its_own_owner_and_mode() {
+    let kari = [chmod("f", 0o600), write("f", "secret")];
+    for story in race(&[write("f", "old")], &kari, &[write("mine", "ola's"), mv("mine", "f")]) {
+        let files = story.0.shown(BERGEN).nodes().filter(|node| node.path.starts_with('f'));
+        let mut access: Vec<_> = files.map(|node| (node.item.attrs.uid, node.item.attrs.mode)).collect();
+        access.sort();
+        assert_eq!(access, [(KARI, 0o600), (OLA, 0o664)]);
+    }
+}
+
+#[test]
+fn a_change_of_mode_does_not_reach_another_users_replacement() {
+    let ola = [
+        Act::Open("mine".into()),
+        chmod("mine", 0o600),
+        Act::Close("secret".into()),
+        Act::Release,
+        mv("mine", "f"),
+    ];
+    for story in race(&[write("f", "old")], &[chmod("f", 0o644)], &ola) {
+        let attrs = &story.0.shown(BERGEN).find("f").unwrap().item.attrs;
+        assert_eq!((attrs.uid, attrs.mode), (OLA, 0o600));
+    }
+}

@@ -1,0 +1,354 @@
+//! Adopting another site's state: what that costs, whose word it takes, and the last resort.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hawser_model::{Attrs, Body, FleetChange, Name, SealedAuthority, Time, codec};
+use hawser_replica::transfer::{self, Answer, Inquiry, Question, Step, Summit, TransferError};
+use hawser_replica::{Command, EFFORT, Exchange, Log, Message, Refusal, Reply, take_over};
+use hawser_sim::history::PRIMARY;
+use hawser_sim::hostile::{LIAR, Replica, VICTIM};
+use hawser_sim::shown::Tree;
+use hawser_sim::signing_key;
+use hawser_tree::storage::{Rows, Scan, Table};
+use hawser_tree::{At, Call, Ino, View};
+
+const BYSTANDER: usize = 3;
+
+fn make_directories(site: &mut Replica, prefix: &str, count: usize) {
+    for n in 0..count {
+        let at = At { dir: Ino::ROOT, name: Name::new(format!("{prefix} {n}")).unwrap() };
+        let call =
+            Call::Create { at, body: Body::Directory, attrs: Attrs::default(), held_by: None, basis: None };
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    }
+}
+
+fn shows(site: &Replica, name: &str) -> bool {
+    View::new(&site.rows).lookup(Ino::ROOT, &Name::new(name).unwrap()).is_ok()
+}
+
+fn answer(source: &Replica, question: &Question) -> Option<Answer> {
+    let authority = View::new(&source.rows).is_primary().then(|| signing_key(PRIMARY));
+    transfer::answer(&source.rows, authority.as_ref(), question)
+}
+
+fn summit(site: &Replica, source: &Replica) -> Box<Summit> {
+    let Some(Answer::Summit(Some(summit))) = answer(source, &Question::open(&Log::new(&site.rows))) else {
+        panic!()
+    };
+    summit
+}
+
+/// Goes through at most `rounds` of a transfer, and returns the bytes said and the last step's outcome.
+fn transfer(site: &mut Replica, source: &Replica, rounds: usize) -> (usize, Result<Reply, Refusal>) {
+    let (command, summit) = (|step| Command::Transfer { id: rounds as u64, step }, summit(site, source));
+    if let Err(refusal) = site.execute(&command(Step::Begin(summit.clone()))) {
+        return (0, Err(refusal));
+    }
+    let (rows, mut bytes) = (site.rows.clone(), 0);
+    let mut inquiry = Inquiry::for_transfer(&rows, &summit, false);
+    for _ in 0..rounds {
+        let question = inquiry.question();
+        let Some(answer) = answer(source, &question) else {
+            let outcome = site.execute(&command(inquiry.conclude(&site.rows, &summit)));
+            while site.execute(&Command::Ingest { batches: Vec::new(), effort: EFFORT }) == Ok(Reply::Again) {
+            }
+            return (bytes, outcome);
+        };
+        bytes += codec::encode(&(&question, &answer)).len();
+        for step in inquiry.hear(&rows, answer).unwrap() {
+            site.execute(&command(step)).unwrap();
+        }
+    }
+    (bytes, Ok(Reply::Again))
+}
+
+fn become_primary(site: &mut Replica) {
+    let change = take_over(&Log::new(&site.rows), &signing_key(PRIMARY), SealedAuthority([0; 32]));
+    site.execute(&Command::Fleet(change)).unwrap();
+    while !Log::new(&site.rows).is_committing() {
+        site.execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    }
+}
+
+/// A site and a new primary that share so many directories. The site has one commit of the old primary
+/// besides, and the new one has made `more` directories.
+fn parted(shared: usize, more: usize) -> (Replica, Replica) {
+    let [mut site, mut old, mut new] = [LIAR, PRIMARY, VICTIM].map(Replica::new);
+    make_directories(&mut old, "old", shared);
+    new.trade(&mut old);
+    make_directories(&mut old, "late", 1);
+    site.trade(&mut old);
+    become_primary(&mut new);
+    make_directories(&mut new, "new", more);
+    (site, new)
+}
+
+#[test]
+fn a_transfer_grows_with_the_difference_and_hardly_with_the_tree() {
+    let bytes = |shared, more| {
+        let (mut site, primary) = parted(shared, more);
+        let (bytes, outcome) = transfer(&mut site, &primary, usize::MAX);
+        assert_eq!((outcome, Log::new(&site.rows).csn()), (Ok(Reply::Done), Log::new(&primary.rows).csn()));
+        assert!(shows(&site, "new 9"));
+        bytes
+    };
+    let (small, large, changed) = (bytes(100, 10), bytes(10_000, 10), bytes(100, 1000));
+    assert!(large < 2 * small && changed > 10 * small, "{small}, {large} and {changed} bytes");
+}
+
+#[test]
+fn what_is_taken_back_is_shown_and_committed_again() {
+    let (mut site, mut primary) = parted(5, 0);
+    assert_eq!(transfer(&mut site, &primary, usize::MAX).1, Ok(Reply::Done));
+    assert!(
+        shows(&site, "late 0") && !shows(&primary, "late 0") && Log::new(&site.rows).commits_taken_back() > 0
+    );
+    site.trade(&mut primary);
+    assert!(shows(&primary, "late 0") && Log::new(&site.rows).tentative_entries() == 0);
+}
+
+#[test]
+fn a_transfer_that_is_cut_short_shows_nothing_and_leaves_less_for_the_next() {
+    let (mut site, primary) = parted(0, 10_000);
+    let (whole, _) = transfer(&mut site.clone(), &primary, usize::MAX);
+    let before = View::new(&site.rows).totals();
+    let (first, _) = transfer(&mut site, &primary, 6);
+    assert_eq!(View::new(&site.rows).totals(), before);
+    assert!((whole / 3..whole).contains(&first), "{first} of {whole} bytes");
+    let (second, outcome) = transfer(&mut site, &primary, usize::MAX);
+    assert!(outcome.is_ok() && first + second < whole + whole / 10, "{first} and {second} of {whole} bytes");
+
+    // The gateway that began the first has no say any more.
+    let late = Command::Transfer { id: 6, step: Step::Stage(Vec::new()) };
+    assert_eq!(site.execute(&late), Err(TransferError::Overtaken.into()));
+}
+
+#[test]
+fn the_state_of_a_log_that_does_not_prevail_is_not_adopted() {
+    let (mut site, mut primary) = parted(5, 0);
+    let before = (site.clone(), primary.clone());
+    assert_eq!(
+        transfer(&mut site, &Replica::new(VICTIM), usize::MAX).1,
+        Err(TransferError::Overtaken.into())
+    );
+    assert_eq!(transfer(&mut primary, &site, usize::MAX).1, Err(TransferError::Overtaken.into()));
+    assert_eq!((site, primary), before);
+}
+
+#[test]
+fn a_site_gives_way_only_to_commits_that_a_primary_has_signed() {
+    let (mut site, primary) = parted(5, 0);
+    let mut forged = codec::encode(&summit(&site, &primary));
+    forged[1] += 1;
+    let summit: Box<Summit> = codec::decode(&forged).unwrap();
+    assert_eq!(summit.csn(), Log::new(&primary.rows).csn().next());
+    assert_eq!(
+        site.execute(&Command::Transfer { id: 0, step: Step::Begin(summit) }),
+        Err(TransferError::Unproven.into())
+    );
+}
+
+/// Changes a directory's mode with no entry, as a bug or a hostile member might.
+fn tamper(site: &mut Replica, name: &str) {
+    let mut tree = hawser_tree::Tree::open(&site.rows, Time(0));
+    let id = tree.view().lookup(Ino::ROOT, &Name::new(name).unwrap()).unwrap().seen.object;
+    let mut object = tree.view().object(id).unwrap();
+    object.branches[0].attrs.mode = 0o777;
+    tree.replace(id, Some(object), false);
+    let (changes, _) = tree.finish();
+    site.rows.apply(changes);
+}
+
+#[test]
+fn any_site_can_serve_the_state_and_none_can_alter_it() {
+    let (mut site, mut primary) = parted(5, 5);
+    let mut relay = Replica::new(BYSTANDER);
+    relay.trade(&mut primary);
+    let mut liar = relay.clone();
+    tamper(&mut liar, "new 3");
+    assert_eq!(transfer(&mut site, &liar, usize::MAX).1, Err(TransferError::Mismatch.into()));
+    assert!(!shows(&site, "new 3"));
+    assert_eq!(transfer(&mut site, &relay, usize::MAX).1, Ok(Reply::Done));
+    assert_eq!(
+        View::new(&site.rows).lookup(Ino::ROOT, &Name::new("new 3").unwrap()).unwrap().attrs,
+        Attrs::default()
+    );
+}
+
+#[test]
+fn a_site_that_is_never_idle_still_finds_that_its_state_differs() {
+    let [mut site, mut primary] = [LIAR, PRIMARY].map(Replica::new);
+    make_directories(&mut primary, "shared", 1);
+    site.trade(&mut primary);
+    let has_diverged = |site: &Replica| {
+        !Exchange::new(signing_key(LIAR), Duration::ZERO).diverged(&Log::new(&site.rows)).is_empty()
+    };
+    // No bytes are fetched here, so it always has files incoming.
+    assert!(Log::new(&site.rows).settled_digest().is_none() && !has_diverged(&site));
+    tamper(&mut site, "shared 0");
+    let at = At { dir: Ino::ROOT, name: Name::new("shared 0").unwrap() };
+    primary.execute(&Command::Call { uid: 0, call: Call::RemoveDir(at) }).unwrap();
+    primary.execute(&Command::Seal).unwrap();
+    site.trade(&mut primary);
+    assert!(has_diverged(&site));
+}
+
+#[test]
+fn a_transfer_reads_little_more_of_a_large_tree_than_of_a_small_one() {
+    let reads = |shared| {
+        let (mut site, primary) = parted(shared, 10);
+        let summit = summit(&site, &primary);
+        site.execute(&Command::Transfer { id: 0, step: Step::Begin(summit.clone()) }).unwrap();
+        let (ours, theirs) = (Counting::new(&site.rows), Counting::new(&primary.rows));
+        let mut inquiry = Inquiry::for_transfer(&ours, &summit, false);
+        while let Some(answer) = transfer::answer(&theirs, Some(&signing_key(PRIMARY)), &inquiry.question()) {
+            inquiry.hear(&ours, answer).unwrap();
+        }
+        ours.objects.into_inner() + theirs.objects.into_inner()
+    };
+    let (small, large) = (reads(100), reads(10_000));
+    assert!(large < 3 * small, "{small} and {large} objects");
+}
+
+struct Counting<'a> {
+    rows: &'a dyn Rows,
+    objects: AtomicUsize,
+}
+
+impl<'a> Counting<'a> {
+    fn new(rows: &'a dyn Rows) -> Self {
+        Self { rows, objects: AtomicUsize::new(0) }
+    }
+}
+
+impl Rows for Counting<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        self.rows.get(table, key)
+    }
+
+    fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
+        let count = move |_: &_| _ = self.objects.fetch_add(usize::from(table == Table::Objects), Relaxed);
+        Box::new(self.rows.scan(table, prefix, from).inspect(count))
+    }
+}
+
+#[test]
+fn a_site_that_has_only_begun_to_give_way_tells_the_old_primary_of_the_new() {
+    let ((mut site, primary), mut old) = (parted(0, 0), Replica::new(PRIMARY));
+    _ = transfer(&mut site, &primary, 0);
+    assert!(Log::new(&site.rows).may_give_way());
+    let said = old.trade(&mut site);
+    let Some(&Message::Tenure(proof)) = said.iter().find(|it| matches!(it, Message::Tenure(_))) else {
+        panic!("{said:?}")
+    };
+    old.execute(&Command::Recognise(proof)).unwrap();
+    assert!(
+        !Log::new(&old.rows).is_committing()
+            && View::new(&old.rows).primary() == View::new(&primary.rows).site()
+    );
+}
+
+#[test]
+fn of_two_sites_that_take_over_at_once_the_loser_doubts_its_commits_as_soon_as_it_hears() {
+    let mut rivals = [VICTIM, LIAR].map(Replica::new);
+    rivals.iter_mut().for_each(become_primary);
+    rivals.sort_by_key(|site| Log::new(&site.rows).latest_tenure());
+    let [mut loser, mut winner] = rivals;
+    for message in loser.trade(&mut winner) {
+        if let Message::Tenure(proof) = message {
+            loser.execute(&Command::Recognise(proof)).unwrap();
+        }
+    }
+    assert_eq!(View::new(&loser.rows).primary(), View::new(&winner.rows).site());
+    assert!(Log::new(&loser.rows).may_give_way() && !Log::new(&winner.rows).may_give_way());
+}
+
+#[test]
+fn what_one_site_has_had_staged_is_compared_again_with_the_next() {
+    let (mut site, primary) = parted(500, 0);
+    let id = View::new(&site.rows).lookup(Ino::ROOT, &Name::new("old 250").unwrap()).unwrap().seen.object;
+    let mut other = primary.clone();
+    tamper(&mut other, "old 250");
+    let step = |site: &mut Replica, step| site.execute(&Command::Transfer { id: 1, step }).unwrap();
+    let begin = Step::Begin(summit(&site, &other));
+    step(&mut site, begin);
+    let (rows, mut inquiry) = (site.rows.clone(), Inquiry::for_audit(&site.rows));
+    while let Some(answer) = answer(&other, &inquiry.question()) {
+        inquiry.hear(&rows, answer).unwrap().into_iter().for_each(|staged| _ = step(&mut site, staged));
+    }
+    assert_eq!(transfer(&mut site, &primary, usize::MAX).1, Ok(Reply::Done));
+    assert_eq!(View::new(&site.rows).object(id), View::new(&primary.rows).object(id));
+}
+
+#[test]
+fn an_answer_out_of_turn_is_refused() {
+    let site = Replica::new(VICTIM);
+    let mut inquiry = Inquiry::for_audit(&site.rows);
+    for answer in [Answer::Verdicts(Vec::new()), Answer::Pages(Vec::new()), Answer::Summit(None)] {
+        assert!(inquiry.hear(&site.rows, answer).is_err());
+    }
+}
+
+/// The primary keeps nothing, and all of `others` acknowledge, until every one of them has swept its log.
+fn truncate(primary: &mut Replica, others: &mut [&mut Replica]) {
+    primary.execute(&Command::Fleet(FleetChange::Retain { seconds: 0 })).unwrap();
+    let tidy = |site: &mut Replica| {
+        let wanted = View::new(&site.rows).wants(None).map(|want| want.seen).collect();
+        site.execute(&Command::Land(wanted)).unwrap();
+        while let Some(chore) = Log::new(&site.rows).chore(Time(0), EFFORT) {
+            site.execute(&chore).unwrap();
+        }
+    };
+    for _ in 0..4 {
+        for site in &mut *others {
+            site.trade(primary);
+            tidy(site);
+        }
+        tidy(primary);
+    }
+}
+
+#[test]
+fn a_site_that_has_truncated_commits_which_the_fleet_lacks_saves_their_work_again() {
+    let [mut primary, mut site, mut second, mut third] = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
+    make_directories(&mut primary, "abandoned", 2);
+    truncate(&mut primary, &mut [&mut site, &mut second, &mut third]);
+    let dir = View::new(&site.rows).lookup(Ino::ROOT, &Name::new("abandoned 1").unwrap()).unwrap().ino;
+    let (at, attrs) = (At { dir, name: Name::new("link").unwrap() }, Attrs::new(0o700, 7, 7));
+    let call = Call::Create {
+        at: at.clone(),
+        body: Body::Symlink(b"x".to_vec()),
+        attrs: attrs.clone(),
+        held_by: None,
+        basis: None,
+    };
+    site.execute(&Command::Call { uid: 7, call }).unwrap();
+    let link = View::new(&site.rows).lookup(dir, &at.name).unwrap().ino;
+
+    // The whole fleet is restored from older backups and goes on, and then one site from a newer backup.
+    let [mut primary, mut restored, mut second, mut third] =
+        [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
+    for (site, nonce) in [&mut primary, &mut restored, &mut second, &mut third].into_iter().zip(100..) {
+        site.execute(&Command::Restart { nonce, cold: true }).unwrap();
+    }
+    primary.execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    make_directories(&mut primary, "kept", 50);
+    truncate(&mut primary, &mut [&mut restored, &mut second, &mut third]);
+    site.execute(&Command::Restart { nonce: 200, cold: true }).unwrap();
+
+    assert_eq!(transfer(&mut site, &second, usize::MAX).1, Ok(Reply::Done));
+    assert_eq!(
+        View::new(&site.rows).lookup(dir, &at.name).map(|item| (item.ino, item.attrs)),
+        Ok((link, attrs))
+    );
+    site.trade(&mut primary);
+    assert_eq!(Log::new(&site.rows).tentative_entries(), 0);
+    let tree = Tree::read(&View::new(&primary.rows)).unwrap();
+    for path in ["abandoned 0", "abandoned 1/link", "kept 49"] {
+        assert!(tree.nodes().any(|node| node.path == path), "{path} is not in {tree}");
+    }
+}

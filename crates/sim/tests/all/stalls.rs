@@ -1,0 +1,147 @@
+//! A stall may cost time. It neither cuts one save in two, nor joins a finished save to a later call.
+
+use hawser_model::{Attrs, Body, Content, Name, NodeId, ObjectId, Time};
+use hawser_replica::{Command, execute_for};
+use hawser_sim::hostile::{BYSTANDER, Replica};
+use hawser_sim::shown::content;
+use hawser_tree::{At, Call, Ino, Item, LastShown, RenameMode, Save, Stopwatch, View};
+
+/// The most that the drafts' clock counts of a time in which the whole site does not answer.
+const STALL_MS: u64 = 250;
+
+/// A site whose programs run on one of its nodes.
+struct Desk {
+    site: Replica,
+    stopwatch: Stopwatch,
+}
+
+fn at(name: &str) -> At {
+    At { dir: Ino::ROOT, name: Name::new(name).unwrap() }
+}
+
+impl Desk {
+    /// With these files in the log, and none of them new.
+    fn with(names: &[&str]) -> Self {
+        let mut desk =
+            Self { site: Replica::new(BYSTANDER), stopwatch: Stopwatch { node: NodeId(1), ms: 0 } };
+        names.iter().for_each(|name| desk.create(name));
+        desk.work_on(2_000);
+        desk
+    }
+
+    fn execute(&mut self, command: Command) {
+        let executed = execute_for(Some(self.stopwatch), &self.site.rows, Time(0), &command);
+        executed.reply.unwrap();
+        self.site.rows.apply(executed.changes);
+    }
+
+    fn call(&mut self, call: Call) {
+        self.execute(Command::Call { uid: 0, call });
+    }
+
+    fn create(&mut self, name: &str) {
+        let (body, attrs) = (Body::File(content(name)), Attrs::default());
+        self.call(Call::Create { at: at(name), body, attrs, held_by: None, basis: None });
+    }
+
+    fn rename(&mut self, from: &str, to: &str, just_closed: bool) {
+        let mode = RenameMode::Replace;
+        self.call(Call::Rename { from: at(from), to: at(to), mode, basis: None, just_closed });
+    }
+
+    /// Time passes for the site, and the node does not answer.
+    fn pause(&mut self, ms: u64) {
+        (0..ms / 50).for_each(|_| _ = self.site.execute(&Command::Tick { elapsed_ms: 50 }).unwrap());
+    }
+
+    /// Time passes for the node too.
+    fn work_on(&mut self, ms: u64) {
+        self.stopwatch.ms += ms;
+        self.execute(Command::Tick { elapsed_ms: 0 });
+        self.pause(ms);
+    }
+
+    fn item(&self, name: &str) -> Item {
+        View::new(&self.site.rows).lookup(Ino::ROOT, &at(name).name).unwrap()
+    }
+
+    fn object(&self, name: &str) -> ObjectId {
+        self.item(name).seen.object
+    }
+
+    fn is_logged(&self) -> bool {
+        !View::new(&self.site.rows).has_drafts()
+    }
+}
+
+#[test]
+fn a_save_stays_whole_though_its_node_pauses_between_the_renames() {
+    let mut desk = Desk::with(&["plan"]);
+    let drawing = desk.object("plan");
+    desk.create("new");
+    desk.rename("plan", "plan.bak", false);
+    desk.pause(4_500);
+    desk.rename("new", "plan", true);
+    assert_eq!(desk.object("plan"), drawing);
+}
+
+#[test]
+fn a_rename_waits_two_seconds_if_its_node_answers() {
+    let mut desk = Desk::with(&["plan"]);
+    let drawing = desk.object("plan");
+    desk.rename("plan", "plan.bak", false);
+    desk.work_on(1_950);
+    assert!(!desk.is_logged());
+    desk.pause(50);
+    assert!(desk.is_logged() && desk.object("plan.bak") == drawing);
+}
+
+#[test]
+fn a_drawing_does_not_follow_its_backup_when_the_node_stays_away() {
+    for is_given_up in [false, true] {
+        let mut desk = Desk::with(&["plan", "sheet"]);
+        let (drawing, sheet) = (desk.object("plan"), desk.object("sheet"));
+        desk.rename("plan", "plan.bak", false);
+        desk.rename("sheet", "cover", false);
+        if is_given_up {
+            desk.execute(Command::NodeGone(desk.stopwatch.node));
+        }
+        desk.pause(if is_given_up { 2_000 } else { 5_000 });
+        assert!(desk.is_logged() && desk.object("plan.bak") != drawing && desk.object("cover") == sheet);
+    }
+}
+
+#[test]
+fn a_finished_save_is_in_the_log_after_any_stall() {
+    let mut desk = Desk::with(&["plan", "sheet", "cover"]);
+    desk.create("new");
+    desk.work_on(500);
+    desk.rename("new", "plan", true);
+    desk.pause(STALL_MS);
+    assert!(desk.is_logged());
+
+    desk.rename("sheet", "cover", false);
+    let (ino, content) = (desk.item("cover").ino, content("edited"));
+    desk.call(Call::Save(Save::new(ino, content, Time(0))));
+    desk.pause(STALL_MS);
+    assert!(desk.is_logged());
+}
+
+#[test]
+fn a_temporary_file_is_still_new_though_its_node_was_given_up_while_writing_it() {
+    let mut desk = Desk::with(&["plan"]);
+    let (drawing, node, body) = (desk.object("plan"), desk.stopwatch.node, Body::File(Content::EMPTY));
+    desk.call(Call::Create {
+        at: at("new"),
+        body,
+        attrs: Attrs::default(),
+        held_by: Some(node),
+        basis: None,
+    });
+    let Item { ino, seen, place, attrs, .. } = desk.item("new");
+    desk.execute(Command::NodeGone(node));
+    let last_shown = Some(Box::new(LastShown { seen, place, attrs }));
+    desk.call(Call::Save(Save { last_shown, ..Save::new(ino, content("saved"), Time(0)) }));
+    desk.rename("new", "plan", false);
+    assert_eq!(desk.object("plan"), drawing);
+}

@@ -1,0 +1,195 @@
+//! Keeping work behind the directories that made it private.
+//!
+//! Kari moves `bid` into her home, of mode 0700, and writes `bid/prices`. Meanwhile Ola, who cannot enter her home,
+//! moves `bid`, or a directory in it, to some public place. Her file must not go with it.
+//!
+//! So whoever saves beneath a [barrier](hawser_model::Barrier) first *guards* each directory on the way, and then
+//! the file: an operation says that the thing holds work which relies on those barriers. If the guard comes first in
+//! the order, Ola's move is skipped. If it comes second, it takes the thing back. Somebody who passed the barriers
+//! themselves could have taken the work out by hand, so their move stands.
+//!
+//! A move behind a new barrier is guarded too. If that is a file's, the guard only settles which of two moves stands.
+//!
+//! A directory is guarded once, and again only when the barriers above it change. So is a file, once that is committed.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{
+    Action, Attrs, Barrier, Barriers, Lamport, MAX_BARRIERS, ObjectId, Op, Passage, Place, Seen,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::object::Branch;
+use crate::{Ascent, Call, Ino, Journal, Tree, View};
+
+/// How many of the barriers that a thing has been moved out of are remembered. Forgetting one can only
+/// make a guard take the thing back needlessly.
+const MAX_PASSED: usize = 32;
+
+/// What one branch knows of the barriers above it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guarding {
+    /// Those that work in it relies on.
+    relied_on: Barriers,
+    /// Those above it when it last came to another directory.
+    entered: Barriers,
+    /// Those that it has been moved out of, and when last.
+    passed: BTreeMap<Barrier, Lamport>,
+}
+
+impl Guarding {
+    /// Whether the author of `passage` could have reached all the work in it.
+    pub(crate) fn admits(&self, passage: &Passage) -> bool {
+        passage.covers(&self.relied_on)
+    }
+
+    /// Whether that author could also have reached the place that it was last moved to.
+    pub(crate) fn is_within(&self, passage: &Passage) -> bool {
+        self.admits(passage) && passage.covers(&self.entered)
+    }
+
+    /// Whether each of `barriers` is still above it, or was passed by somebody who moved it after `since`.
+    pub(crate) fn honours(&self, barriers: &Barriers, since: Lamport) -> bool {
+        let was_passed = |barrier| self.passed.get(barrier).is_some_and(|at| *at > since);
+        barriers.iter().all(|barrier| self.entered.contains(barrier) || was_passed(barrier))
+    }
+
+    /// Notes that work in it relies on the barriers entered, in place of those left.
+    pub(crate) fn rely_on(&mut self, passage: &Passage) {
+        self.relied_on.retain(|barrier| !passage.left.contains(barrier));
+        let room = MAX_BARRIERS / 2 - self.relied_on.len();
+        self.relied_on.extend(passage.entered.iter().take(room));
+    }
+
+    /// Notes that it has gone to another directory.
+    pub(crate) fn move_through(&mut self, passage: &Passage, at: Lamport) {
+        self.relied_on.retain(|barrier| passage.entered.contains(barrier));
+        self.entered = passage.entered.clone();
+        self.passed.extend(passage.left.iter().map(|barrier| (*barrier, at)));
+        while self.passed.len() > MAX_PASSED {
+            let oldest = self.passed.iter().min_by_key(|(_, at)| **at).map(|(barrier, _)| *barrier);
+            self.passed.remove(&oldest.expect("there are too many"));
+        }
+    }
+
+    /// That of a fork which begins beside this branch, and holds nobody's work but its author's.
+    pub(crate) fn for_fork(&self) -> Self {
+        Self { relied_on: Barriers::new(), ..self.clone() }
+    }
+}
+
+impl View<'_> {
+    /// A directory and those above it, from the root down.
+    fn lineage(&self, directory: ObjectId) -> Vec<(ObjectId, Branch)> {
+        let load = |id| Some((id, self.object(id)?.branches.swap_remove(0)));
+        let mut ascent = Ascent::default();
+        let above = |(id, branch): &(ObjectId, Branch)| {
+            (*id != ObjectId::ROOT).then(|| load(ascent.pass(branch.place.parent)))?
+        };
+        let mut lineage: Vec<_> = std::iter::successors(load(directory), above).collect();
+        lineage.reverse();
+        lineage
+    }
+
+    /// The barriers that must be passed to reach what is in `directory`.
+    pub(crate) fn barriers(&self, directory: ObjectId) -> Barriers {
+        // Nothing can be moved out from under the root.
+        Barrier::along(self.lineage(directory).iter().skip(1).map(|(_, branch)| branch.attrs.barrier()))
+    }
+
+    /// The attributes of a directory and of those above it, deleted or not.
+    pub(crate) fn attrs_above(&self, directory: ObjectId) -> impl Iterator<Item = Attrs> {
+        self.lineage(directory).into_iter().map(|(_, branch)| branch.attrs)
+    }
+
+    /// The barriers that somebody passes by moving a thing, which the log may know as `seen`, out of `directory`.
+    pub(crate) fn barriers_left(&self, seen: Option<Seen>, directory: ObjectId) -> Barriers {
+        let relied_on = seen.into_iter().flat_map(|seen| self.relied_on(seen, directory));
+        self.barriers(directory).into_iter().chain(relied_on).collect()
+    }
+
+    /// The barriers that work in a version's branch is known to rely on, if the log has it in `directory`.
+    fn relied_on(&self, seen: Seen, directory: ObjectId) -> Barriers {
+        let branch = self.branch_of(seen).filter(|branch| branch.place.parent == directory);
+        branch.map(|branch| branch.guarding.relied_on).unwrap_or_default()
+    }
+
+    /// The guard, if one is needed, for a save at `place` that is made from the version `basis`.
+    ///
+    /// An earlier guard counts only if it is committed, and `basis` is still the newest version. Otherwise it may
+    /// end up on another fork than this save.
+    ///
+    /// A save that `changes_access` always has one. Should the file have been forgotten, with its guards, the save
+    /// would make it again in `Recovered/`, where only its mode protects it.
+    pub(crate) fn guard_for_save(&self, basis: Seen, place: &Place, changes_access: bool) -> Option<Action> {
+        let entered = Some(self.barriers(place.parent)).filter(|barriers| !barriers.is_empty())?;
+        let left = self.relied_on(basis, place.parent);
+        let since = self.branch_of(basis).map_or(Lamport(0), |branch| branch.arrival.lamport);
+        let (object, is_tentative) = self.object_and_status(basis.object);
+        let is_settled = !is_tentative
+            && object.is_some_and(|it| it.branches.iter().any(|it| it.head.id == basis.version));
+        (changes_access || !is_settled || !entered.is_subset(&left)).then(|| Action::Guard {
+            place: place.clone(),
+            since,
+            passage: Passage { left, entered },
+        })
+    }
+
+    /// The guard for a move behind a new barrier. Programs go on working in what they have open, so it cannot wait for a save.
+    pub(crate) fn guard_for_move(&self, seen: Seen, moved: &Action) -> Option<Action> {
+        let Action::Move { to, passage, .. } = moved else { return None };
+        let since =
+            self.branch_of(seen).filter(|_| !passage.entered.is_subset(&passage.left))?.arrival.lamport;
+        Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
+    }
+
+    /// The branch that a version is on, if the log has it.
+    pub(crate) fn branch_of(&self, seen: Seen) -> Option<Branch> {
+        let mut object = self.object(seen.object)?;
+        let found = self.find(&object, seen)?;
+        Some(object.branches.swap_remove(found.branch))
+    }
+
+    /// The directories into which a call puts something.
+    fn targets(&self, call: &Call) -> Vec<ObjectId> {
+        let members = |dir: Ino| self.directory(dir).map(|dir| dir.members).unwrap_or_default();
+        let parents = |ino: Ino| self.members_of(ino).into_iter().flatten().map(|(_, place)| place.parent);
+        match call {
+            Call::Create { at, .. } => members(at.dir),
+            Call::Rename { from, to, .. } if from.dir == to.dir => members(to.dir),
+            Call::Rename { from, to, .. } => [members(from.dir), members(to.dir)].concat(),
+            Call::Save(save) => {
+                parents(save.ino).chain(save.last_shown.iter().map(|last| last.place.parent)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Tree<'_> {
+    /// Guards the way to wherever `call` puts something. That is logged before the call, so that no site
+    /// ever has the work without it.
+    pub(crate) fn guard_targets(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        let mut targets = self.view().targets(call);
+        targets.dedup();
+        targets.into_iter().for_each(|directory| self.guard_directory(uid, directory, journal));
+    }
+
+    /// Guards a directory and those above it.
+    pub(crate) fn guard_directory(&mut self, uid: u32, directory: ObjectId, journal: &mut dyn Journal) {
+        let (mut above, mut ops) = (Vec::new(), Vec::new());
+        for (id, branch) in self.view().lineage(directory).into_iter().skip(1) {
+            let Branch { place, arrival, guarding, .. } = &branch;
+            let entered = Barrier::along(above.iter().copied().map(Some));
+            if !entered.is_subset(&guarding.relied_on) {
+                let passage = Passage { left: guarding.relied_on.clone(), entered };
+                let action = Action::Guard { place: place.clone(), since: arrival.lamport, passage };
+                ops.push(Op { seen: Seen { object: id, version: id.0 }, action });
+            }
+            above.extend(branch.attrs.barrier().filter(|barrier| !above.contains(barrier)));
+        }
+        if !ops.is_empty() {
+            journal.append(self, uid, ops);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The end of a hold: a file that was kept from other sites is released, or its writer has gone.
+
+use hawser_model::NodeId;
+
+use super::Journal;
+use super::edit::{Edit, SlotRef};
+use crate::face::Face;
+use crate::sketch::Hold;
+use crate::{Companion, Fate, Ino, Tree};
+
+impl Tree<'_> {
+    /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
+    /// created goes, so that no other site is shown an empty file that nobody saved.
+    pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        self.forget_stopwatch(node);
+        for id in self.view().sealable_drafts() {
+            let Some(mut edit) = Edit::of_draft(self, id) else { continue };
+            for slot in edit.slots() {
+                let Some(hold) = edit.end_hold(slot, |(holder, _)| holder == node) else { continue };
+                edit.leave_unfinished(slot, hold);
+                edit.urgent = true;
+            }
+            edit.finish(journal);
+        }
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Ends the node's hold on the file, and on any other to which merging has carried that hold.
+    pub fn release(&mut self, ino: Ino, node: NodeId, is_broken_off: bool) {
+        let view = self.tree.view();
+        let faces = view.thing(ino).map_or(Vec::new(), |file| file.faces);
+        // Files that shared a hold stay in one draft. If the number itself is gone, it could be any.
+        let drafts: Vec<_> = match faces.is_empty() && !view.was_unlinked(ino) {
+            true => view.all_drafts().into_iter().map(|(_, draft)| draft).collect(),
+            false => {
+                faces.iter().filter_map(|face| view.draft(view.record(face.seen.object).draft()?)).collect()
+            }
+        };
+        let ends = |now: &Face, holder: (NodeId, Ino)| {
+            holder == (node, ino) || holder.0 == node && faces.iter().any(|face| face.ino == now.ino)
+        };
+        let sketches =
+            drafts.into_iter().flat_map(|draft| draft.objects).flat_map(|id| view.record(id).sketch);
+        let held = sketches.flat_map(|sketch| sketch.slots).filter_map(|slot| slot.now.zip(slot.hold));
+        let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
+        for (slot, face) in Vec::from_iter(held.iter().map(|(face, _)| (self.slot_of(face), face))) {
+            self.keep_new(face.ino, false);
+            self.slot(slot).hold.iter_mut().for_each(|hold| hold.saved = true);
+            if let Some(hold) = self.end_hold(slot, |by| ends(face, by)).filter(|_| is_broken_off) {
+                self.leave_unfinished(slot, hold);
+            }
+        }
+    }
+
+    /// Removes some holders, and returns the hold if they were the last.
+    fn end_hold(&mut self, slot: SlotRef, is_meant: impl Fn((NodeId, Ino)) -> bool) -> Option<Hold> {
+        self.slot(slot).hold.take_if(|hold| {
+            hold.holders.retain(|holder| !is_meant(*holder));
+            hold.holders.is_empty()
+        })
+    }
+
+    /// Deals with the content of a slot whose `hold` has just been broken off.
+    fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold) {
+        match if hold.saved { hold.writing.fate } else { Fate::Dropped } {
+            Fate::Sealed => {}
+            Fate::SetAside => self.set_aside_rewrite(slot, hold),
+            Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
+            Fate::Dropped | Fate::Kept => self.slot(slot).hold_for_no_node(hold),
+        }
+    }
+
+    /// A program on another node may have opened a database's log or index without writing it yet. If that went,
+    /// the next program would make a second one.
+    fn may_be_open_elsewhere(&mut self, slot: SlotRef) -> bool {
+        let (place, view) = (self.face(slot).place.clone(), self.tree.view());
+        view.database_of(&place)
+            .is_some_and(|(kind, it)| kind != Companion::Journal && view.is_locked(it.ino))
+    }
+
+    /// The copy keeps the inode number: a handle that outlives its hold must never add its writes to the old bytes.
+    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold) {
+        self.slot(slot).hold = Some(hold);
+        let whole = self.slot(slot).public();
+        self.slot(slot).hold = None;
+        let Some(mut whole) = whole.filter(|whole| whole.body != self.face(slot).body) else { return };
+        if let Some(before) = self.slot(slot).shown_before().filter(|before| before.body == whole.body) {
+            let Face { seen, author, saved_at, claim, apart, .. } = *before;
+            whole = Face { seen, author, saved_at, claim, apart, ..whole };
+        }
+        let (unfinished, place) = (self.take(&[slot]), whole.place.clone());
+        self.slot(slot).now = Some(Face { ino: self.tree.header.next_ino(), ..whole });
+        // An empty file is nobody's work.
+        if unfinished.body.bytes_apart().is_some() {
+            self.add(place, unfinished, None);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Saves by an editor that has not seen the file's current version.
+
+use hawser_model::{Name, Passage, Place, Seen};
+
+use super::claim::is_draft;
+use super::edit::{Edit, Inode, SlotRef};
+use crate::face::Face;
+use crate::object::{OldVersion, Stamp};
+use crate::view::{Directory, Thing};
+
+impl Edit<'_, '_> {
+    /// Makes `inode` the next version of the file in `slots`, which is called `name` from now on, unless that
+    /// would replace another site's version which the caller, working from `basis`, has not seen.
+    pub fn replace(
+        &mut self,
+        dir: &Directory,
+        name: &Name,
+        slots: &[SlotRef],
+        inode: Inode,
+        basis: Option<Seen>,
+    ) {
+        self.respell(slots, name);
+        match self.stale_basis(slots, &inode, basis) {
+            Some(basis) => self.keep_both(dir, slots, inode, basis),
+            None => self.put(dir, slots, &inode),
+        }
+    }
+
+    /// Saves `inode` through a handle on `file`. There is a `stale` basis if the caller has not seen that version.
+    /// If the handle was opened by its real name, and the file has become a conflict copy since, it may `reclaim` that.
+    pub fn save_over(&mut self, file: &Thing, mut inode: Inode, stale: Option<Seen>, reclaim: bool) {
+        let dir = &self.directory_of(file);
+        let name = file.original_name().filter(|_| reclaim);
+        let usurper = name.and_then(|name| self.tree.view().thing_named(dir, name));
+        let Some(usurper) = usurper.filter(|it| !it.is_directory() && it.ino() != file.ino()) else {
+            let slots = self.slots_to_save(dir, file);
+            return match stale {
+                Some(basis) => self.keep_both(dir, &slots, inode, basis),
+                None => self.put(dir, &slots, &inode),
+            };
+        };
+        let (copy, holder) = (self.slots_to_return(dir, file), self.slots_to_save(dir, &usurper));
+        let Some(basis) = stale else {
+            let place = self.displace(dir, &holder, &inode);
+            self.move_to(&copy, dir, &place.name);
+            return self.put(dir, &copy, &inode);
+        };
+        // The caller has not seen the copy either, so that stays as it is.
+        self.yield_number(&copy, &inode);
+        inode.hold.iter_mut().for_each(|hold| hold.public = None);
+        // The holder is another inode, so even a save from this site is not the caller's to overwrite.
+        // Nor is a backup, though it has the very bytes that the caller read.
+        let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
+        match same_file && self.has_seen(&holder, basis, &inode) {
+            true => self.put(dir, &holder, &inode),
+            false => self.keep_both(dir, &holder, inode, basis),
+        }
+    }
+
+    /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
+    pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
+        let file = self.faces_in(slots);
+        basis.filter(|_| self.is_unseen(&file, inode, basis))
+    }
+
+    /// Like [`Self::stale_basis`], for a file whose slots need not show these faces any more.
+    pub fn is_unseen(&mut self, file: &[(SlotRef, Face)], inode: &Inode, basis: Option<Seen>) -> bool {
+        let site = self.by.site;
+        let foreign = file.iter().all(|&(_, Face { author, seen, .. })| {
+            author.site != site || basis != Some(seen) && self.tree.view().has_returned(seen)
+        });
+        // A version that is still a draft may be half-written, and its writers share its inode.
+        let sealed = file
+            .iter()
+            .all(|(slot, face)| self.slot(*slot).shown_before().map(|before| before.seen) == Some(face.seen));
+        basis.is_some_and(|basis| {
+            (foreign || sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
+        })
+    }
+
+    fn faces_in(&mut self, slots: &[SlotRef]) -> Vec<(SlotRef, Face)> {
+        slots.iter().map(|slot| (*slot, self.face(*slot).clone())).collect()
+    }
+
+    /// Whether `basis` is on another side of a conflict than `file`. Within a site the last
+    /// save wins, but only among saves of one file, and a name can pass from one side to the other.
+    fn is_rival(&self, file: &[(SlotRef, Face)], basis: Seen) -> bool {
+        let versions: Vec<Seen> = file.iter().map(|(_, face)| face.seen).collect();
+        let (place, view) = (&file[0].1.place, self.tree.view());
+        let Some(object) = view.object(basis.object) else { return false };
+        let Some(read) = view.find(&object, basis) else { return false };
+        let same_object = || versions.iter().filter(|seen| seen.object == basis.object);
+        let is_same_object = same_object().next().is_some();
+        let mut versions = same_object().filter_map(|seen| view.find(&object, *seen));
+        let branch = &object.branches[read.branch];
+        let wants_name = [Some(&branch.place.name), branch.pinned_from.as_ref()].contains(&Some(&place.name));
+        let is_shown =
+            || view.record(basis.object).faces(basis.object).iter().any(|face| face.place == branch.place);
+        let is_same_side =
+            |it: OldVersion| it.branch == read.branch || object.descends(it.position(), read.position());
+        // The name also passes when another site deletes or moves what had it. Another file that this site
+        // has saved since is no side of a conflict.
+        let is_before = |lamport| file.iter().all(|(_, face)| face.saved_at <= lamport);
+        let has_passed =
+            |by: Stamp, lamport| by.site != self.by.site && (is_same_object || is_before(lamport));
+        !versions.any(is_same_side)
+            && match branch.removal() {
+                Some(removal) => !removal.absorbed && has_passed(removal.by, removal.lamport),
+                None if is_same_object => true,
+                None if wants_name && branch.place.parent == place.parent => is_shown(),
+                None => has_passed(branch.arrival.by, branch.arrival.lamport),
+            }
+    }
+
+    /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
+    pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
+        let file = self.faces_in(slots);
+        self.loses_nothing(&file, basis, inode)
+    }
+
+    fn loses_nothing(&self, file: &[(SlotRef, Face)], basis: Seen, inode: &Inode) -> bool {
+        let view = self.tree.view();
+        let read = view.object(basis.object).and_then(|object| view.find(&object, basis));
+        let body = &file[0].1.body;
+        // An open file's content is not final, so that it matches says nothing.
+        (inode.hold.is_none() && inode.body == *body)
+            || read.is_some_and(|read| read.version.body == *body)
+            || file.iter().any(|(_, face)| face.seen == basis)
+    }
+
+    /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
+    fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Seen) {
+        let name = self.face(unseen[0]).place.name.clone();
+        let own_copy = self.own_copy(dir, &name, basis);
+        let same_file = unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object);
+        let place = self.displace(dir, unseen, &inode);
+        // What was public of this inode may be the version just displaced.
+        if let Some(hold) = &mut inode.hold {
+            hold.public = None;
+        }
+        // Two editors that keep saving trade places, instead of making a copy each time.
+        if let Some(slots) = own_copy {
+            self.move_to(&slots, dir, &place.name);
+            return self.put(dir, &slots, &inode);
+        }
+        let basis = (same_file && self.can_continue_from(basis, &place)).then_some(basis);
+        let slot = self.add(place, inode, basis);
+        self.claim(dir, &[slot]);
+    }
+
+    /// Readies a file to become a conflict copy when `inode` claims its place, and returns that place.
+    fn displace(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) -> Place {
+        let faces: Vec<Face> = slots.iter().map(|slot| self.face(*slot).clone()).collect();
+        let face = faces.iter().min_by_key(|face| face.precedence()).expect("a thing has a face");
+        if faces.iter().any(is_draft) {
+            let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
+            let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
+            let name = self.tree.view().free_copy_name(dir, face, &taken.iter().collect::<Vec<_>>());
+            self.pin(slots, &name);
+        }
+        self.yield_number(slots, inode);
+        face.place.clone()
+    }
+
+    fn yield_number(&mut self, slots: &[SlotRef], inode: &Inode) {
+        for slot in slots {
+            if self.face(*slot).ino == inode.ino {
+                self.face(*slot).ino = self.tree.header.next_ino();
+            }
+        }
+    }
+
+    /// The caller's last save, if it has since become a conflict copy of `name`. A copy of another name
+    /// has only passed through this one, as an original does on its way to becoming a backup.
+    fn own_copy(&mut self, dir: &Directory, name: &Name, basis: Seen) -> Option<Vec<SlotRef>> {
+        let view = self.tree.view();
+        let face =
+            view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
+        let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
+        let mut originals = copy.original_name().into_iter().chain(&face.pinned_from);
+        originals.find(|original| view.header.names.same(original, name))?;
+        // Somebody else at this site may still be writing it.
+        let mut slots = view.record(basis.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+        let held = slots.any(|slot| slot.hold.is_some() && slot.now.is_some_and(|now| now.ino == face.ino));
+        (!held && self.still_shows(&copy) && dir.members.contains(&face.place.parent))
+            .then(|| self.slots_to_return(dir, &copy))
+    }
+
+    /// Whether a write on top of `basis` leaves all that is shown as it is: it forks, or revives. And
+    /// whether it can then be at `place`: a file that was deleted in a private directory may not be moved out of it.
+    pub fn can_continue_from(&mut self, basis: Seen, place: &Place) -> bool {
+        let view = self.tree.view();
+        let Some(object) = view.object(basis.object) else { return false };
+        let Some(found) = view.find(&object, basis) else { return false };
+        let branch = &object.branches[found.branch];
+        let can_come = branch.place.parent == place.parent || branch.guarding.admits(&Passage::default());
+        let forks_or_revives = branch.head.id != basis.version || branch.removal().is_some() && can_come;
+        // A write hides what it descends from, which must not be something that the draft has.
+        let mut shown = Vec::new();
+        for slot in self.open(basis.object) {
+            shown.extend(self.slot(slot).shown_before().map(|face| face.seen));
+        }
+        let view = self.tree.view();
+        let mut shown = shown.into_iter().filter_map(|seen| view.find(&object, seen));
+        forks_or_revives && !shown.any(|shown| object.descends(found.position(), shown.position()))
+    }
+}
