@@ -1,0 +1,31 @@
+# The audit's rounds
+
+[The audit](../tests/audit/README.md) judges real fleets against [the promises](../docs/promises.md). Every run is listed here, failures included.
+
+## At 0e48e28
+
+22 runs with a million calls. Seeds 1 to 8 had every kind of request and fault, and each was broken.
+Seeds 15 to 28 left out `sendfile`, `journal-reader`, `wal-reader`, `intruder`, `edit-across-restart`, and either `full-disk` or (16, 18, 20, 22)
+`truncate`, `stale-truncate` and `mmap`; 12 of those 14 passed. Scripts are named within `tests/defects`, and were matched to findings by their stories.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P3, P5 | Held in 22 runs |
+| P4 | **Broken** in 7 of seeds 1 to 8. A save that a full disk refuses empties the shared document (`saves/refused-save-empties-file`). An editor whose node has restarted replaces a version that it never saw (`history/restart-forgets-stale-editor`). |
+| P6 | **Broken** in seeds 1, 2 and 8: on a full disk a mere reader of a mapped file gets `ENOSPC` (`audited/full-disk-fails-a-reader`). The emptied files break it too, but are counted under P4 and P10. |
+| P7 | **Broken** in seeds 1 to 8 and 19. A `SELECT` at another site destroys commits, in WAL mode (`wrong-answers/sqlite-wal-reader-loses-commits`) and with the default journal (`audited/sqlite-journal-reader-undoes-commits`). In 19 a node was paused for 11 s in a transaction, and five rows that another node had committed vanished (`locks/paused-node-undoes-sqlite-commits`). |
+| P8 | **Broken** in seeds 1 to 8: `sendfile` through an open handle gives the old version (`nodes/sendfile-reads-old-version`) |
+| P9 | Held in 22 runs |
+| P10 | **Broken** in seeds 1 to 8 and 15. A refused save shows as an empty file at other sites, and `sendfile` gives new bytes cut to the old length (as above). In 15 a read during a shrinking save on another node gave 354 KB of zeros (`audited/shrinking-save-reads-as-zeros`). |
+| P11 to P21 | Held in 22 runs. P16 is tested only at the end of a run, and P14 and P15 not after a takeover. |
+| P22 | **Broken** in seed 2: a panic on SIGTERM (`locks/clean-stop-panics-at-unlock`) |
+| P23 | Held in the 10 runs with a handover |
+| P24 | Held in the 8 runs with a takeover, each from a primary that was only cut off |
+| P25 | Held in 22 runs |
+| P26 | **Broken** in seeds 1 to 8, if a user renames a file over another's private one. They then read it by `history` (`wrong-answers/history-after-replacing`) or through the mount (probably `wrong-answers/fork-takes-replacers-owner`, or `access/incoming-version-opens-private-bytes`). |
+| P27 | Held in 22 runs |
+| P28 to P40 | Not checked by the audit |
+
+*Held* says only that these requests and faults did not break it. Other scripts tell of breaches beyond the audit's reach: for example of P1
+(`saves/saves-to-displaced-file-vanish`), P3 (`saves/appends-overwritten`), P13 (`locks/lock-file-holder-saves-after-losing-lock`),
+P14 (`wrong-answers/status-committed-for-unsaved-bytes`) and P24 (`rejoining/second-takeover-leaves-two-primaries`).
