@@ -1,16 +1,25 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test campaign bench package demo demo-stop
+.PHONY: setup test audit campaign bench package demo demo-stop
 
 setup:
 	scripts/setup
 
 test: setup
 	scripts/install-test-tools
+	tests/defects/run --lists
+	python3 tests/audit/selftest.py
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo test --workspace --doc
 	scripts/run-tests
+	cargo build --workspace --bins
+	HAWSER=target/debug/hawser tests/defects/run
+
+# Eight new seeds, or those of SEEDS="1 2". About three minutes each.
+audit: setup
+	cargo build --release --bin hawser
+	HAWSER=target/release/hawser tests/audit/round $(SEEDS)
 
 # FROM=SEED repeats a campaign. scripts/campaign --help says how to spread one over several machines.
 campaign: setup
