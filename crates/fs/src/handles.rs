@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::{Body, Content, Seen};
@@ -24,6 +24,9 @@ use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
 
 /// The largest file: 8 TiB.
 pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
+
+/// How long a close waits to learn which descriptors a process has.
+const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 /// One open of a file or directory, however many descriptors share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -569,16 +572,21 @@ impl FileSystem {
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
+        // A shell begins `command > file` by emptying the file, duplicating the descriptor and closing the first.
+        let is_emptied = state.size() == 0 && state.progress.change() == Change::Rewritten;
+        let is_output_to_come = is_emptied && self.is_still_open_in_opener(handle).await;
         if state.unsaved.as_ref().is_some_and(wrote) {
             state.progress.note_close(Instant::now());
             drop(state);
-            if let Err(error) = self.save(&handle.file, &turn, Occasion::Close).await {
+            let occasion = if is_output_to_come { Occasion::Unasked } else { Occasion::Close };
+            if let Err(error) = self.save(&handle.file, &turn, occasion).await {
                 handle.file.update_unsaved(|unsaved| unsaved.refused = Some(error)).await;
                 return Err(error);
             }
         } else if state.holders.contains(&handle.id)
             && state.progress.told.is_unasked
             && state.database.is_none()
+            && !is_output_to_come
         {
             // The bytes are durable already, but only now are they a save.
             state.progress.closed_at = Some(Instant::now());
@@ -586,6 +594,14 @@ impl FileSystem {
             self.show_instead(&handle.file, &turn, None, true).await?;
         }
         Ok(())
+    }
+
+    /// The kernel does not say whether a close is the last.
+    async fn is_still_open_in_opener(&self, handle: &Handle) -> bool {
+        let Some((process, &device)) = handle.process.zip(self.0.device.get()) else { return false };
+        let inode = handle.file.ino.0;
+        let look = hawser_site::blocking(move || process.has_open(device, inode));
+        tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.unwrap_or(true)
     }
 }
 

@@ -6,7 +6,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::fs::{Access, AtFlags, accessat};
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags, accessat, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
@@ -78,6 +78,15 @@ impl Process {
             fields.next().filter(|_| is_meant)?.parse().ok()
         };
         Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
+    }
+
+    /// Whether it is seen to have a descriptor for that inode on `device`. This can wait for a process in `exec`.
+    pub fn has_open(self, device: (u32, u32), inode: u64) -> bool {
+        let descriptors = std::fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
+        // With these flags the kernel asks no file system, and so not this one.
+        descriptors
+            .filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
+            .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process

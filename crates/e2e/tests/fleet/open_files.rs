@@ -100,3 +100,67 @@ fn a_stop_saves_mapped_pages_and_syncfs_saves_the_rest() {
         assert_eq!(sh(lab.mount("vessel"), "cat log"), "whole\nhalf and more");
     }
 }
+
+/// What a shell does for `command > plan`, before the command has written anything.
+const REDIRECT: &str =
+    "first = os.open('plan', os.O_WRONLY | os.O_TRUNC); output = os.dup(first); os.close(first)";
+
+fn fleet_with_a_plan() -> (Lab, Program) {
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel")]));
+    sh(lab.mount("shore"), "echo whole > plan");
+    converge(&lab);
+    let program = Program::start(lab.mount("vessel"));
+    (lab, program)
+}
+
+#[test]
+fn a_crash_does_not_publish_a_file_that_a_shell_has_emptied_for_a_command() {
+    if !privileged() {
+        return;
+    }
+    let (lab, mut program) = fleet_with_a_plan();
+    program.run(REDIRECT);
+    lab.kill("vessel").unwrap();
+    drop(program);
+    lab.start("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nwhole\n");
+}
+
+#[test]
+fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_no_empty_copy() {
+    if !privileged() {
+        return;
+    }
+    let (lab, mut program) = fleet_with_a_plan();
+    program.run(REDIRECT);
+    lab.pause("vessel").unwrap();
+    lab.snapshot_disk("vessel", "busy").unwrap();
+    lab.resume("vessel").unwrap();
+    program.run("os.write(output, b'newer'); os.close(output)");
+    drop(program);
+    converge(&lab);
+    lab.roll_back("vessel", "busy").unwrap();
+    lab.start("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nnewer");
+}
+
+#[test]
+fn a_file_that_was_emptied_and_closed_stays_empty_after_a_crash() {
+    if !privileged() {
+        return;
+    }
+    let (lab, mut program) = fleet_with_a_plan();
+    let node = lab.pid("vessel").unwrap();
+    // Stopped at once, the node has no time to act on the release that follows the close.
+    program.run(&format!(
+        "os.close(os.open('plan', os.O_WRONLY | os.O_TRUNC)); os.kill({node}, {})",
+        libc::SIGSTOP
+    ));
+    lab.kill("vessel").unwrap();
+    drop(program);
+    lab.start("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\n");
+}
