@@ -22,7 +22,5 @@ Looking for relatives found these.
 - **A private top** became a 0755 directory under `--to`. A destination that has to be made now takes the top's attributes, as with `cp -a`.
 - **Tar headers** were read whole, whatever size they claimed. We already copy all that the library reads between two entries, so one bound there covers long names, extended headers and sparse maps.
 
-## Open
-
-- Importing into a directory that exists leaves that directory as it is, so the files of a 0700 top are then as open as their own modes allow.
-- Two directories with the same owner, group and mode, and different access lists, can still be exchanged in the tree during an import.
+What was left open here, a private top that goes into an open directory and two directories that differ only in their access lists, is
+closed in [import-lets-user-take-over-directory](bugs/import-lets-user-take-over-directory.md).

@@ -34,7 +34,9 @@ impl Cause for CallError {
             Self::AttrsTooLarge => Errno::NOSPC,
             Self::Poison => broken(self),
             // Only saves meet these, and they deal with them.
-            Self::Changed | Self::Unlinked | Self::Forgotten | Self::OtherDirectory => broken(self),
+            Self::Changed | Self::Unlinked | Self::Forgotten => broken(self),
+            // Only imports meet these.
+            Self::OtherDirectory | Self::OtherAccess => broken(self),
         }
     }
 }

@@ -49,9 +49,13 @@ pub(crate) fn import(args: Import) -> Result<()> {
     };
     say!("{}", summary(&progress));
     progress.problems.iter().for_each(|problem| say!("  {}", plain(problem)));
+    if !progress.closed.is_empty() {
+        say!("The archive does not say who may enter these directories, so only you may:");
+        progress.closed.iter().for_each(|path| say!("  {}", plain(path)));
+    }
     if outcome.is_ok() && progress.failed > 0 {
         bail!(
-            "{} could not be imported\nhint: an import never replaces a file; mend these and run it again",
+            "{} could not be imported\nhint: an import never replaces a file or changes anybody's rights; mend these and run it again",
             progress.failed
         );
     }

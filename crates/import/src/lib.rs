@@ -1,13 +1,14 @@
 //! Loads a directory or a tar stream into a site, far faster than copying it through the mount.
 //!
 //! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
-//! majority, and still earlier ones are named. Nothing in the tree is replaced, and a file that is there with
-//! the same size and time is not read again, so an import that was interrupted is simply run again.
+//! majority, and still earlier ones are named. Nothing in the tree is replaced or given other rights, and a file
+//! that is there with the same size, time and rights is not read again, so an import that was interrupted is simply run again.
 
 mod archive;
 mod directory;
 mod handle;
 mod header;
+mod memory;
 mod packer;
 mod pax;
 
@@ -60,6 +61,8 @@ pub struct Progress {
     pub failed: u64,
     /// What went wrong with the first of them.
     pub problems: Vec<String>,
+    /// The first of the directories that the source did not describe, and that are therefore closed.
+    pub closed: Vec<String>,
 }
 
 /// Why an import stopped. What it had counted as imported stays.
@@ -77,6 +80,12 @@ pub enum Error {
     /// The site refused a batch.
     #[error("the site refused the files: {0}")]
     Refused(#[from] Refusal),
+    /// The source's top is private, and the destination is not.
+    #[error(
+        "the source's top directory keeps out people whom the destination lets in\n\
+         hint: name a new directory with --to, or give the destination the same owner, mode and access list"
+    )]
+    OpenDestination,
     /// Nobody is waiting for it any more.
     #[error("the import was abandoned")]
     Abandoned,
@@ -94,14 +103,15 @@ pub async fn import(
 ) -> Result<(), Error> {
     site.fresh().await;
     let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
-    let mut packer = Packer::new(site.clone(), to, sender);
+    let reader = site.clone();
     let reading = tokio::task::spawn_blocking(move || {
+        let mut packer = Packer::new(reader, to, owner, sender);
         let read = match source {
             Source::Directory { path, data } => directory::read(&path, &data, &mut packer),
             Source::Tar(stream) => archive::read(stream, &mut packer),
         };
         // What was read whole before an error is kept.
-        read.and(packer.send())
+        read.and_then(|()| packer.finish()).and(packer.send())
     });
     let (secured, to_load) = mpsc::channel(BATCHES_AHEAD);
     let (securing, loading) =
@@ -156,16 +166,15 @@ async fn load(
 
 impl Progress {
     fn add(&mut self, batch: Batch, outcomes: &mut impl Iterator<Item = Result<(), CallError>>) {
-        let Batch { shipments, saved, unchanged, mut problems, .. } = batch;
+        let Batch { shipments, saved, unchanged, mut problems, closed, .. } = batch;
         let goods =
             shipments.iter().flat_map(|shipment| shipment.goods.iter().map(move |thing| (shipment, thing)));
         for ((shipment, thing), outcome) in goods.zip(outcomes) {
             match outcome {
                 Ok(()) => self.imported += 1,
                 Err(error) => {
-                    let path: Vec<String> =
-                        shipment.directory.iter().chain([&thing.name]).map(Name::to_string).collect();
-                    problems.push(format!("{}: {error}", path.join("/")));
+                    let path = shipment.directory.iter().chain([&thing.name]);
+                    problems.push(format!("{}: {error}", spell(path)));
                 }
             }
         }
@@ -174,5 +183,10 @@ impl Progress {
         self.failed += problems.len() as u64;
         self.problems.extend(problems);
         self.problems.truncate(PROBLEMS_LISTED);
+        self.closed.extend(closed);
     }
+}
+
+fn spell<'a>(path: impl IntoIterator<Item = &'a Name>) -> String {
+    Vec::from_iter(path.into_iter().map(Name::to_string)).join("/")
 }

@@ -1,8 +1,6 @@
 //! Gathers what a source holds into batches, storing file bytes on the way.
 
-use std::collections::HashMap;
 use std::fmt::Display;
-use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
@@ -10,10 +8,11 @@ use std::path::{Component, Path};
 use hawser_content::{Purpose, Saved};
 use hawser_model::{Attrs, Body, Name, Time};
 use hawser_site::Site;
-use hawser_tree::{Imported, Ino, Item, Protection, Shipment};
+use hawser_tree::{Imported, Ino, Item, Protection, Shipment, placeholder};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Error;
+use crate::memory::{Directories, Originals};
+use crate::{Error, PROBLEMS_LISTED, spell};
 
 /// A batch is one step of the site log, and local saves wait behind it.
 const BATCH_THINGS: usize = 256;
@@ -35,8 +34,10 @@ pub(crate) struct Batch {
     pub saved: Vec<Saved>,
     pub unchanged: u64,
     pub problems: Vec<String>,
+    pub closed: Vec<String>,
     /// Dropped once the batch is in the tree, for whoever waits for that.
     sign: Option<oneshot::Sender<()>>,
+    is_shipment_open: bool,
     things: usize,
     content_bytes: u64,
     command_bytes: usize,
@@ -53,47 +54,45 @@ pub(crate) struct Found<'a> {
 pub(crate) struct Packer {
     site: Site,
     to: Vec<Name>,
+    owner: (u32, u32),
     batch: Batch,
     sender: mpsc::Sender<Batch>,
     buffer: Vec<u8>,
     /// The directory last looked for in the tree, and what it is there.
     looked_up: Option<(Vec<Name>, Option<Ino>)>,
-    protections: Protections,
-}
-
-/// How the source protects each of its directories. They are kept by a hash of the path, since there may be millions.
-#[derive(Default)]
-struct Protections(HashMap<u64, Protection>, RandomState);
-
-impl Protections {
-    fn note(&mut self, path: &[Name], attrs: &Attrs) {
-        let key = self.keys(path).last();
-        self.0.extend(key.map(|key| (key, Protection::of(attrs))));
-    }
-
-    fn along(&self, path: &[Name]) -> Vec<Option<Protection>> {
-        self.keys(path).map(|key| self.0.get(&key).copied()).collect()
-    }
-
-    fn keys(&self, path: &[Name]) -> impl Iterator<Item = u64> {
-        path.iter().scan(self.1.build_hasher(), |hasher, name| {
-            name.as_bytes().hash(hasher);
-            Some(hasher.finish())
-        })
-    }
+    directories: Directories,
+    /// Only for a source that has hard links.
+    originals: Option<Originals>,
+    /// The destination, if it was there before the import, and so stays as it is.
+    destination: Option<Attrs>,
 }
 
 impl Packer {
-    pub fn new(site: Site, to: Vec<Name>, sender: mpsc::Sender<Batch>) -> Self {
-        Self {
+    pub fn new(site: Site, to: Vec<Name>, owner: (u32, u32), sender: mpsc::Sender<Batch>) -> Self {
+        let mut packer = Self {
             site,
+            directories: Directories::new(to.len()),
             to,
+            owner,
             batch: Batch::default(),
             sender,
             buffer: vec![0; READ_BYTES],
             looked_up: None,
-            protections: Protections::default(),
+            originals: None,
+            destination: None,
+        };
+        if !packer.is_placeholder(&packer.to)
+            && let Some(Item { attrs, .. }) = packer.find(&packer.to)
+        {
+            packer.directories.note(&packer.to, Some(Protection::of(&attrs)));
+            packer.destination = Some(attrs);
         }
+        packer
+    }
+
+    /// Needed before anything is added, if [`Self::copy`] is to work.
+    pub fn expect_links(&mut self) {
+        self.originals = Some(Originals::default());
     }
 
     /// Adds a regular file of `size` bytes. It is opened only if the tree does not have it.
@@ -104,9 +103,16 @@ impl Packer {
         open: impl FnOnce() -> io::Result<R>,
     ) -> Result<(), Error> {
         let same = |item: &Item| {
-            item.mtime == found.mtime && matches!(item.body, Body::File(content) if content.size == size)
+            matches!(item.body, Body::File(content) if content.size == size)
+                && item.mtime == found.mtime
+                && item.attrs.same_access(&found.attrs)
         };
-        if self.in_tree(found.path).is_some_and(|item| same(&item)) {
+        if let Ok(path) = self.names(found.path)
+            // If the source has a path twice, the tree has the first of them, however alike they look.
+            && self.originals.as_ref().is_none_or(|originals| !originals.has(&path))
+            && let Some(item) = self.in_tree(&path).filter(same)
+        {
+            self.originals.iter_mut().for_each(|it| it.note(&path, Some((&item.body, &item.attrs))));
             self.batch.unchanged += 1;
             return self.count();
         }
@@ -124,28 +130,29 @@ impl Packer {
     }
 
     /// Adds a copy of something that came earlier in the source, since the tree has no hard links.
+    /// Its bytes and its rights are the original's, as they are on any file system.
     pub fn copy(&mut self, found: Found, original: &Path) -> Result<(), Error> {
-        if self.in_tree(original).is_none() {
-            let (sign, loaded) = oneshot::channel();
-            self.batch.sign = Some(sign);
-            self.send()?;
-            let _ = loaded.blocking_recv();
-            self.looked_up = None;
+        let mut linked = self.original(original);
+        if linked.is_none() {
+            self.settle()?;
+            linked = self.original(original);
         }
-        // Links share their time. Another time means that the tree had its own file under that name.
-        let linked = self.in_tree(original).filter(|item| item.mtime == found.mtime);
-        let body = linked.map(|item| item.body).filter(|body| !body.is_directory());
-        if let Some(Body::File(content)) = body {
+        let Some(Item { body, attrs, .. }) = linked else {
+            let reason = format!("it is a link to {}, which was not imported", original.display());
+            return self.problem(found.path, reason);
+        };
+        if let Body::File(content) = body {
             let pin = self.site.content().pin(content);
             self.batch.saved.push(Saved { content, pin, fresh: Vec::new() });
         }
-        match body {
-            Some(body) => self.add(found, body),
-            None => self.problem(
-                found.path,
-                format!("it is a link to {}, which was not imported", original.display()),
-            ),
-        }
+        self.add(Found { attrs, ..found }, body)
+    }
+
+    /// What the tree has at `path`, if that is what the source had there.
+    fn original(&mut self, path: &Path) -> Option<Item> {
+        let path = self.names(path).ok()?;
+        let item = self.in_tree(&path)?;
+        self.originals.as_ref()?.is(&path, &item.body, &item.attrs).then_some(item)
     }
 
     /// Adds something whose content is at hand.
@@ -154,12 +161,19 @@ impl Packer {
             Ok(names) => names,
             Err(reason) => return self.problem(found.path, reason),
         };
-        // The source's top stands for the directory that is imported into. If that is there, it stays as it is.
-        if directory.len() == self.to.len() && (!body.is_directory() || self.has_destination()) {
-            return Ok(());
+        // The source's top stands for the directory that is imported into.
+        if directory.len() == self.to.len() {
+            match &self.destination {
+                _ if !body.is_directory() => return self.problem(found.path, "it has no name"),
+                Some(there) if is_as_closed(there, &found.attrs, self.owner.0) => return Ok(()),
+                Some(_) => return Err(Error::OpenDestination),
+                None => {}
+            }
         }
         if body.is_directory() {
-            self.protections.note(&directory, &found.attrs);
+            self.directories.note(&directory, Some(Protection::of(&found.attrs)));
+        } else if let Some(originals) = &mut self.originals {
+            originals.note(&directory, Some((&body, &found.attrs)));
         }
         let name = directory.pop().expect("the tree has its root");
         let link = if let Body::Symlink(target) = &body { target.len() } else { 0 };
@@ -169,19 +183,33 @@ impl Packer {
         }
         self.batch.command_bytes += found.path.as_os_str().len() + link + xattrs;
         let thing = Imported { name, body, mtime: found.mtime, attrs: found.attrs };
-        match self.batch.shipments.last_mut().filter(|shipment| shipment.directory == directory) {
+        match self
+            .batch
+            .shipments
+            .last_mut()
+            .filter(|it| self.batch.is_shipment_open && it.directory == directory)
+        {
             Some(shipment) => shipment.goods.push(thing),
             None => {
-                let protections = self.protections.along(&directory);
+                let Some(protections) = self.directories.along(&directory) else {
+                    return self.problem(found.path, "a directory above it was left out");
+                };
                 self.batch.command_bytes += size_of_val(&protections[..]);
                 self.batch.shipments.push(Shipment { directory, protections, goods: vec![thing] });
+                self.batch.is_shipment_open = true;
             }
         }
         self.count()
     }
 
-    /// Notes that something is left out.
+    /// Notes that something is left out, and with it all that is beneath it or is a link to it.
     pub fn problem(&mut self, path: &Path, reason: impl Display) -> Result<(), Error> {
+        if let Ok(path) = self.names(path) {
+            self.directories.note(&path, None);
+            self.originals.iter_mut().for_each(|originals| originals.note(&path, None));
+            // Further things must not join a shipment that is already on its way there.
+            self.batch.is_shipment_open = false;
+        }
         let (path, reason) = (path.to_string_lossy(), reason.to_string());
         self.batch.problems.push(format!("{path:.MAX_PATH_BYTES$}: {reason:.MAX_PATH_BYTES$}"));
         self.count()
@@ -194,6 +222,37 @@ impl Packer {
                 return Err(Error::Abandoned);
             }
         }
+        Ok(())
+    }
+
+    /// Deals with the directories that a source, now read to its end, has never described.
+    pub fn finish(&mut self) -> Result<(), Error> {
+        let undescribed = self.directories.take_undescribed();
+        if undescribed.is_empty() {
+            return Ok(());
+        }
+        self.settle()?;
+        for path in undescribed {
+            if !self.is_placeholder(&path) {
+                continue;
+            } else if path == self.to {
+                // Such a source has no top, so the destination is only what `mkdir` would have made.
+                let attrs = Attrs::new(0o755, self.owner.0, self.owner.1);
+                self.add(Found { path: Path::new(""), mtime: Time::default(), attrs }, Body::Directory)?;
+            } else if self.batch.closed.len() < PROBLEMS_LISTED {
+                self.batch.closed.push(spell(&path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until all that has been added is in the tree, or was refused.
+    fn settle(&mut self) -> Result<(), Error> {
+        let (sign, loaded) = oneshot::channel();
+        self.batch.sign = Some(sign);
+        self.send()?;
+        let _ = loaded.blocking_recv();
+        self.looked_up = None;
         Ok(())
     }
 
@@ -232,25 +291,31 @@ impl Packer {
         self.to.iter().cloned().map(Ok).chain(names).collect()
     }
 
-    fn has_destination(&self) -> bool {
-        self.find(&self.to).is_some()
+    fn is_placeholder(&self, path: &[Name]) -> bool {
+        let named = self.find(path).zip(path.last());
+        named.is_some_and(|(item, name)| item.attrs == placeholder(self.owner, name))
     }
 
-    fn find(&self, path: &[Name]) -> Option<Ino> {
+    fn find(&self, path: &[Name]) -> Option<Item> {
         let rows = self.site.view();
         let view = rows.tree();
-        path.iter().try_fold(Ino::ROOT, |dir, name| Some(view.lookup(dir, name).ok()?.ino))
+        path.iter().try_fold(view.stat(Ino::ROOT).ok()?, |dir, name| view.lookup(dir.ino, name).ok())
     }
 
-    fn in_tree(&mut self, path: &Path) -> Option<Item> {
-        let (mut directory, rows) = (self.names(path).ok()?, self.site.view());
-        let (name, view) = (directory.pop()?, rows.tree());
-        if self.looked_up.as_ref().is_none_or(|(last, _)| *last != directory) {
-            let ino = self.find(&directory);
-            self.looked_up = Some((directory, ino));
+    fn in_tree(&mut self, path: &[Name]) -> Option<Item> {
+        let ((name, directory), rows) = (path.split_last()?, self.site.view());
+        if self.looked_up.as_ref().is_none_or(|(last, _)| last != directory) {
+            self.looked_up = Some((directory.to_vec(), self.find(directory).map(|dir| dir.ino)));
         }
-        let item = view.lookup(self.looked_up.as_ref()?.1?, &name).ok()?;
+        let view = rows.tree();
+        let item = view.lookup(self.looked_up.as_ref()?.1?, name).ok()?;
         // Where case is ignored, another spelling is another file of the source, however alike they look.
-        view.locate(item.ino).is_some_and(|at| at.name == name).then_some(item)
+        view.locate(item.ino).is_some_and(|at| at.name == *name).then_some(item)
     }
+}
+
+/// Whether the directory `there` keeps out everybody whom `top` does, other than the `importer`.
+fn is_as_closed(there: &Attrs, top: &Attrs, importer: u32) -> bool {
+    let is_for_one = there.mode & 0o077 == 0 && [0, importer, top.uid].contains(&there.uid);
+    top.barrier().is_none() || top.barrier() == there.barrier() || is_for_one
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::nt_acl::{NT_ACL, without_time};
-use crate::{ACCESS_ACL, Time};
+use crate::{ACCESS_ACL, Time, codec};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
@@ -61,6 +61,12 @@ impl Attrs {
         (self.mode, self.uid, self.gid) == (other.mode, other.uid, other.gid)
             && self.xattrs.get(ACCESS_ACL) == other.xattrs.get(ACCESS_ACL)
             && self.nt_acl() == other.nt_acl()
+    }
+
+    /// Equal for two that have the [same access](Self::same_access), and for no others.
+    pub fn access_hash(&self) -> [u8; 16] {
+        let access = (self.mode, self.uid, self.gid, self.xattrs.get(ACCESS_ACL), self.nt_acl());
+        *blake3::hash(&codec::encode(&access)).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
     pub(crate) fn nt_acl(&self) -> Option<(&[u8], &[u8])> {

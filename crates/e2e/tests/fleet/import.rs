@@ -218,3 +218,51 @@ fn no_name_can_drive_the_terminal() {
     let json = lab.path_status("shore", name).unwrap();
     assert_eq!(json.path, name);
 }
+
+#[test]
+fn an_import_changes_nobodys_rights_and_opens_nothing() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    let (tree, run) = (lab.mount("shore"), |script: &str| import(&lab, "shore", old.path(), script));
+    let fails = |script: &str, why: &str| {
+        let output = run(script);
+        assert!(output.status.code() == Some(1) && errors(&output).contains(why), "{}", errors(&output));
+    };
+    sh(
+        old.path(),
+        "install -d -m 750 -o 7001 pay; setfacl -m u:7002:--- pay; echo 1 > pay/list; chmod 640 pay/list",
+    );
+
+    // A directory that is there: empty and root's, and then differing only in its list.
+    sh(&tree, "mkdir -m 700 -p a/pay; install -d -m 750 -o 7001 b/pay; mkdir open");
+    fails("$import . --to a", "pay: the tree has it with another owner");
+    fails("$import . --to b", "list: a directory above it");
+    fails("$import pay --to open", "whom the destination lets in");
+    assert_eq!(sh(&tree, "stat -c '%u %a' a/pay; find -name list"), "0 700\n");
+
+    // A directory that the archive leaves out is closed until one describes it, even in a later import.
+    let partial = run("tar c pay/list | $import - --to c");
+    assert!(partial.status.success() && errors(&partial).contains("c/pay"), "{}", errors(&partial));
+    assert_eq!(sh(&tree, "stat -c '%u %a' c c/pay"), "0 755\n0 700\n");
+    assert!(run("$import . --to c").status.success());
+    let rights = "getfacl -Rn pay; getfattr -d -m - pay";
+    assert_eq!(sh(tree.join("c"), rights), sh(old.path(), rights));
+
+    // A file that looks the same, but is open to more people.
+    sh(&tree, "chmod 644 c/pay/list");
+    fails("$import . --to c", "list: the tree has it with another owner");
+}
+
+#[test]
+fn generated_and_damaged_archives_arrive_as_gnu_tar_unpacks_them_or_with_an_error() {
+    if !privileged() {
+        return;
+    }
+    let (lab, old) = (fleet_of(&["shore"]), tempfile::tempdir().unwrap());
+    std::fs::write(old.path().join("compare.py"), include_str!("import_versus_tar.py")).unwrap();
+    let script = format!("/usr/bin/python3 compare.py {} 6", lab.mount("shore").display());
+    let output = import(&lab, "shore", old.path(), &script);
+    assert!(output.status.success(), "{}", errors(&output));
+}

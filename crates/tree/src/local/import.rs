@@ -11,27 +11,43 @@ use crate::storage::{Key, Table};
 use crate::view::Directory;
 use crate::{Call, CallError, Ino, MAX_DEPTH, Tree};
 
+/// The extended attribute that marks a [`placeholder`].
+const PLACEHOLDER: &[u8] = b"trusted.hawser.placeholder";
+
 /// Things to make in one directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shipment {
-    /// From the root. Directories that are missing on the way are made.
+    /// From the root.
     pub directory: Vec<Name>,
-    /// For each name in `directory`, how the source protects it, if that is known. Such a directory is never
-    /// made here, and must be protected in the same way: a user may have put another in its place.
-    pub protections: Vec<Option<Protection>>,
+    /// One for each name in `directory`.
+    pub protections: Vec<Protection>,
     /// The things.
     pub goods: Vec<Imported>,
 }
 
-/// An owner, a group and a mode.
+/// What an import expects of a directory on its way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Protection(u32, u32, u16);
+pub enum Protection {
+    /// It is above the destination, and no part of the source. If it is missing, it is made as by `mkdir -p`.
+    Any,
+    /// The source has not described it, or not yet. If it is missing, a [`placeholder`] is made.
+    Unknown,
+    /// It must be there, with this [`Attrs::access_hash`]: a user may have put another in its place.
+    Exactly([u8; 16]),
+}
 
 impl Protection {
-    /// That of something with these attributes.
+    /// That of a directory with these attributes.
     pub fn of(attrs: &Attrs) -> Self {
-        Self(attrs.uid, attrs.gid, attrs.mode)
+        Self::Exactly(attrs.access_hash())
     }
+}
+
+/// The attributes of a directory that `owner` makes for the sake of what is in it. It is closed to everybody else until the
+/// source describes it, in this import or a later one. Once anybody has changed or renamed it, it is a directory like any other.
+pub fn placeholder(owner: (u32, u32), name: &Name) -> Attrs {
+    let xattrs = [(PLACEHOLDER.to_vec(), name.as_bytes().to_vec())].into();
+    Attrs { xattrs, ..Attrs::new(0o700, owner.0, owner.1) }
 }
 
 /// One thing to make.
@@ -50,8 +66,8 @@ pub struct Imported {
 impl Tree<'_> {
     /// Makes each thing whose name is free, and says for each how it went.
     ///
-    /// A file that is there already is never replaced, and is an error unless it has the same content.
-    /// A directory that is there already takes the attributes given.
+    /// What is there already stays as it is, and is an error unless it has the same content and the same access.
+    /// Only a [`placeholder`] takes the attributes given.
     pub fn import(
         &mut self,
         owner: (u32, u32),
@@ -82,15 +98,22 @@ struct Loader<'t, 'a> {
 impl Loader<'_, '_> {
     fn directory(&mut self, shipment: &Shipment) -> Result<Directory, CallError> {
         let mut dir = self.tree.view().directory(Ino::ROOT)?;
-        for (depth, name) in shipment.directory.iter().enumerate() {
-            let (there, wanted) = (self.tree.view().thing_named(&dir, name), shipment.protections.get(depth));
-            if let Some(Some(wanted)) = wanted {
-                let found = there.as_ref().map(|there| Protection::of(&there.leader().attrs));
-                require(found == Some(*wanted), CallError::OtherDirectory)?;
-            }
+        for (depth, (name, wanted)) in shipment.directory.iter().zip(&shipment.protections).enumerate() {
+            let there = self.tree.view().thing_named(&dir, name);
+            let is_meant = match (wanted, &there) {
+                (Protection::Exactly(_), None) => false,
+                (Protection::Exactly(_), Some(there)) => Protection::of(&there.leader().attrs) == *wanted,
+                // Where case is ignored, what is in `Plans` must not go into `plans`.
+                (Protection::Unknown, Some(there)) => there.name == *name,
+                _ => true,
+            };
+            require(is_meant, CallError::OtherDirectory)?;
             require(there.is_some() || depth < MAX_DEPTH, CallError::TooDeep)?;
             let found = there.or_else(|| {
-                let attrs = Attrs::new(0o755, self.owner.0, self.owner.1);
+                let attrs = match wanted {
+                    Protection::Any => Attrs::new(0o755, self.owner.0, self.owner.1),
+                    _ => placeholder(self.owner, name),
+                };
                 self.create(
                     &dir,
                     &Imported { name: name.clone(), body: Body::Directory, mtime: self.tree.now, attrs },
@@ -120,18 +143,14 @@ impl Loader<'_, '_> {
             return Ok(());
         };
         require(there.leader().body == thing.body, CallError::Exists)?;
-        let changes = there.leader().attrs.changes_to(&thing.attrs);
-        if there.is_directory() && !changes.is_empty() {
-            // Where case is ignored, `Plans` must not lose its permissions to `plans`.
-            require(there.name == thing.name, CallError::Exists)?;
-            self.flush();
-            self.tree.call(
-                self.owner.0,
-                &Call::SetAttrs { ino: there.ino(), changes, atime: None },
-                self.journal,
-            )?;
+        let attrs = &there.leader().attrs;
+        if !there.is_directory() || there.name != thing.name || *attrs != placeholder(self.owner, &thing.name)
+        {
+            return require(attrs.same_access(&thing.attrs), CallError::OtherAccess);
         }
-        Ok(())
+        let call = Call::SetAttrs { ino: there.ino(), changes: attrs.changes_to(&thing.attrs), atime: None };
+        self.flush();
+        self.tree.call(self.owner.0, &call, self.journal).map(drop)
     }
 
     fn create(&mut self, dir: &Directory, thing: &Imported) {

@@ -21,7 +21,7 @@ mod stall;
 use hawser_model::{Op, Seen};
 
 pub(crate) use draft::Draft;
-pub use import::{Imported, Protection, Shipment};
+pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 

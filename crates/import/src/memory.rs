@@ -1,0 +1,88 @@
+//! What the source has said so far. It is kept by a secret hash of the path, since there may be many millions.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+
+use hawser_model::{Attrs, Body, Name};
+use hawser_tree::Protection;
+
+/// How the source protects each of its directories.
+pub(crate) struct Directories {
+    /// `None` for whatever was left out.
+    known: HashMap<u64, Option<Protection>>,
+    /// Those that have had something put in them, and are not known.
+    undescribed: BTreeSet<Vec<Name>>,
+    /// How many names of a path lead to the source's top.
+    top: usize,
+    secret: RandomState,
+}
+
+impl Directories {
+    pub fn new(top: usize) -> Self {
+        Self { known: HashMap::new(), undescribed: BTreeSet::new(), top, secret: RandomState::new() }
+    }
+
+    /// `None` says that it was left out.
+    pub fn note(&mut self, path: &[Name], protection: Option<Protection>) {
+        self.known.insert(self.keys(path)[path.len()], protection);
+        self.undescribed.remove(path);
+    }
+
+    /// What to expect of each directory of `path`, unless one of them was left out.
+    pub fn along(&mut self, path: &[Name]) -> Option<Vec<Protection>> {
+        let mut protections = Vec::new();
+        for (length, key) in self.keys(path).into_iter().enumerate() {
+            protections.push(match self.known.get(&key) {
+                Some(known) => (*known)?,
+                None if length < self.top => Protection::Any,
+                None => {
+                    self.undescribed.insert(path[..length].to_vec());
+                    Protection::Unknown
+                }
+            });
+        }
+        // The root has no name.
+        Some(protections.split_off(1))
+    }
+
+    pub fn take_undescribed(&mut self) -> BTreeSet<Vec<Name>> {
+        std::mem::take(&mut self.undescribed)
+    }
+
+    /// Of the root, and of each step from there.
+    fn keys(&self, path: &[Name]) -> Vec<u64> {
+        let mut hasher = self.secret.build_hasher();
+        let root = hasher.finish();
+        let below = path.iter().map(|name| {
+            name.as_bytes().hash(&mut hasher);
+            hasher.finish()
+        });
+        [root].into_iter().chain(below).collect()
+    }
+}
+
+/// A fingerprint of the content and the rights of all that a later hard link may name.
+#[derive(Default)]
+pub(crate) struct Originals {
+    prints: BTreeMap<u64, u32>,
+    secret: RandomState,
+}
+
+impl Originals {
+    /// `None` says that it was left out.
+    pub fn note(&mut self, path: &[Name], thing: Option<(&Body, &Attrs)>) {
+        self.prints.insert(self.secret.hash_one(path), self.print(thing));
+    }
+
+    pub fn has(&self, path: &[Name]) -> bool {
+        self.prints.contains_key(&self.secret.hash_one(path))
+    }
+
+    pub fn is(&self, path: &[Name], body: &Body, attrs: &Attrs) -> bool {
+        self.prints.get(&self.secret.hash_one(path)) == Some(&self.print(Some((body, attrs))))
+    }
+
+    fn print(&self, thing: Option<(&Body, &Attrs)>) -> u32 {
+        self.secret.hash_one(thing.map(|(body, attrs)| (body, attrs.access_hash()))) as u32
+    }
+}
