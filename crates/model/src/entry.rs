@@ -95,6 +95,9 @@ impl Entry {
             }
             Action::Delete { .. }
             | Action::Absorb
+            | Action::Keep
+            | Action::Overrule(_)
+            | Action::Reinstate
             | Action::Stored
             | Action::Dropped
             | Action::Missing

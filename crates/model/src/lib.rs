@@ -26,5 +26,5 @@ pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, Sit
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
 pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
 pub use office::{SealedAuthority, Succession, Tenure};
-pub use op::{Action, Op, Place};
+pub use op::{Action, Keeper, Op, Place};
 pub use time::Time;

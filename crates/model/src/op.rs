@@ -114,9 +114,37 @@ pub enum Action {
         /// The barriers that were relied on before, and those that are now.
         passage: Passage,
     },
+    /// The author deleted another side of a conflict, and left this one. A delete gives way to that, whichever comes first.
+    Keep,
+    /// The author is about to delete the file, and has seen this [`Self::Keep`] of it.
+    Overrule(Keeper),
+    /// Undoes a delete, because the version that took the file's place has been lost.
+    Reinstate,
+}
+
+/// Names one [`Action::Keep`] of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeper {
+    /// The site that kept it.
+    pub site: SiteId,
+    /// The timestamp of that entry.
+    pub at: Lamport,
+}
+
+impl Action {
+    /// Whether it can bring a deleted file back without giving it new bytes.
+    pub fn may_revive(&self) -> bool {
+        matches!(self, Self::Move { .. } | Self::Keep | Self::Reinstate)
+    }
 }
 
 impl Op {
+    /// Deletes the version `seen` at `from`, for an author who has seen that `keepers` kept it.
+    pub fn delete(seen: Seen, from: &Place, keepers: &[Keeper]) -> impl Iterator<Item = Self> {
+        let overruled = keepers.iter().copied().map(Action::Overrule);
+        overruled.chain([Action::Delete { from: from.clone() }]).map(move |action| Self { seen, action })
+    }
+
     /// The version that it makes, if any.
     pub fn made(&self) -> Option<Seen> {
         match self.action {

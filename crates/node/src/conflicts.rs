@@ -173,6 +173,9 @@ fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
                 "{person} deleted it, unaware that another site had moved it here. The delete was undone."
             )
         }
+        ConflictKind::KeepDelete => format!(
+            "{person} deleted it, unaware that another site had settled a conflict by keeping it. The delete was undone."
+        ),
         ConflictKind::DirectoryKept => format!(
             "{person} removed this directory while another site was working in it. It stays, with just that work."
         ),

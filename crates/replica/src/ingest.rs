@@ -243,7 +243,9 @@ impl Intake<'_, '_> {
                 check(op.seen, earlier(None))?;
                 return check(first_of(to.parent), earlier(Some(true)));
             }
-            Action::Absorb | Action::SetAside { .. } => return check(op.seen, earlier(Some(false))),
+            Action::Absorb | Action::SetAside { .. } | Action::Keep | Action::Reinstate => {
+                return check(op.seen, earlier(Some(false)));
+            }
             _ => return check(op.seen, earlier(None)),
         };
         check(made, Expect::New)?;

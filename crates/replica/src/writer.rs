@@ -207,9 +207,8 @@ impl Writer {
         }
         let site = tree.view().site();
         let may_lose = |op: &&Op| match op.action {
-            Action::Move { .. } => id.origin.site == site,
             Action::Dropped => true,
-            _ => false,
+            _ => op.action.may_revive() && id.origin.site == site,
         };
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
         if let Some(run) = held.run {

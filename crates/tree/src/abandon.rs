@@ -3,18 +3,19 @@
 //! Entries travel ahead of bytes, so the fleet can know of a version that no site can supply. Its
 //! author finds that out, by wanting a version of its own, and says so in the log. Every other site
 //! that lacks the bytes says so too, with the newest earlier version that it has. Only when *all* have
-//! spoken is the version lost. Then the site with the newest earlier version saves that one again.
+//! spoken is the version lost. Then the site with the newest earlier version saves that one again,
+//! and brings back whatever the author deleted under that name in the belief that it had a better version.
 //!
 //! A retired author says nothing any more, so all others speak at once, and it is not waited for.
 //!
 //! Time plays no part. While one vessel is away it may hold the bytes, so the file stays incoming.
 
-use hawser_model::{Action, Content, Op, Seen};
+use hawser_model::{Action, Content, Lamport, Name, ObjectId, Op, Seen};
 
-use crate::object::{Branch, Doubt, OldVersion};
+use crate::object::{Branch, Doubt, NoteKind, OldVersion};
 use crate::record::Record;
 use crate::storage::{Key, Table};
-use crate::{Tree, View};
+use crate::{Remains, Tree, View};
 
 /// What a site that lacks a version's bytes has still to do about it.
 enum Duty {
@@ -52,6 +53,35 @@ impl View<'_> {
             .max_by_key(|doubt| (doubt.has, doubt.site))?;
         (best.site == site && self.members().iter().all(|member| spoke(member.id)))
             .then_some(Duty::PutBack(earlier))
+    }
+
+    /// The files that gave way to the `lost` branch of an object: those that its author has deleted under one of its
+    /// names since the version that is put back was saved, or else since the branch began.
+    fn displaced_by(&self, id: ObjectId, lost: &Branch, earlier: Option<&OldVersion>) -> Vec<Seen> {
+        let first = Seen { object: id, version: lost.fork.map_or(id.0, |(first, _)| first) };
+        let began = || self.old_version(first).map_or(lost.head.lamport, |first| first.version.lamport);
+        let since = earlier.map_or_else(began, |earlier| Lamport(earlier.version.lamport.0 + 1));
+        let is_displaced = |Remains { branch, .. }: &Remains| {
+            let is_by_author = |site| site == lost.head.by.site || self.is_retired(site);
+            // A version that has been given up itself must not come back, to be given up again.
+            let is_given_up =
+                !branch.head.stored && branch.notes.iter().any(|note| note.kind == NoteKind::Lost);
+            !branch.head.body.is_directory()
+                && !is_given_up
+                && branch.deletion().is_some_and(|it| it.lamport >= since && is_by_author(it.by.site))
+        };
+        let places = lost.former_places.iter().map(|former| &former.place).chain([&lost.place]);
+        let mut names: Vec<(ObjectId, &Name)> = places.map(|place| (place.parent, &place.name)).collect();
+        names.extend(lost.pinned_from.iter().map(|name| (lost.place.parent, name)));
+        let mut displaced = Vec::new();
+        for (parent, name) in names {
+            for member in self.directory_of(parent).map_or(vec![parent], |dir| dir.members) {
+                displaced.extend(self.remains(member, Some(name)).filter(is_displaced).map(|it| it.seen));
+            }
+        }
+        displaced.sort();
+        displaced.dedup();
+        displaced
     }
 }
 
@@ -97,16 +127,20 @@ impl Tree<'_> {
             return Vec::new();
         };
         let op = |action| Op { seen, action };
-        match view.duty(&record, branch) {
-            None => Vec::new(),
-            Some(Duty::Speak(has)) => vec![op(Action::Lack { has })],
-            Some(Duty::PutBack(None)) => {
-                vec![op(Action::Abandon), op(Action::Delete { from: branch.place.clone() })]
+        let earlier = match view.duty(&record, branch) {
+            None => return Vec::new(),
+            Some(Duty::Speak(has)) => return vec![op(Action::Lack { has })],
+            Some(Duty::PutBack(earlier)) => earlier,
+        };
+        let displaced = view.displaced_by(seen.object, branch, earlier.as_ref());
+        let mut ops = vec![op(Action::Abandon)];
+        match earlier {
+            Some(earlier) => {
+                ops.extend(self.put_back(record.object.as_ref().expect("it has a branch"), seen, earlier))
             }
-            Some(Duty::PutBack(Some(earlier))) => {
-                let object = record.object.as_ref().expect("it has a branch");
-                [op(Action::Abandon)].into_iter().chain(self.put_back(object, seen, earlier)).collect()
-            }
+            None => ops.extend(Op::delete(seen, &branch.place, &branch.keepers)),
         }
+        ops.extend(displaced.into_iter().map(|seen| Op { seen, action: Action::Reinstate }));
+        ops
     }
 }

@@ -10,6 +10,9 @@ const MARKER: &[u8] = b" (conflict from ";
 const MAX_EXTENSION_BYTES: usize = 16;
 const TAG_DIGITS: usize = 4;
 
+/// So much of a stem is left in any conflict name, however long the site's name and the extension are.
+const NEVER_CUT_BYTES: usize = 150;
+
 /// Stands for [`codec::VERSION`] in what a tag is made from, so that a new format renames no copy.
 const TAG_FORMAT: u8 = 4;
 const HASH_DIGITS: usize = 13;
@@ -46,9 +49,13 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     Name::new(name).expect("it was cut to fit, and all its parts come from valid names")
 }
 
-/// How the keys of the copies of `key` begin, unless they are shortened.
+/// How the keys of the copies of `key` begin.
 pub(crate) fn start_of_copies(key: &[u8]) -> Vec<u8> {
-    [split_extension(key).0, MARKER].concat()
+    match split_extension(key).0 {
+        stem if stem.len() > NEVER_CUT_BYTES => stem[..NEVER_CUT_BYTES].to_vec(),
+        stem if split_hash(stem).is_some() => stem.to_vec(),
+        stem => [stem, MARKER].concat(),
+    }
 }
 
 /// `hull (from skarv 2027-01-04 10.33.25).dwg`: an ordinary name, for a version that is kept beside another.

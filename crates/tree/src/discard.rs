@@ -52,7 +52,7 @@ impl Tree<'_> {
             match record.landed_versions().find(|(had, _)| object.descends(head, had.position())) {
                 Some((had, _)) => ops.extend(self.put_back(object, seen, had)),
                 // What it moved has lived on in a fork, so there is nothing to put back.
-                None => ops.push(Op { seen, action: Action::Delete { from: branch.place.clone() } }),
+                None => ops.extend(Op::delete(seen, &branch.place, &branch.keepers)),
             }
         }
         ops

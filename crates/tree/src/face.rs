@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec};
+use hawser_model::{Attrs, Body, Keeper, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Ino;
@@ -34,6 +34,8 @@ pub(crate) struct Face {
     /// Who removed this directory, which is shown only because something is in it.
     pub removed_by: Option<Stamp>,
     pub notes: Vec<Note>,
+    /// See [`crate::Branch::keepers`].
+    pub keepers: Vec<Keeper>,
     /// What it keeps [for a lock's sake](crate::locked_names), and would lose by the log alone.
     pub kept: Option<Kept>,
 }
@@ -67,6 +69,7 @@ impl Face {
             author: version.by,
             removed_by: branch.removal().map(|removal| removal.by),
             notes: branch.notes.clone(),
+            keepers: branch.keepers.clone(),
             kept: None,
         }
     }

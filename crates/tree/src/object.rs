@@ -9,7 +9,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use hawser_model::{
-    AttrChange, Attrs, Body, Csn, Genesis, Lamport, Name, ObjectId, Origin, Place, SiteId, Time, VersionId,
+    AttrChange, Attrs, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin, Place, SiteId, Time,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,8 @@ pub struct Branch {
     pub fallback: Option<(u64, VersionId)>,
     /// How much of it has been deleted.
     pub dismissed: Option<Dismissal>,
+    /// The sites that have kept it while settling a conflict, each with the last time that it did.
+    pub keepers: Vec<Keeper>,
     /// A modification time set on a superseded version, by a site that still showed it.
     pub late_touch: Option<(VersionId, Time)>,
     /// The last [`hawser_model::Action::SetAside`].
@@ -75,7 +78,7 @@ pub struct Aside {
 /// A place that a branch has been moved from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerPlace {
-    place: Place,
+    pub(crate) place: Place,
     /// The depth of the branch's newest version then, and the timestamp of the entry that moved it.
     depth: u64,
     left_at: Lamport,
@@ -219,6 +222,8 @@ pub enum NoteKind {
     Recovered,
     /// A move or change of attributes may have been meant for the version that was set aside to this place.
     ChangeMetReplace(Place),
+    /// A delete lost to a site that settled a conflict by keeping this side.
+    DeleteMetKeep,
 }
 
 impl Object {
@@ -351,6 +356,7 @@ impl Branch {
             head,
             fallback: None,
             dismissed: None,
+            keepers: Vec::new(),
             late_touch: None,
             aside: None,
             notes,

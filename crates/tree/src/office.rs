@@ -182,7 +182,9 @@ impl View<'_> {
 
     /// Like [`Self::missing`], for a file that `op` may have revived. While it was deleted, nobody asked for its bytes.
     pub fn missing_of_revived(&self, op: &Op) -> Vec<Op> {
-        let Action::Move { .. } = op.action else { return Vec::new() };
+        if !op.action.may_revive() {
+            return Vec::new();
+        }
         let mut record = self.record(op.seen.object);
         let branches = record.object.iter_mut().flat_map(|object| &mut object.branches);
         let may_revive = branches.filter_map(|branch| branch.dismissed.take()).count() > 0;

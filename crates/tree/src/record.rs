@@ -211,7 +211,12 @@ impl Record {
                 before.place.parent != now.place.parent && branches.any(|it| !it.guarding.admits(&passage))
             })
         };
+        // And a delete, if another site has kept the file meanwhile.
+        let removed = sketch.slots.iter().filter(|slot| slot.now.is_none());
+        let is_kept =
+            |old: &Face| sealed.iter().any(|face| face.seen == old.seen && face.keepers != old.keepers);
         sketch.slots.iter().any(is_barred)
+            || removed.filter_map(Slot::shown_before).any(is_kept)
             || sketch.slots.iter().flat_map(|slot| &slot.now).any(|now| now.kept.is_some())
             || bases.any(|base| self.living().all(|branch| branch.head.id != base))
             || frozen.len() != sealed.len()

@@ -115,7 +115,11 @@ impl View<'_> {
                     wanted => vec![rename_to_free(wanted)?, dismiss],
                 }
             }
-            (Resolution::Redo, false, ConflictKind::EditDelete | ConflictKind::MoveDelete) => {
+            (
+                Resolution::Redo,
+                false,
+                ConflictKind::EditDelete | ConflictKind::MoveDelete | ConflictKind::KeepDelete,
+            ) => {
                 self.require_disposable(&item)?;
                 vec![Call::Unlink(at)]
             }

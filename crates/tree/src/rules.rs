@@ -6,7 +6,8 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Body, Csn, Entry, Lamport, ObjectId, Op, Passage, Place, Seen, Time, VersionId,
+    Action, AttrChange, Attrs, Body, Csn, Entry, Keeper, Lamport, ObjectId, Op, Passage, Place, Seen, Time,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +74,10 @@ pub enum Outcome {
     DeleteMetEdit,
     /// It is kept, because it has been moved.
     DeleteMetMove,
+    /// It is kept, because another site chose it over the other side of a conflict.
+    DeleteMetKeep,
+    /// It had been deleted, and is back as it was.
+    Revived,
     /// The file had been forgotten, so this version begins it again.
     Recovered,
     /// Attributes were changed on a version that has been superseded, and on those made from it.
@@ -138,7 +143,9 @@ pub fn apply(
             Ok(Outcome::Forked)
         }
         Action::Create { .. } => Err(Inapplicable::Duplicate),
-        Action::Write { .. } | Action::Absorb if branch.head.body.is_directory() => {
+        Action::Write { .. } | Action::Absorb | Action::Keep | Action::Reinstate
+            if branch.head.body.is_directory() =>
+        {
             Err(Inapplicable::WrongKind)
         }
         Action::Write { version: id, body, mtime } => {
@@ -172,7 +179,18 @@ pub fn apply(
             guard(branch, (place, *since, passage), is_inside, context)
         }
         Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
-        Action::Absorb if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Absorb | Action::Keep | Action::Reinstate if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Keep => {
+            let Arrival { by, lamport, .. } = context.arrival;
+            branch.keepers.retain(|keeper| keeper.site != by.site);
+            branch.keepers.push(Keeper { site: by.site, at: lamport });
+            Ok(revive(branch, NoteKind::DeleteMetKeep, context))
+        }
+        Action::Overrule(overruled) => {
+            branch.keepers.retain(|keeper| keeper != overruled);
+            Ok(Outcome::Applied)
+        }
+        Action::Reinstate => Ok(revive(branch, NoteKind::Lost, context)),
         Action::Absorb => Ok(absorb(branch, &seen.version, context)),
         Action::SetAttrs(changes) => {
             if !is_forgotten && changes.iter().any(|change| !matches!(change, AttrChange::Mtime(_))) {
@@ -413,12 +431,17 @@ fn guard(
 
 fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) -> Outcome {
     let by = context.arrival.by;
+    branch.keepers.retain(|keeper| keeper.site != by.site);
     if branch.removal().is_some() {
         return Outcome::AlreadyDone;
     }
     if branch.place != *from {
         branch.note(NoteKind::DeleteMetMove, by);
         return Outcome::DeleteMetMove;
+    }
+    if branch.head.id == seen.id && !branch.keepers.is_empty() {
+        branch.note(NoteKind::DeleteMetKeep, by);
+        return Outcome::DeleteMetKeep;
     }
     if branch.dismissed.is_none_or(|earlier| earlier.depth < seen.depth) {
         branch.dismissed = Some(Dismissal::new(seen.depth, &context.arrival));
@@ -428,6 +451,14 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
         return Outcome::DeleteMetEdit;
     }
     Outcome::Applied
+}
+
+/// Undoes the delete of a file, if there has been one. It comes back as a newcomer, with a record of that `kind`.
+fn revive(branch: &mut Branch, kind: NoteKind, context: &Context) -> Outcome {
+    let Some(removal) = branch.deletion() else { return Outcome::Applied };
+    (branch.dismissed, branch.arrival) = (None, context.arrival);
+    branch.note(kind, removal.by);
+    Outcome::Revived
 }
 
 /// Like the save that it stands for, it finds its version wherever that has gone.

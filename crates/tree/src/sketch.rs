@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Barriers, Body, Lamport, Name, NameRules, NodeId, Time, VersionId};
+use hawser_model::{Barriers, Body, Lamport, Name, NameRules, NodeId, Seen, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
@@ -40,6 +40,8 @@ pub(crate) struct Slot {
     pub absorbed: bool,
     /// The files that its earlier content went on as, when a new file took its name.
     pub backups: BTreeSet<Ino>,
+    /// The other sides of its conflict that were left when it was last removed. They are in the same draft.
+    pub in_favour_of: Vec<Seen>,
 }
 
 /// What the log knows of a slot.
@@ -116,6 +118,7 @@ impl Slot {
             left: Barriers::new(),
             absorbed: false,
             backups: BTreeSet::new(),
+            in_favour_of: Vec::new(),
         }
     }
 

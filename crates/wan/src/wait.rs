@@ -129,7 +129,7 @@ impl Wan {
             }
             self.await_entries(more, goal, progress).await;
         }
-        self.await_bytes(&sites, goal, progress).await;
+        self.await_bytes(&sites, names.is_empty(), goal, progress).await;
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
@@ -190,11 +190,23 @@ impl Wan {
     }
 
     /// Only the bytes of `sites`: those of a site that was not named may be out of reach for weeks.
-    async fn await_bytes(&self, sites: &BTreeSet<SiteId>, goal: Goal, progress: &watch::Sender<Waiting>) {
-        let theirs = |seen: &Seen| sites.contains(&seen.version.origin.site);
+    /// What retired sites saved counts if `sites` are the whole fleet, and as the primary's if that holds it.
+    async fn await_bytes(
+        &self,
+        sites: &BTreeSet<SiteId>,
+        is_fleet: bool,
+        goal: Goal,
+        progress: &watch::Sender<Waiting>,
+    ) {
         let (mut incoming, mut outgoing) = block_in_place(|| {
             let rows = self.0.site.view();
             let view = rows.tree();
+            let (retired, has_primary) = (view.retired(), sites.contains(&view.primary()));
+            let theirs = |seen: &Seen| {
+                let author = seen.version.origin.site;
+                sites.contains(&author)
+                    || retired.contains(&author) && (is_fleet || has_primary && view.is_stored(*seen))
+            };
             // One of their versions may lie under another site's, and is then sent only as that.
             let theirs_in = |newest: Seen| match theirs(&newest) {
                 true => vec![newest],

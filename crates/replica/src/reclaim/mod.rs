@@ -149,7 +149,8 @@ impl Log<'_> {
             Action::Write { .. } => true,
             // It may have been kept or brought back, and then deleted by a later entry.
             Action::Delete { from } => self.view.object(op.seen.object).is_some_and(|object| {
-                let mut deleted = object.branches.iter().filter(|branch| branch.removal().is_some());
+                let is_by_entry = |removal: hawser_tree::Dismissal| removal.lamport == entry.lamport;
+                let mut deleted = object.branches.iter().filter(|it| it.removal().is_some_and(is_by_entry));
                 !object.is_directory()
                     && deleted.any(|branch| {
                         (branch.head.id, &branch.place) == (op.seen.version, from)

@@ -126,6 +126,24 @@ impl Called<'_> {
         self.target().1.or_else(|| self.equal_successor()).into_iter().chain(self.own_copy())
     }
 
+    /// If the call unlinks one side of a conflict, a side that it leaves: the original if it can, or else a copy.
+    pub fn other_side(&self) -> Option<&Node> {
+        let Call::Unlink(at) = self.call else { return None };
+        let original = |node: &Node| {
+            let name = node.at.as_ref()?.name.to_string();
+            let Some((stem, tail)) = name.rsplit_once(" (conflict from ") else { return Some(name) };
+            node.item.is_copy.then(|| format!("{stem}{}", tail.split_once(')').unwrap_or_default().1))
+        };
+        let gone = self.before.holder(at)?;
+        let name = original(gone)?;
+        let files = self
+            .before
+            .within(at.dir)
+            .map(|(_, node)| node)
+            .filter(|it| it.item.ino != gone.item.ino && !it.item.body.is_directory());
+        files.filter(|file| original(file).as_ref() == Some(&name)).min_by_key(|file| file.item.is_copy)
+    }
+
     /// For a save through an old handle, the version that had taken its name with the very bytes that it read.
     fn equal_successor(&self) -> Option<&Node> {
         let saved = self.after.node(self.result.ok()??).filter(|_| matches!(self.call, Call::Save(_)))?;

@@ -41,6 +41,10 @@ pub struct Ledger {
     overwritten: HashMap<Body, Body>,
     /// Bytes that may be in more files than one, so that overwriting one of them proves nothing.
     spread: HashSet<Body>,
+    /// Bytes that somebody has kept, each with the other side of their conflict, which was deleted for that.
+    chosen: Vec<(Body, Body)>,
+    /// Bytes that somebody has overwritten, or has deleted with no other side of a conflict left.
+    given_up: HashSet<Body>,
 }
 
 impl Ledger {
@@ -58,6 +62,7 @@ impl Ledger {
             Call::Rename { from, .. } => body_at(from),
             _ => None,
         };
+        self.record_choice(called);
         for victim in called.victims() {
             let old = &victim.item.body;
             let count = |tree: &Tree| tree.nodes().filter(|node| node.item.body == *old).count();
@@ -98,6 +103,22 @@ impl Ledger {
         }
     }
 
+    fn record_choice(&mut self, called: &Called) {
+        let mut victims = called.victims().map(|victim| victim.item.body.clone());
+        if let Some(side) = called.other_side() {
+            let deleted = victims.next().expect("it has unlinked something");
+            // Whoever deletes it now may have seen that it was kept.
+            self.chosen.retain(|(kept, _)| *kept != deleted);
+            self.chosen.extend(is_work(&side.item.body).then(|| (side.item.body.clone(), deleted)));
+        }
+        self.given_up.extend(victims);
+        // An unlink whose name is filled again was the first step of a save, and chose nothing.
+        for old in called.predecessors().map(|old| &old.item.body) {
+            self.chosen.retain(|(_, deleted)| deleted != old);
+            self.given_up.insert(old.clone());
+        }
+    }
+
     /// Somebody has settled a conflict in favour of `body`. That counts as saving it, whatever calls it took.
     pub fn keep(&mut self, site: SiteIndex, body: Body) {
         if is_work(&body) {
@@ -135,12 +156,14 @@ impl Ledger {
     /// The only copy of some bytes has gone with a site's disks.
     pub fn lose(&mut self, body: Body) {
         self.saves.iter_mut().filter(|saved| saved.body == body).for_each(|saved| saved.replaced = true);
+        self.given_up.insert(body.clone());
         self.heirs.entry(body).or_default().push(None);
     }
 
     /// From now on, anything saved so far may come back although it was overwritten.
     pub fn allow_fallbacks(&mut self) {
         self.spread.extend(self.saves.iter().map(|saved| saved.body.clone()));
+        self.chosen.clear();
     }
 
     /// A site shows each of its own saves, or something that took its place.
@@ -168,6 +191,16 @@ impl Ledger {
             let left_its_file = self.handed_on.contains(body) || self.handed_on.contains(heir);
             left_its_file || !tried.contains(&heir) && self.stands(heir, tree, tried)
         })
+    }
+
+    /// Having seen a save is no excuse for removing it together with somebody who kept it: of those who settle a
+    /// conflict by deleting one side, the last still has the other once the fleet has settled.
+    pub fn check_chosen(&mut self, tree: &Tree) -> Checked {
+        for (body, _) in std::mem::take(&mut self.chosen) {
+            let is_left = tree.holds(&body) || self.given_up.contains(&body);
+            ensure!(is_left, Promise::NoLostSave, "{} was kept, and all show {tree}", describe(&body));
+        }
+        Ok(())
     }
 
     /// In a settled tree every save is visible unless it was replaced, and none that was overwritten is.

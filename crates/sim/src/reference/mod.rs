@@ -48,6 +48,8 @@ struct Line {
     late_touch: Option<(VersionId, Time)>,
     /// The last version to be set aside, and by whom.
     aside: Option<(VersionId, Deed)>,
+    /// When each site last kept it in settling a conflict, unless a deleter has seen that.
+    kept: BTreeMap<SiteId, Lamport>,
     /// The latest of each kind from each site.
     records: BTreeMap<(ConflictKind, SiteId), Time>,
 }
@@ -174,6 +176,7 @@ impl Reference {
             journeys: Vec::new(),
             late_touch: None,
             aside: None,
+            kept: BTreeMap::new(),
             records,
         });
         self.lines.len() - 1

@@ -1,7 +1,7 @@
 //! What each operation does to a tree that may not be as its author saw it.
 
 use hawser_model::{Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Seen, VersionId};
-use hawser_tree::ConflictKind::*;
+use hawser_tree::ConflictKind::{self, *};
 
 use super::{Deed, Reference};
 
@@ -38,6 +38,10 @@ rules! {
     DeleteMetEdit => "rule: delete keeps an edited file",
     DeleteMetMove => "rule: delete keeps a moved thing",
     DeleteMetContents => "rule: delete keeps a directory that is not empty",
+    DeleteMetKeep => "rule: delete keeps a side of a conflict that another site chose",
+    Keep => "rule: a side of a conflict is kept",
+    KeepRevives => "rule: keeping a side of a conflict revives it",
+    Overrule => "rule: a deleter has seen that the file was kept",
     Absorb => "rule: a save absorbs a merged fork",
     SetAside => "rule: a version is set aside",
     SetAsideMetChange => "rule: a version that was moved or changed is set aside",
@@ -150,6 +154,21 @@ impl Reference {
                 self.guard(index, (place, *since), passage, deed)
             }
             Action::Delete { from } => self.delete(index, seen.version, from, deed),
+            Action::Keep if !is_known => Rule::Keep,
+            Action::Keep => {
+                self.lines[index].kept.insert(deed.site, deed.lamport);
+                if self.revive(index, KeepDelete, deed) { Rule::KeepRevives } else { Rule::Keep }
+            }
+            Action::Overrule(keeper) => {
+                self.lines[index].kept.retain(|site, at| (*site, *at) != (keeper.site, keeper.at));
+                Rule::Overrule
+            }
+            Action::Reinstate => {
+                if is_known {
+                    self.revive(index, LostSave, deed);
+                }
+                Rule::Abandon
+            }
             Action::Absorb => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
                 if is_known {
@@ -183,6 +202,22 @@ impl Reference {
                 (version.claims, version.apart) = (true, *apart);
                 if *apart { Rule::ClaimApart } else { Rule::Claim }
             }
+        }
+    }
+
+    /// Returns whether there was a delete to undo.
+    fn revive(&mut self, index: usize, kind: ConflictKind, deed: Deed) -> bool {
+        let head = &self.versions[&self.lines[index].head];
+        let Some(deleter) = head.dismissed_by.filter(|_| !head.absorbed) else { return false };
+        self.undismiss(index);
+        self.lines[index].arrival = deed;
+        self.lines[index].note(kind, deleter);
+        true
+    }
+
+    fn undismiss(&mut self, index: usize) {
+        for version in self.versions.values_mut().filter(|version| version.line == index) {
+            (version.dismissed_by, version.outlived, version.absorbed) = (None, false, false);
         }
     }
 
@@ -284,10 +319,7 @@ impl Reference {
             return Rule::MoveMetGuard;
         }
         if let Some(deleter) = deleter {
-            self.versions
-                .values_mut()
-                .filter(|version| version.line == index)
-                .for_each(|v| (v.dismissed_by, v.outlived, v.absorbed) = (None, false, false));
+            self.undismiss(index);
             self.lines[index].note(if from == to { DirectoryKept } else { MoveDelete }, deleter);
             if from == to {
                 return Rule::MoveKeepsDirectory;
@@ -318,6 +350,7 @@ impl Reference {
     }
 
     fn delete(&mut self, index: usize, seen: VersionId, from: &Place, deed: Deed) -> Rule {
+        self.lines[index].kept.remove(&deed.site);
         let line = self.lines[index].clone();
         if self.deleter(&line).is_some() {
             return Rule::DeleteAlreadyDone;
@@ -325,6 +358,10 @@ impl Reference {
         if line.place != *from {
             self.lines[index].note(MoveDelete, deed);
             return Rule::DeleteMetMove;
+        }
+        if line.head == seen && !line.kept.is_empty() {
+            self.lines[index].note(KeepDelete, deed);
+            return Rule::DeleteMetKeep;
         }
         self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed);
         if line.head != seen {

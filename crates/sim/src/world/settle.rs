@@ -78,6 +78,7 @@ impl World {
         self.writer = None;
 
         self.ledger.check_settled(self.shown(primary), |body| self.archive.versions_with(body))?;
+        self.ledger.check_chosen(&self.sites[primary].shown)?;
         self.ledger.end_excuses(&living);
         self.gone.check_settled(&self.sites[primary].shown, &self.archive)?;
         self.overwrites.check_settled(self.shown(primary), &self.archive)?;

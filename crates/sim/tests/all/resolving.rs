@@ -104,3 +104,99 @@ fn an_editor_keeps_its_sites_other_version_when_another_site_takes_away_the_one_
         assert!(has("=terne") && has("=later"), "{shown:?}");
     }
 }
+
+/// Skarv's and Terne's versions of a name, as two edits of one file and as two new files.
+fn conflicts_of(name: &str) -> [Story; 2] {
+    let (skarv, terne) = (&[write(name, "skarv")], &[write(name, "terne")]);
+    [&[write(name, "old")][..], &[]].map(|before| Race { before, skarv, terne }.run())
+}
+
+/// The path under which a site shows these bytes.
+fn path_of(story: &Story, site: usize, text: &str) -> String {
+    let body = hawser_model::Body::File(hawser_sim::shown::content(text));
+    story.0.shown(site).nodes().find(|node| node.item.body == body).unwrap().path.clone()
+}
+
+fn remove(story: Story, site: usize, text: &str) -> Story {
+    let path = path_of(&story, site, text);
+    story.at(site, &[rm(&path)])
+}
+
+/// The bytes of all files once the fleet has settled.
+fn left(story: &Story) -> Vec<String> {
+    let listing = story.0.shown(BERGEN).listing();
+    let mut texts = Vec::from_iter(listing.iter().map(|line| line.rsplit('=').next().unwrap().to_owned()));
+    texts.sort();
+    texts
+}
+
+#[test]
+fn two_sites_that_each_delete_one_side_by_hand_each_keep_the_other() {
+    for (name, order) in [("f", [SKARV, LUNDE]), ("f", [LUNDE, SKARV]), (&"n".repeat(255), [LUNDE, SKARV])] {
+        for is_pinned in [false, true] {
+            for story in conflicts_of(name) {
+                let mut story = story.commit(&[SKARV, TERNE]);
+                if is_pinned {
+                    let copy = path_of(&story, TERNE, "terne");
+                    story = story.at(TERNE, &[write(&copy, "more"), write(&copy, "terne")]).settle();
+                }
+                let story = remove(remove(story, SKARV, "terne"), LUNDE, "skarv").commit(&order);
+                assert_eq!(left(&story), ["skarv", "terne"]);
+                assert_eq!(story.0.view(BERGEN).conflicts().len(), 3);
+            }
+        }
+    }
+}
+
+#[test]
+fn so_do_two_that_disagree_on_which_is_the_copy() {
+    let story = remove(remove(each_site_has_another_original(), BERGEN, "skarv"), LUNDE, "terne");
+    assert_eq!(left(&story.settle()), ["skarv", "terne"]);
+    let story = remove(remove(each_site_has_another_original(), BERGEN, "terne"), LUNDE, "skarv");
+    assert_eq!(left(&story.settle()), ["skarv", "terne"]);
+}
+
+#[test]
+fn deleting_a_copy_is_no_conflict_with_the_same_choice_with_an_edit_or_with_a_later_delete() {
+    let settled = || remove(two_edits().commit(&[SKARV, TERNE]), LUNDE, "terne");
+    remove(settled(), SKARV, "terne").settle().ends_with(&["f=skarv"], &[]);
+    settled().at(SKARV, &[write("f", "more")]).settle().ends_with(&["f=more"], &[]);
+    settled().settle().at(SKARV, &[rm("f")]).settle().ends_with(&[], &[]);
+    let both = remove(settled().at(LUNDE, &[rm("f")]), SKARV, "terne").at(SKARV, &[rm("f")]);
+    both.settle().ends_with(&[], &[]);
+}
+
+/// Skarv's entries reach the primary and its bytes do not. Then it is lost.
+fn skarv_is_lost(story: Story) -> Story {
+    story.step(Step::Talk(SKARV, BERGEN)).step(Step::Retire(SKARV)).settle()
+}
+
+#[test]
+fn what_gave_way_to_a_lost_save_comes_back() {
+    let start = || Story::after(&[write("f", "first")]);
+    let stale =
+        || start().begin(SKARV, &[Act::Load("f".into())]).at(BERGEN, &[write("f", "second")]).settle();
+    for settle in [resolve("f", KeepOriginal), rm("f (conflict from Bergen)")] {
+        let story = stale().at(SKARV, &[write("f", "lost")]).at(SKARV, &[settle]);
+        skarv_is_lost(story).ends_with(&["f=second"], &["lost-save f: Skarv"]);
+    }
+    let moved_over = start().at(SKARV, &[write("new", "lost")]).at(SKARV, &[mv("new", "f")]);
+    skarv_is_lost(moved_over).ends_with(&["f=first"], &["lost-save f: Skarv"]);
+    let moved_on =
+        start().at(SKARV, &[write("new", "lost")]).at(SKARV, &[mv("new", "f")]).at(SKARV, &[mv("f", "g")]);
+    skarv_is_lost(moved_on).ends_with(&["f=first"], &["lost-save f: Skarv"]);
+}
+
+#[test]
+fn so_does_a_copy_whose_lost_edit_was_put_in_its_originals_place() {
+    let copy = "f (conflict from Terne)";
+    let story = two_edits().commit(&[SKARV, TERNE]).at(SKARV, &[write(copy, "lost")]);
+    let path = path_of(&story, SKARV, "lost");
+    assert_eq!(left(&skarv_is_lost(story.at(SKARV, &[mv(&path, "f")]))), ["skarv", "terne"]);
+}
+
+#[test]
+fn what_was_deleted_before_the_lost_file_was_made_stays_deleted() {
+    let story = Story::after(&[write("f", "first")]).at(SKARV, &[rm("f")]).at(SKARV, &[write("f", "lost")]);
+    skarv_is_lost(story).ends_with(&[], &[]);
+}

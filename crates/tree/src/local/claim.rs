@@ -3,6 +3,9 @@
 //! A call that takes a file away *pins* the copies, by moving them to the names that they are shown with.
 //! A save must not: two sites that each hold the name would each move the other's version off it, and
 //! leave it empty. So a save *claims* the name. The latest claim holds, and copies keep their derived names.
+//!
+//! Deleting one side of a conflict also *keeps* the other. Two sites may choose differently, or disagree on which side
+//! is the copy, and their deletes must not add up to removing the file.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +28,30 @@ impl Edit<'_, '_> {
         }
         self.pin_copies(dir, &key, |_, _| true);
         self.slots_of(thing)
+    }
+
+    /// Notes which files are left of the conflict that `file` is in, now that it is about to be deleted: the original
+    /// if this is a copy of one, and otherwise all the copies.
+    pub fn keep_other_sides(&mut self, dir: &Directory, file: &Thing) {
+        if file.is_directory() {
+            return;
+        }
+        let view = self.tree.view();
+        let is_another = |it: &Thing| !it.is_directory() && it.ino() != file.ino();
+        let mut others = if file.holds_place { view.copies(dir, &file.name) } else { Vec::new() };
+        if let Some(name) = file.original_name() {
+            let original = view.thing_named(dir, name).filter(is_another);
+            others.extend(original.map_or_else(|| view.copies(dir, name), |original| vec![original]));
+        }
+        let mut kept = Vec::new();
+        for face in others.into_iter().filter(is_another).flat_map(|other| other.faces) {
+            let slot = self.slot_of(&face);
+            kept.extend(self.slot(slot).shown_before().map(|before| before.seen));
+        }
+        for face in &file.faces {
+            let slot = self.slot_of(face);
+            self.slot(slot).in_favour_of = kept.clone();
+        }
     }
 
     /// The slots of a conflict copy that is about to take its name back. Only a pinned one leaves a place.

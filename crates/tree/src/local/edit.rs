@@ -265,6 +265,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             author,
             removed_by,
             notes,
+            keepers: Vec::new(),
             kept: None,
         };
         self.open(seen.object);

@@ -72,6 +72,7 @@ impl Edit<'_, '_> {
         let (dir, thing) = self.resolve(at)?;
         let thing = thing.ok_or(CallError::NotFound)?;
         self.unlink(&thing, as_directory)?;
+        self.keep_other_sides(&dir, &thing);
         let slots = self.vacate(&dir, &thing);
         // A journal that is used again and again would never be seen to go at other sites.
         if self.tree.view().is_companion_in_use(&thing.leader().place) {
@@ -126,6 +127,7 @@ impl Edit<'_, '_> {
             if is_save || is_file && self.stale_basis(&slots, &inode, basis).is_some() {
                 Some(self.slots_to_save(&to_dir, &target))
             } else {
+                self.keep_other_sides(&to_dir, &target);
                 self.vacate(&to_dir, &target);
                 self.take(&slots);
                 None

@@ -46,13 +46,20 @@ impl Tree<'_> {
     pub(super) fn seal_as_it_is(&mut self, id: DraftId, journal: &mut dyn Journal) {
         let draft = self.take_draft(id);
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
+        let mut kept = Vec::new();
         for object in draft.objects {
             let mut slots = self.view().record(object).sketch.expect("a draft's objects have sketches").slots;
             // A fork begins at its sibling's place, so it must come before any move of that sibling.
             slots.sort_by_key(|slot| !matches!(slot.before, Before::Unshown(_)));
             let slots: Vec<_> = slots.into_iter().map(|slot| self.describe(slot, &mut ops)).collect();
+            let deleted = slots.iter().filter(|(slot, face)| face.is_none() && slot.shown_before().is_some());
+            kept.extend(deleted.flat_map(|(slot, _)| &slot.in_favour_of));
             sealed.push((object, slots));
         }
+        // One that has been saved since outlives a delete in any case, and one that has been deleted is not kept.
+        let left =
+            sealed.iter().flat_map(|(_, slots)| slots).filter_map(|(_, face)| Some(face.as_ref()?.seen));
+        ops.extend(left.filter(|seen| kept.contains(seen)).map(|seen| Op { seen, action: Action::Keep }));
         if !ops.is_empty() {
             journal.append(self, draft.uid, ops);
         }
@@ -67,15 +74,11 @@ impl Tree<'_> {
     /// Adds the operations for one slot, and returns it with the face that they give it.
     fn describe(&mut self, mut slot: Slot, ops: &mut Vec<Op>) -> (Slot, Option<Face>) {
         let Some(mut face) = slot.public() else {
-            let delete = |before: &Face| Op {
-                seen: before.seen,
-                action: if slot.absorbed {
-                    Action::Absorb
-                } else {
-                    Action::Delete { from: before.place.clone() }
-                },
-            };
-            ops.extend(slot.shown_before().map(delete));
+            match slot.shown_before() {
+                Some(before) if slot.absorbed => ops.push(Op { seen: before.seen, action: Action::Absorb }),
+                Some(before) => ops.extend(Op::delete(before.seen, &before.place, &before.keepers)),
+                None => {}
+            }
             return (slot, None);
         };
         // Held content keeps its version for later, so what is sealed of it now needs another.
@@ -206,6 +209,7 @@ impl Tree<'_> {
             }
             slot.vacancies.clear();
             slot.left.clear();
+            slot.in_favour_of.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }
         let shown = sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect();

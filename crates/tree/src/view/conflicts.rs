@@ -57,6 +57,8 @@ pub enum ConflictKind {
     /// A file was moved or its attributes changed, while another site renamed it and put a new one in its
     /// place. The change went to the new one.
     ChangeReplace,
+    /// One site settled a conflict by keeping this file, and another deleted it. It is kept.
+    KeepDelete,
 }
 
 impl ConflictKind {
@@ -67,6 +69,7 @@ impl ConflictKind {
             Self::SameName => "same-name",
             Self::EditDelete => "edit-delete",
             Self::MoveDelete => "move-delete",
+            Self::KeepDelete => "keep-delete",
             Self::DirectoryKept => "directory-kept",
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
@@ -82,6 +85,7 @@ impl From<&NoteKind> for ConflictKind {
         match note {
             NoteKind::DeleteMetEdit => Self::EditDelete,
             NoteKind::DeleteMetMove => Self::MoveDelete,
+            NoteKind::DeleteMetKeep => Self::KeepDelete,
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,

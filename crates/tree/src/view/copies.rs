@@ -2,25 +2,30 @@
 
 use hawser_model::Name;
 
-use super::{Item, View};
+use super::{Directory, Item, Thing, View};
 use crate::index::name_key;
 use crate::storage::{Key, Table};
 use crate::{CallError, Ino, conflict_name};
 
 impl View<'_> {
-    /// The conflict copies of a name, each under its own. Pinned ones whose names were shortened are missed.
+    /// The conflict copies of a name, each under its own.
     pub fn copies_of(&self, dir: Ino, name: &Name) -> Result<Vec<(Name, Item)>, CallError> {
-        let (dir, key) = (self.directory(dir)?, self.key(name));
+        let copies = self.copies(&self.directory(dir)?, name);
+        Ok(copies.iter().map(|copy| (copy.name.clone(), self.item(copy))).collect())
+    }
+
+    pub(crate) fn copies(&self, dir: &Directory, name: &Name) -> Vec<Thing> {
+        let key = self.key(name);
         let mut keys = vec![key.to_vec()];
         for member in &dir.members {
             let prefix = name_key(*member, &conflict_name::start_of_copies(&key));
             let rows = self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref());
-            keys.extend(rows.map(|(key, _)| Key::split_object(&key).1.to_vec()));
+            let names = rows.map(|(key, _)| Key::split_object(&key).1.to_vec());
+            keys.extend(names.filter(|name| conflict_name::parse(name).is_some()));
         }
         keys.sort();
         keys.dedup();
-        let things = keys.iter().flat_map(|key| self.things(&dir, key));
-        let copies = things.filter(|thing| thing.original_name().is_some_and(|of| self.key(of) == key));
-        Ok(copies.map(|copy| (copy.name.clone(), self.item(&copy))).collect())
+        let things = keys.iter().flat_map(|key| self.things(dir, key));
+        things.filter(|thing| thing.original_name().is_some_and(|of| self.key(of) == key)).collect()
     }
 }
