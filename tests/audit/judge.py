@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
 
-from content import MISSING
+from content import BLOCK, MISSING, block
 from fleet import SITES, site_of
 
 JUDGED = range(1, 28)
@@ -47,6 +47,16 @@ def came_apart(save):
     if "missing" in STEPS[save.style]:
         return not save.ok or save.t1 - save.t0 > VACANCY
     return not save.ok and save.error != "ENOSPC"
+
+
+def is_torn(read, saves):
+    """Whether it caught a program on its own node in the middle of a block, storing into a mapping. It would on a local disk too."""
+    storing = [n for n, save in enumerate(saves) if save.style == "mmap" and save.node == read.node and save.t0 < read.t1 and save.t1 > read.t0]
+    if not storing or not read.seen.get("blocks"):
+        return False
+    versions, count = [save.version for save in saves[max(storing[0] - 1, 0):storing[-1] + 1]], read.seen["size"] // BLOCK
+    return all(len(piece) == BLOCK and all(ord(byte) in choices for byte, *choices in zip(piece, *(block(read.doc, v, index, count) for v in versions)))
+               for index, piece in read.seen["blocks"])
 
 
 def is_copy(path):
@@ -130,7 +140,8 @@ class Judge:
             site = site_of(read.node)
             local = site == site_of(writer)
             since = read.t0 if not read.opened or local and style in ("in-place", "mmap", "truncate") else read.opened
-            version, what = version_in(read.seen, since, read.t1, local), f"{read.how} of {doc} at {read.node} gave {read.seen}"
+            seen = read.seen | {"shape": "part"} if is_torn(read, saves) else read.seen
+            version, what = version_in(seen, since, read.t1, local), f"{read.how} of {doc} at {read.node} gave {read.seen}"
             self.expect(10, version, what, read)
             if read.before and not local:
                 self.expect(11, read.before == read.seen, f"{what}, and through the same handle {read.before} before", read)
