@@ -12,7 +12,7 @@ from itertools import accumulate
 from content import BLOCK, MISSING, block
 from fleet import SITES, site_of
 
-JUDGED = range(1, 28)
+JUDGED = [*range(1, 28), 30, 32, 35, 38]
 LAG = 0.3        # by which a site's nodes may differ
 VACANCY = 1.8    # a save that leaves its name vacant for about 2 s may show elsewhere in steps
 PATIENCE = 20    # a call has waited if it took so long with nothing in its way
@@ -73,7 +73,7 @@ class Judge:
         self.broken, self.tried = defaultdict(list), Counter()
         self.surveys = [survey for survey in self.of["survey"] if survey.ok]
         self.successions = [chore for chore in self.of["chore"] if chore.heir]
-        self.forgettings = [fault for fault in self.of["fault"] if fault.kind in ("wipe", "roll-back", "old-voter")]
+        self.forgettings = [fault for fault in self.of["fault"] if fault.kind in ("wipe", "roll-back", "old-voter", "replace-node")]
         self.takeover = min((chore.t0 for chore in self.successions if chore.kind == "takeover"), default=math.inf)
 
     def expect(self, promise, held, what, call=None):
@@ -280,6 +280,27 @@ class Judge:
                 checks = {path: db["check"][:60] for path, db in found.items()}
                 self.expect(7, not lost, f"{len(lost)} confirmed rows, from {min(lost, default=0)} on, are in no sound database at {survey.node}: {checks}")
 
+    def tables(self):
+        for doc, patches in grouped((patch for patch in self.of["patch"] if patch.ok), lambda patch: patch.doc).items():
+            for survey in self.surveys:
+                kept = {record for path, entry in survey.tree.items() if path.startswith("tables/") for record in entry.get("records", [])}
+                lost = [patch for patch in patches if site_of(patch.node) == site_of(survey.node) and patch.record not in kept]
+                self.expect(1, not lost, f"{len(lost)} confirmed records of {doc} are in no file at {survey.node}", lost and lost[0])
+
+    def claims(self):
+        for path, claims in grouped((claim for claim in self.of["claim"] if claim.ok), lambda claim: claim.doc).items():
+            self.expect(35, len(claims) == 1, f"{[claim.node for claim in claims]} each made {path} with O_EXCL, and saved it", claims[0])
+            for survey in self.ends_at(claims[0].node) * (len(claims) == 1):
+                end = survey.tree.get(path, {}).get("seen", MISSING)
+                self.expect(35, end["versions"] == [claims[0].version], f"{path} ends at {survey.node} as {end}", claims[0])
+
+    def administration(self):
+        for restore in [restore for restore in self.of["restore"] if restore.ok and restore.seen]:
+            self.expect(32, (restore.seen["shape"], restore.seen["versions"]) == ("whole", [restore.version]),
+                        f"a restore of version {restore.version} of {restore.doc} succeeded, and gave {restore.seen}", restore)
+        for command in self.of["command"]:
+            self.expect(30 if command.args[0] == "verify" else 38, command.code == 0, f"{' '.join(command.args)} at {command.at}: {command.said}", command)
+
     def service(self):
         healed, dead = self.of["healed"][0].t0, {death.who for death in self.of["died"]}
         for call in [call for call in self.calls if call.entered]:
@@ -347,7 +368,7 @@ def judge(calls):
     """For each promise's number: how it was broken, and how many times it was put to the test."""
     court = Judge(calls)
     for part in (court.documents, court.shared, court.names, court.tree, court.logs, court.counters, court.databases,
-                 court.service, court.secrets, court.convergence, court.succession):
+                 court.tables, court.claims, court.administration, court.service, court.secrets, court.convergence, court.succession):
         part()
     return dict(court.broken), court.tried
 
