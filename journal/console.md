@@ -27,4 +27,4 @@ The first conflict card offered *Keep the copy* without saying whose the copy wa
 ## Limits
 
 The list of conflicts is read whole before its first hundred are shown. A deleted name that is not UTF-8 can be restored only from the command line.
-A directory's page also reads the site's backlog, for up to a second, each time that it refreshes. The port has no limit on connections, which is one more reason to keep it on loopback.
+A directory's page also reads the site's backlog, for up to a second, each time that it refreshes. The connections that strangers can hold on the port have been bounded since dbbca4c.

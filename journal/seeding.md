@@ -10,7 +10,7 @@
 | A bundle: the signed log and the bytes, taken in as if from a peer | No new trust, and it would also serve a site that is running. But each site executes 30 million creates again: over ten minutes at the speed of our import. |
 | **The stores themselves, cleaned and signed** | Chosen. At 30 million files the node was stopped for 2 to 3.5 s, the seed was ready 83 to 215 s later, and joining took 4 to 15 s, all on one disk. |
 
-Only the last was built. A bundle is still wanted, for a vessel that has been away for too long, and will share nothing with this.
+Only the last was built. [Bundles](bundles.md) came later, for a vessel that has been away for too long, and share nothing with this.
 
 ## What makes it safe
 
