@@ -53,12 +53,13 @@ old bytes. We therefore count a drop only when the handle that asked for it come
 - **Sweeping ended processes read `/proc/PID/stat`.** That waits for a process in `exec`, which may be waiting for us to close its
   files. Found by reading, never seen; it now asks with signal 0.
 
-## A risk that remains
+## A node that could not die
 
 After a lock is granted we tell the kernel to drop the file's pages, which waits for any read of them that is in progress. A node that
 is sent `SIGKILL` at that instant can neither answer the read nor leave the call, and does not finish dying until `umount -f` on its
-mount. It needs a second reader on the same node, a change from another node, and the kill, all at once; I have not seen it. Without
-that call, a mapping would stay old under a lock, which is a wrong answer rather than a wait.
+mount. It needs a second reader on the same node, a change from another node, and the kill, all at once. Without
+that call, a mapping would stay old under a lock, which is a wrong answer rather than a wait. We took the risk until the promise checker met it;
+[a watchdog](bugs/killed-node-never-dies.md) now ends the wait.
 
 ## Holds that no release ended
 

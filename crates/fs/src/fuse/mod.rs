@@ -6,6 +6,7 @@ mod calls;
 mod convert;
 mod early;
 mod node_ids;
+mod watchdog;
 
 use std::fs::File;
 use std::io::Write;
@@ -117,6 +118,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         let session = session.spawn().map_err(failed)?;
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
+            watchdog::start(device.1);
         }
         let setting =
             early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
