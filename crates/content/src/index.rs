@@ -29,6 +29,7 @@ pub struct Index {
 
 impl Index {
     pub fn open(dir: &Path) -> fjall::Result<Self> {
+        hawser_lsm::check_journals(dir)?;
         let builder = Database::builder(dir).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
         let database = builder.worker_threads(2).open()?;
         hawser_reserve::Runway::prepare(dir)?;

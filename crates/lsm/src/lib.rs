@@ -5,6 +5,10 @@
 //! Whoever lets go last does the work, so a thread here holds on a little longer than fjall does.
 //!
 //! This uses parts of fjall that are public but undocumented. Only time depends on it.
+//!
+//! [`check_journals`] makes up for a gap in fjall's checksums.
+
+mod journals;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,6 +18,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use fjall::{AbstractTree, AnyTree, Keyspace};
+
+pub use journals::check_journals;
 
 /// What comes and goes between two rounds is missed, and what has gone keeps its space for two more.
 const ROUND: Duration = Duration::from_millis(100);

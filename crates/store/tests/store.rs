@@ -135,6 +135,33 @@ fn files_under(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
+#[test]
+fn a_changed_bit_anywhere_in_the_journal_is_reported_or_leaves_a_prefix_of_the_commits() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(5));
+    let mut store = Store::open(dir.path()).unwrap();
+    let mut history = vec![all_rows(store.snapshot())];
+    for round in 1..=3 {
+        store.commit(random_changes(&mut rng, 1, 4), &note(round)).unwrap();
+        history.push(all_rows(store.snapshot()));
+    }
+    drop(store);
+    let path = dir.path().join("1/0.jnl");
+    let mut good = fs::read(&path).unwrap();
+    good.truncate(good.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+    for (at, bit) in (0..good.len()).flat_map(|at| [(at, 1), (at, 128)]) {
+        let mut bytes = good.clone();
+        bytes[at] ^= bit;
+        fs::write(&path, bytes).unwrap();
+        match Store::open(dir.path()) {
+            Ok(store) => {
+                let round = store.notes().get(&0).map_or(0, |note| usize::from(note[0] - b'0'));
+                assert!(all_rows(store.snapshot()) == history[round], "bit {bit} of byte {at}");
+            }
+            Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "byte {at}: {error}"),
+        }
+    }
+}
+
 /// The site log can replay what is missing from the end. It cannot know of anything else.
 #[test]
 fn damage_to_any_file_is_reported_or_leaves_a_prefix_of_the_commits() {
