@@ -3,7 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
-use hawser_e2e::{Lab, Program, Site, Topology, converge, eventually, fleet, listing, noise, privileged, sh};
+use hawser_e2e::{
+    Lab, PATIENCE, Program, Site, Topology, converge, eventually, fleet, listing, noise, privileged, sh,
+};
 
 use crate::locks::status;
 
@@ -163,4 +165,25 @@ fn a_file_that_was_emptied_and_closed_stays_empty_after_a_crash() {
     lab.start("vessel").unwrap();
     converge(&lab);
     assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\n");
+}
+
+#[test]
+fn a_stale_editors_unfinished_rewrite_leaves_the_name_to_the_whole_version() {
+    if !privileged() {
+        return;
+    }
+    for (written, copies) in [("", None), ("half", Some("plan (conflict from vessel) = half"))] {
+        let (lab, mut program) = fleet_with_a_plan();
+        program.run("open('plan').read()");
+        sh(lab.mount("shore"), "echo unseen > plan");
+        lab.settle(PATIENCE).unwrap();
+        program.run(&format!("{REDIRECT}; os.write(output, b'{written}')"));
+        lab.stop("vessel").unwrap();
+        drop(program);
+        lab.start("vessel").unwrap();
+        converge(&lab);
+        let mut found = listing(lab.mount("shore"));
+        found.sort_by_key(String::len);
+        assert_eq!(found, Vec::from_iter(["plan = unseen"].into_iter().chain(copies)));
+    }
 }

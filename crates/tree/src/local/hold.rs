@@ -1,10 +1,10 @@
 //! The end of a hold: a file that was kept from other sites is released, or its writer has gone.
 
-use hawser_model::NodeId;
+use hawser_model::{Lamport, NodeId};
 
 use super::Journal;
 use super::edit::{Edit, SlotRef};
-use crate::face::Face;
+use crate::face::{DRAFT, Face};
 use crate::sketch::Hold;
 use crate::{Companion, Fate, Ino, Tree};
 
@@ -84,7 +84,10 @@ impl Edit<'_, '_> {
         self.slot(slot).hold = Some(hold);
         let whole = self.slot(slot).public();
         self.slot(slot).hold = None;
-        let Some(mut whole) = whole.filter(|whole| whole.body != self.face(slot).body) else { return };
+        let Some(mut whole) = whole else { return self.give_name_back(slot) };
+        if whole.body == self.face(slot).body {
+            return;
+        }
         if let Some(before) = self.slot(slot).shown_before().filter(|before| before.body == whole.body) {
             let Face { seen, author, saved_at, claim, apart, .. } = *before;
             whole = Face { seen, author, saved_at, claim, apart, ..whole };
@@ -94,6 +97,17 @@ impl Edit<'_, '_> {
         // An empty file is nobody's work.
         if unfinished.body.bytes_apart().is_some() {
             self.add(place, unfinished, None);
+        }
+    }
+
+    /// A stale editor's rewrite has no whole version of its own, and took the name from one that it had not seen.
+    fn give_name_back(&mut self, slot: SlotRef) {
+        if self.face(slot).claim != DRAFT {
+            return;
+        }
+        match self.face(slot).body.bytes_apart() {
+            Some(_) => self.face(slot).claim = Lamport(0),
+            None => self.slot(slot).now = None,
         }
     }
 }
