@@ -53,8 +53,7 @@ impl<'a> Saving<'a> {
                 for range in &content.changed {
                     step("write", file.write_all_at(&content.bytes[range.clone()], range.start as u64))?;
                 }
-                step("fsync", file.sync_all())?;
-                close(file)
+                sync_and_close(file)
             }
             Pattern::Replace => rename(temporary, path),
             Pattern::AutoCad => {
@@ -95,10 +94,15 @@ fn write(mut file: File, content: &Content, sync: bool) -> Result {
     for piece in content.bytes.chunks(content.bytes.len().div_ceil(3).max(64)) {
         step("write", file.write_all(piece))?;
     }
-    if sync {
-        step("fsync", file.sync_all())?;
+    if sync { sync_and_close(file) } else { close(file) }
+}
+
+/// A `close` may yet save what `fsync` could not, so the error names it only if it has failed too.
+fn sync_and_close(file: File) -> Result {
+    match (step("fsync", file.sync_all()), close(file)) {
+        (Err(refusal), Err(_)) => Err(refusal.during("close")),
+        (synced, closed) => synced.and(closed),
     }
-    close(file)
 }
 
 /// The standard library ignores what `close` returns, and here that is the acknowledgement.

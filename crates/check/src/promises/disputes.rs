@@ -7,7 +7,7 @@ use super::evidence::{Evidence, Saved};
 use super::outages::ever;
 use super::{Promise, Verdict};
 use crate::history::{Call, Op, Outcome, Pattern, Version};
-use crate::layout::{Area, file_key, is_conflict_copy};
+use crate::layout::{Area, file_key};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     let changes = evidence.calls.iter().filter(|call| {
@@ -19,12 +19,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
 
     for survey in evidence.final_trees() {
         let remaining: HashSet<_> = survey.versions().map(|(_, version)| version).collect();
-        let parents =
-            changes.iter().filter_map(|call| if let Op::Save(save) = &call.op { save.parent } else { None });
-        // A refused save that ends as a conflict copy has replaced nothing.
-        let named = survey.versions().filter(|(path, _)| !is_conflict_copy(path)).map(|(_, version)| version);
-        let shown: HashSet<_> = parents.chain(named).collect();
-        for &change in changes.iter().filter(|call| call.acknowledged()) {
+        for &change in changes.iter().filter(|call| has_succeeded(call)) {
             // What `resolve` keeps is saved once more, so that no other site's choice can remove it.
             let version = match &change.op {
                 Op::Save(save) => save.version,
@@ -34,7 +29,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
             let removes = |other: &&Call| {
                 file_key(other.op.path()) == file_key(change.op.path())
                     && !std::ptr::eq(*other, change)
-                    && may_remove(evidence, other, version, &shown)
+                    && may_remove(evidence, other, version)
                     // An editor who had read that very version replaces it, however often it has been kept.
                     && (evidence.could_see(other, change) || matches!(&other.op, Op::Save(it) if it.parent.is_some()))
             };
@@ -46,7 +41,11 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     }
 }
 
-fn may_remove(evidence: &Evidence, call: &Call, version: Version, shown: &HashSet<Version>) -> bool {
+fn has_succeeded(call: &Call) -> bool {
+    call.acknowledged() || matches!(&call.op, Op::Save(save) if Saved { call, save }.saved_by_close())
+}
+
+fn may_remove(evidence: &Evidence, call: &Call, version: Version) -> bool {
     // A call that was refused on a sound node did nothing.
     let may_have_worked = |is_partial: bool| {
         !matches!(call.outcome, Outcome::Failed(_))
@@ -58,9 +57,7 @@ fn may_remove(evidence: &Evidence, call: &Call, version: Version, shown: &HashSe
         Op::Save(save) if save.pattern != Pattern::Create => {
             let saved = Saved { call, save };
             save.parent.is_none_or(|parent| parent == version)
-                && may_have_worked(
-                    saved.cut_short() || saved.left_to_close() && shown.contains(&save.version),
-                )
+                && may_have_worked(saved.cut_short() || saved.saved_by_close())
         }
         Op::Resolve { dropped, .. } => *dropped == Some(version) && may_have_worked(false),
         _ => false,

@@ -54,8 +54,8 @@ impl Saved<'_> {
         self.found_no_room("write")
     }
 
-    /// Whether a full disk refused its `fsync`. The writes stay staged, and its `close` may still save them.
-    pub fn left_to_close(&self) -> bool {
+    /// Whether a full disk refused its `fsync`, and its `close` then succeeded. That is a save like any other.
+    pub fn saved_by_close(&self) -> bool {
         self.found_no_room("fsync")
     }
 

@@ -48,6 +48,14 @@ fn a_save_whose_fsync_was_refused_replaces_its_parent_only_if_it_is_seen() {
 }
 
 #[test]
+fn what_a_close_saves_after_a_refused_fsync_may_end_as_a_conflict_copy() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        refused_rewrite(story, if guilty { "close: fsync" } else { "fsync" }, 3);
+        story.ends_with("disputed/0/plan (conflict from ship 2027-01-04 m2c7).dwg", 2);
+    });
+}
+
+#[test]
 fn a_save_whose_close_was_refused_replaces_nothing() {
     only_if_guilty(NoLostSave, |story, guilty| {
         refused_rewrite(story, if guilty { "close" } else { "fsync" }, 2)
