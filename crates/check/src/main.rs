@@ -146,18 +146,22 @@ impl Campaign {
     fn run(&self) -> Result<bool> {
         let seeds = Mutex::new(self.seeds.clone());
         let job = || {
-            let mut next = std::iter::from_fn(|| seeds.lock().next());
-            next.try_fold(0, |failed, seed| anyhow::Ok(failed + usize::from(!self.run_seed(seed)?)))
+            let next = std::iter::from_fn(|| seeds.lock().next());
+            next.filter_map(|seed| self.run_seed(seed).transpose()).collect::<Result<Vec<_>>>()
         };
-        let failed = thread::scope(|scope| {
+        let failures = thread::scope(|scope| {
             let jobs: Vec<_> = (0..self.jobs.max(1)).map(|_| scope.spawn(job)).collect();
-            jobs.into_iter().map(|job| job.join().expect("a run does not panic")).sum::<Result<usize>>()
-        })?;
-        println!("{} passed, {failed} failed", self.seeds.clone().count() - failed);
-        Ok(failed == 0)
+            jobs.into_iter().map(|job| job.join().expect("a run does not panic")).collect::<Result<Vec<_>>>()
+        })?
+        .concat();
+        // Again, for whoever keeps only the last lines.
+        print!("{}", failures.concat());
+        println!("{} passed, {} failed", self.seeds.clone().count() - failures.len(), failures.len());
+        Ok(failures.is_empty())
     }
 
-    fn run_seed(&self, seed: u64) -> Result<bool> {
+    /// Says in a few lines why the run failed, if it did.
+    fn run_seed(&self, seed: u64) -> Result<Option<String>> {
         let mut faults = self.faults.clone().unwrap_or_else(|| FaultKind::value_variants().to_vec());
         faults.retain(|kind| !self.without.contains(kind));
         let run = Run {
@@ -206,6 +210,6 @@ impl Campaign {
         if passed && !self.keep {
             fs::remove_dir_all(&run.dir)?;
         }
-        Ok(passed)
+        Ok((!passed).then(|| format!("Why seed {seed} failed:\n{trouble}{}", verdict.accusations())))
     }
 }

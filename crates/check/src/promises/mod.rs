@@ -160,6 +160,16 @@ impl Verdict {
         promises
     }
 
+    /// The first few cases of each broken promise, with the calls that show them.
+    pub fn accusations(&self) -> String {
+        let of_promise = |promise| {
+            let cases: Vec<_> = self.violations.iter().filter(|case| case.promise == promise).collect();
+            let shown: String = cases.iter().take(4).map(|case| format!("  {}\n", case.account)).collect();
+            format!("BROKEN: {promise:?}, {} times\n{shown}", cases.len())
+        };
+        self.broken().into_iter().map(of_promise).collect()
+    }
+
     fn count(&mut self, what: &str, how_many: usize) {
         *self.counts.entry(what.into()).or_default() += how_many as u64;
     }
@@ -190,11 +200,7 @@ fn seconds(duration: Micros) -> String {
 /// The short account: the first few cases of each broken promise, the faults, and the counts.
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for promise in self.broken() {
-            let cases: Vec<_> = self.violations.iter().filter(|case| case.promise == promise).collect();
-            writeln!(f, "BROKEN: {promise:?}, {} times", cases.len())?;
-            cases.iter().take(4).try_for_each(|case| writeln!(f, "  {}", case.account))?;
-        }
+        f.write_str(&self.accusations())?;
         if self.violations.is_empty() {
             writeln!(f, "Every promise was kept.")?;
         }

@@ -10,7 +10,7 @@ use hawser_e2e::{PATIENCE, Site, Topology, fleet, hawser_binary, privileged, sh}
 
 const CHECKER: &str = env!("CARGO_BIN_EXE_hawser-check");
 
-/// Whether the run passed, and what it printed. A run that fails keeps its evidence.
+/// Whether the run passed, and what it printed, which ends with any broken promises. A run that fails keeps its evidence.
 fn run(hawser: &Path, name: &str, options: &str) -> (bool, String) {
     // Not under `target/`, which the clients' other users may be unable to reach.
     let out = env::temp_dir().join(format!("hawser-check-{name}-{}", process::id()));
@@ -20,7 +20,7 @@ fn run(hawser: &Path, name: &str, options: &str) -> (bool, String) {
     if output.status.success() {
         fs::remove_dir_all(out).unwrap();
     }
-    (output.status.success(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned())
+    (output.status.success(), String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned())
 }
 
 /// The real limits on waiting need cores that other tests do not take.
