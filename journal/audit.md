@@ -29,3 +29,23 @@ Seeds 15 to 28 left out `sendfile`, `journal-reader`, `wal-reader`, `intruder`, 
 *Held* says only that these requests and faults did not break it. Other scripts tell of breaches beyond the audit's reach: for example of P1
 (`saves/saves-to-displaced-file-vanish`), P3 (`saves/appends-overwritten`), P13 (`locks/lock-file-holder-saves-after-losing-lock`),
 P14 (`wrong-answers/status-committed-for-unsaved-bytes`) and P24 (`rejoining/second-takeover-leaves-two-primaries`).
+
+## At 11c8d10
+
+The debug build, on five cores, with nothing left out. **All nine seeds were broken.** Findings were matched to bugs by their stories.
+Seeds 111, 113 and 115 were [wider](../tests/audit/README.md#wider-runs).
+
+| Promise | Seeds | Bug |
+|---|---|---|
+| P1 | 111, 115 | Confirmed records of a shared table are in no file: `patch-overwrites-own-conflict-copy` |
+| P4 | All | `refused-save-empties-file`. In 102, and probably 104, also `restart-forgets-stale-editor`. |
+| P8 | All but 106 | `sendfile-reads-old-version` |
+| P10 | All | The emptied files, and `sendfile` |
+| P13 | 113 | A counter under a lock file was raised twice from one value: `lock-file-holder-saves-after-losing-lock` |
+| P26 | 111, 113, 115 | `chmod-outruns-staged-writes`, `opening-a-folder-outruns-the-delete` |
+| P22, and so P6, P18, P30 | 115 | A flipped bit in the metadata's journal tripped an assertion that fjall has in debug builds, and the node never started again: a relative of `flipped-bit-in-journal-changes-tree` |
+
+The other six seeds are 101 to 106. P7 held in all nine, and P26 in those six; at 0e48e28 both broke in every full run.
+
+One finding in seed 103 was the judge's mistake. A reader on the writer's own node saw a block half stored into a mapping, as it would on a local
+disk. That case now passes, and an independent review found the change as strict.
