@@ -5,7 +5,7 @@ use hawser_site::View;
 use hawser_tree::{Call, CallError, Ino, Item};
 
 use crate::error::Cause;
-use crate::file::OpenFile;
+use crate::file::{OpenFile, State};
 use crate::file_system::now;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
@@ -192,12 +192,16 @@ impl FileSystem {
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
             (Ok(_), None) => {}
-            // It has no name any more, so only its handles can tell.
+            // It has no name any more, so only its handles can tell, until a save brings it back.
             (Err(CallError::NotFound), Some(file)) => {
-                let item = &mut file.state.lock().await.item;
-                for change in &changes {
-                    item.mtime = item.attrs.apply(change).unwrap_or(item.mtime);
+                let State { item, unshown_changes, has_other_access, .. } = &mut *file.state.lock().await;
+                let before = item.attrs.clone();
+                for change in changes {
+                    item.mtime = item.attrs.apply(&change).unwrap_or(item.mtime);
+                    unshown_changes.retain(|earlier| !earlier.is_of_same_field(&change));
+                    unshown_changes.push(change);
                 }
+                *has_other_access |= !before.same_access(&item.attrs);
                 (item.atime, item.ctime) = (atime.unwrap_or(item.atime), now());
             }
             // As on a local disk, the call counts as made just before the file went.

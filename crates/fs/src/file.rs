@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Seen, Time};
+use hawser_model::{AttrChange, Body, Content, Seen, Time};
 use hawser_site::{Family, Position, Site, View};
 use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
@@ -41,6 +41,10 @@ pub(crate) struct State {
     pub item: Item,
     /// False once it has been unlinked, or another site has replaced it. Its handles then keep `item`.
     pub shown: bool,
+    /// See [`hawser_tree::LastShown::changes`].
+    pub unshown_changes: Vec<AttrChange>,
+    /// See [`hawser_tree::LastShown::has_other_access`].
+    pub has_other_access: bool,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
@@ -135,6 +139,8 @@ impl OpenFile {
         let state = State {
             item,
             shown: true,
+            unshown_changes: Vec::new(),
+            has_other_access: false,
             position,
             _pin,
             unsaved: None,
@@ -236,6 +242,7 @@ impl State {
                 self.pages.changes += 1;
                 self._pin = pin;
             }
+            self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.
             self.item = Item { ino: self.item.ino, ..item };
@@ -252,6 +259,8 @@ impl State {
     /// The unsaved writes have become `item`.
     pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
         self._pin = site.content().pin(content_of(&item));
+        self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
+        self.unshown_changes.clear();
         let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());

@@ -21,7 +21,7 @@ impl FileSystem {
     ) -> Result<Option<Item>, CallError> {
         let at = At { dir: self.make_refuge(uid, lost.attrs.gid).await?, name: lost.place.name.clone() };
         let file = self.create_for(uid, at, Body::File(Content::EMPTY), lost.attrs.clone()).await?;
-        let last_shown = Some(Box::new(LastShown { seen: file.seen, place: file.place, attrs: file.attrs }));
+        let last_shown = Some(Box::new(LastShown::of(&file)));
         let save = Save { ino: file.ino, built_on: None, basis: None, reclaim: false, last_shown, ..save };
         let saved = self.0.site.call_under_locks(file.ino, uid, Call::Save(save), cargo).await;
         saved.expect("nothing has locked a new file")

@@ -218,7 +218,8 @@ impl FileSystem {
         };
         let writing = writing(state, role, is_asked);
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
-        let Item { ino, seen, ref place, ref attrs, .. } = state.item;
+        let Item { ino, seen, .. } = state.item;
+        let (changes, has_other_access) = (state.unshown_changes.clone(), state.has_other_access);
         let save = Save {
             ino,
             content,
@@ -228,7 +229,7 @@ impl FileSystem {
             basis: unsaved.basis.or(Some(seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
-            last_shown: Some(Box::new(LastShown { seen, place: place.clone(), attrs: attrs.clone() })),
+            last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
             writing,
             public: None,
             claim: role.claims && content.size > 0,

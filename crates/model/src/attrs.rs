@@ -43,6 +43,8 @@ pub enum AttrChange {
         /// Its value, or `None` to remove it.
         value: Option<Vec<u8>>,
     },
+    /// Clears the permission bits that are not among these.
+    LimitMode(u16),
 }
 
 impl Attrs {
@@ -78,6 +80,7 @@ impl Attrs {
     pub fn apply(&mut self, change: &AttrChange) -> Option<Time> {
         match change {
             AttrChange::Mode(mode) => self.mode = *mode,
+            AttrChange::LimitMode(limit) => self.mode &= limit,
             AttrChange::Uid(uid) => self.uid = *uid,
             AttrChange::Gid(gid) => self.gid = *gid,
             AttrChange::Mtime(time) => return Some(*time),
@@ -110,6 +113,20 @@ impl Attrs {
         changes
     }
 
+    /// What must go with [`Self::changes_to`] if those remove the access list. The list's mask is kept in the group's
+    /// bits of the mode, so one that another site has widened meanwhile would become the group's own rights.
+    pub fn limit_without_list(&self, wanted: &Self) -> Option<AttrChange> {
+        let is_removed = self.xattrs.contains_key(ACCESS_ACL) && !wanted.xattrs.contains_key(ACCESS_ACL);
+        is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
+    }
+
+    /// Adds those of the `user.` attributes of `other` whose names are not here yet.
+    pub fn merge_user_xattrs(&mut self, other: &Self) {
+        for (name, value) in other.xattrs.iter().filter(|(name, _)| name.starts_with(b"user.")) {
+            self.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
+        }
+    }
+
     /// Whether every field is in range.
     pub fn is_valid(&self) -> bool {
         AttrChange::Mode(self.mode).is_valid()
@@ -131,7 +148,7 @@ impl AttrChange {
         match self {
             Self::Mode(mode) => *mode <= 0o7777,
             Self::Xattr { name, value } => xattr_is_valid(name, value.as_deref().unwrap_or_default()),
-            Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) => true,
+            Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) | Self::LimitMode(_) => true,
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Body, Content, EntryId, FleetChange, Lamport, MAX_SYMLINK_BYTES, ObjectId, Op, Time};
+use crate::{
+    Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES, ObjectId, Op, Time,
+};
 
 /// The most operations in one entry.
 pub const MAX_OPS_PER_ENTRY: usize = 65_536;
@@ -89,6 +91,7 @@ impl Entry {
             Action::SetAttrs(changes) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
+            Action::Conceal(barriers) => require(barriers.len() <= MAX_BARRIERS, EntryError::Attrs),
             Action::ReplaceAttrs(attrs) => require(attrs.is_valid(), EntryError::Attrs),
             Action::Move { passage, .. } | Action::Guard { passage, .. } => {
                 require(passage.is_valid(), EntryError::Attrs)

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttrChange, Attrs, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time, VersionId};
+use crate::{
+    AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time, VersionId,
+};
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,6 +122,9 @@ pub enum Action {
     Overrule(Keeper),
     /// Undoes a delete, because the version that took the file's place has been lost.
     Reinstate,
+    /// The version is being saved over behind these barriers. A site that goes on showing it, for want of the new
+    /// bytes, must not open it to more people when the barriers go.
+    Conceal(Barriers),
 }
 
 /// Names one [`Action::Keep`] of a file.

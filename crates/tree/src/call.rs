@@ -6,7 +6,7 @@
 use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::ConflictKind;
+use crate::{ConflictKind, Item};
 
 /// An inode number: the same on every node of a site, meaningless at any other, and never reused.
 ///
@@ -177,6 +177,18 @@ pub struct LastShown {
     pub place: Place,
     /// Its attributes.
     pub attrs: Attrs,
+    /// The changes among those that were made through a handle while it was not shown. They go with the save.
+    pub changes: Vec<AttrChange>,
+    /// Who may use it has changed since it was opened, so `attrs` say nothing of the saver's rights.
+    pub has_other_access: bool,
+}
+
+impl LastShown {
+    /// For a file that has just been opened as `item`.
+    pub fn of(item: &Item) -> Self {
+        let (seen, place, attrs) = (item.seen, item.place.clone(), item.attrs.clone());
+        Self { seen, place, attrs, changes: Vec::new(), has_other_access: false }
+    }
 }
 
 /// What a rename does when the new name is taken.

@@ -3,12 +3,18 @@
 //! They are not stored, so a lookup has to get from such a name back to the place that it is a copy
 //! of. Usually the name spells that out. A stem that had to be shortened ends in a hash of the whole
 //! name instead, which also keeps apart the copies of two long names that begin alike.
+//!
+//! Git stops working if one of its references has a space in its name, so copies of those have `_` instead.
 
 use hawser_model::{MAX_NAME_BYTES, Name, NameRules, Time, VersionId, codec};
 
-const MARKER: &[u8] = b" (conflict from ";
+/// With spaces, and without.
+const MARKERS: [&[u8]; 2] = [b" (conflict from ", b"_(conflict_from_"];
 const MAX_EXTENSION_BYTES: usize = 16;
 const TAG_DIGITS: usize = 4;
+
+/// How far below its repository a reference is looked for.
+const MAX_GIT_DEPTH: usize = 16;
 
 /// So much of a stem is left in any conflict name, however long the site's name and the extension are.
 const NEVER_CUT_BYTES: usize = 150;
@@ -23,6 +29,14 @@ pub(crate) struct Label<'a> {
     pub site: &'a str,
     pub time: Time,
     pub line: VersionId,
+    /// See [`is_among_git_references`].
+    pub avoids_spaces: bool,
+}
+
+/// Whether a file is one of git's references, given the names of the directories above it, the nearest first.
+pub(crate) fn is_among_git_references(above: impl Iterator<Item = Name>) -> bool {
+    let mut outside = above.take(MAX_GIT_DEPTH).skip_while(|name| name.as_bytes() != b"refs");
+    outside.any(|name| name.as_bytes().ends_with(b".git"))
 }
 
 /// The name for a copy of `wanted`. If it is taken, the next `attempt` gives another.
@@ -33,8 +47,9 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     let mut source = codec::encode(&(label.line, attempt));
     source[0] = TAG_FORMAT;
     let tag = digits(&source, TAG_DIGITS);
-    let label = format!("{} {} ", label.site, label.time.date());
-    let tail = [MARKER, label.as_bytes(), &tag, b")", extension].concat();
+    let (marker, gap) = if label.avoids_spaces { (MARKERS[1], '_') } else { (MARKERS[0], ' ') };
+    let label = format!("{}{gap}{}{gap}", label.site, label.time.date());
+    let tail = [marker, label.as_bytes(), &tag, b")", extension].concat();
 
     let name = if stem.len() + tail.len() <= MAX_NAME_BYTES && split_hash(&rules.key(stem)).is_none() {
         [stem, &tail].concat()
@@ -49,12 +64,12 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     Name::new(name).expect("it was cut to fit, and all its parts come from valid names")
 }
 
-/// How the keys of the copies of `key` begin.
-pub(crate) fn start_of_copies(key: &[u8]) -> Vec<u8> {
+/// The ways in which the keys of the copies of `key` may begin.
+pub(crate) fn starts_of_copies(key: &[u8]) -> Vec<Vec<u8>> {
     match split_extension(key).0 {
-        stem if stem.len() > NEVER_CUT_BYTES => stem[..NEVER_CUT_BYTES].to_vec(),
-        stem if split_hash(stem).is_some() => stem.to_vec(),
-        stem => [stem, MARKER].concat(),
+        stem if stem.len() > NEVER_CUT_BYTES => vec![stem[..NEVER_CUT_BYTES].to_vec()],
+        stem if split_hash(stem).is_some() => vec![stem.to_vec()],
+        stem => MARKERS.map(|marker| [stem, marker].concat()).into(),
     }
 }
 
@@ -86,7 +101,8 @@ pub(crate) enum Original<'a> {
 
 /// Reads the key of a name as a conflict name, if it has that form.
 pub(crate) fn parse(key: &[u8]) -> Option<Original<'_>> {
-    let (stem, tail) = key.split_at(key.windows(MARKER.len()).rposition(|window| window == MARKER)?);
+    let (stem, tail) =
+        key.split_at(key.windows(MARKERS[0].len()).rposition(|window| MARKERS.contains(&window))?);
     let extension = &tail[tail.iter().position(|&byte| byte == b')')? + 1..];
     Some(match split_hash(stem) {
         Some((prefix, hash)) => Original::Shortened { prefix, hash },
@@ -115,7 +131,12 @@ mod tests {
     use super::*;
 
     fn copy_of(rules: NameRules, name: &str) -> Name {
-        let label = Label { site: "Skarv", time: Time::from_parts(1_799_058_805, 0), line: ObjectId::ROOT.0 };
+        let label = Label {
+            site: "Skarv",
+            time: Time::from_parts(1_799_058_805, 0),
+            line: ObjectId::ROOT.0,
+            avoids_spaces: false,
+        };
         derive(rules, &Name::new(name).unwrap(), &label, 0)
     }
 

@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::{Attrs, Body, Keeper, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec};
+use hawser_model::{
+    Attrs, Body, DEFAULT_ACL, Keeper, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Ino;
@@ -110,6 +112,7 @@ impl Face {
     pub fn merges_with(&self, other: &Self) -> bool {
         self.body == other.body
             && self.attrs.same_access(&other.attrs)
+            && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
             && (self.company(), self.kept) == (other.company(), other.kept)
     }
 

@@ -11,6 +11,9 @@
 //! A move behind a new barrier is guarded too. If that is a file's, the guard only settles which of two moves stands.
 //!
 //! A directory is guarded once, and again only when the barriers above it change. So is a file, once that is committed.
+//!
+//! Barriers also go on purpose: Kari cleans `bid/prices`, and then opens `bid` or moves the file out. Other sites get
+//! that in the same order, but the new bytes come later. Until then they show the old version, and *withhold* it.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +22,9 @@ use hawser_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::object::Branch;
-use crate::{Ascent, Call, Ino, Journal, Tree, View};
+use crate::face::Face;
+use crate::object::{Branch, Version};
+use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Tree, View};
 
 /// How many of the barriers that a thing has been moved out of are remembered. Forgetting one can only
 /// make a guard take the thing back needlessly.
@@ -141,6 +145,41 @@ impl View<'_> {
         let since =
             self.branch_of(seen).filter(|_| !passage.entered.is_subset(&passage.left))?.arrival.lamport;
         Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
+    }
+
+    /// What goes before a save over the version `old`, if that is behind any barrier.
+    pub(crate) fn concealment(&self, old: &Face) -> Option<Action> {
+        let barriers = old.body.bytes_apart().map(|_| self.barriers(old.place.parent))?;
+        (!barriers.is_empty()).then_some(Action::Conceal(barriers))
+    }
+
+    /// Whether the version that a file shows has been saved over behind a barrier which no longer protects it.
+    /// Only its owner and root may open such a file, until the newer version has landed.
+    pub fn is_withheld(&self, file: &Item) -> bool {
+        let found = self.object(file.seen.object).and_then(|object| self.find(&object, file.seen));
+        found.is_some_and(|found| self.is_exposed(&found.version, file.place.parent))
+    }
+
+    /// Whether a version was saved over behind some barrier that is not above `directory`.
+    pub(crate) fn is_exposed(&self, version: &Version, directory: ObjectId) -> bool {
+        !version.concealed_by.is_empty() && !version.concealed_by.is_subset(&self.barriers(directory))
+    }
+
+    /// The drafts that change a file which the log has anywhere beneath one of `directories`.
+    pub(crate) fn drafts_beneath(&self, directories: &[ObjectId]) -> Vec<DraftId> {
+        let mut known = BTreeMap::new();
+        let mut is_beneath = |parent: ObjectId| {
+            let look = || self.lineage(parent).iter().any(|(above, _)| directories.contains(above));
+            *known.entry(parent).or_insert_with(look)
+        };
+        let mut drafts = self.all_drafts();
+        drafts.retain(|(_, draft)| {
+            let sketches = draft.objects.iter().flat_map(|object| self.record(*object).sketch);
+            let mut slots = sketches.flat_map(|sketch| sketch.slots);
+            !draft.is_stuck
+                && slots.any(|slot| slot.shown_before().is_some_and(|it| is_beneath(it.place.parent)))
+        });
+        drafts.into_iter().map(|(id, _)| id).collect()
     }
 
     /// The branch that a version is on, if the log has it.

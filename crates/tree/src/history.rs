@@ -136,6 +136,9 @@ impl View<'_> {
                 || wrote_all_since
                 || is_involved
                 || matches!(standing, Standing::Current | Standing::Incoming);
+            let is_withheld =
+                standing == Standing::Current && self.is_exposed(&old.version, branch.place.parent);
+            let is_readable = is_readable && (is_owner || reader.uid == 0 || !is_withheld);
             if is_reachable && (is_owner || read_all_since) {
                 versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
             }

@@ -34,17 +34,22 @@ impl Tree<'_> {
     pub(crate) fn exchange(&mut self, id: ObjectId, old: Record, new: Record) {
         // Showing or hiding something can show or hide a whole chain of removed directories above it.
         let mut parents = self.store_one(id, old, new);
-        while let Some(parent) = parents.pop() {
+        while let Some((parent, row)) = parents.pop() {
             let record = self.view().record(parent);
-            if record.is_removed_directory() && record.occupied != self.view().holds_anything(parent) {
+            // From the first name on, a scan would step over the tombstone of each that has been deleted.
+            let holds_anything = || {
+                let mut from_row = self.rows().scan(Table::Names, Key::of(parent).as_ref(), row.as_ref());
+                from_row.next().is_some() || self.view().holds_anything(parent)
+            };
+            if record.is_removed_directory() && record.occupied != holds_anything() {
                 let flipped = Record { occupied: !record.occupied, ..record.clone() };
                 parents.extend(self.store_one(parent, record, flipped));
             }
         }
     }
 
-    /// Returns the directories whose listing changed.
-    fn store_one(&mut self, id: ObjectId, old: Record, mut new: Record) -> Vec<ObjectId> {
+    /// Returns the directories whose listing changed, each with the row that did.
+    fn store_one(&mut self, id: ObjectId, old: Record, mut new: Record) -> Vec<(ObjectId, Key)> {
         if old == new {
             return Vec::new();
         }
@@ -137,7 +142,7 @@ impl Tree<'_> {
         }
     }
 
-    fn index_names(&mut self, id: ObjectId, was: &[Face], is: &[Face]) -> Vec<ObjectId> {
+    fn index_names(&mut self, id: ObjectId, was: &[Face], is: &[Face]) -> Vec<(ObjectId, Key)> {
         let rules = self.header.names;
         let key_of = |face: &Face| name_key(face.place.parent, &rules.key(face.place.name.as_bytes()));
         let changed =
@@ -176,7 +181,7 @@ impl Tree<'_> {
             self.flag(Table::Contested, &key, old.len() > 1, new.len() > 1);
             self.put_list(Table::Names, &key, &new);
             self.txn.put(Table::Listed, Key::of(changed.place.parent), &self.now);
-            parents.push(changed.place.parent);
+            parents.push((changed.place.parent, key));
         }
         parents
     }

@@ -9,8 +9,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use hawser_model::{
-    AttrChange, Attrs, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin, Place, SiteId, Time,
-    VersionId,
+    AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin, Place, SiteId,
+    Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,8 @@ pub struct Version {
     pub stored: bool,
     /// Perhaps no site holds its bytes any more.
     pub dropped: bool,
+    /// See [`hawser_model::Action::Conceal`].
+    pub concealed_by: Barriers,
 }
 
 /// A version, and the branch that it is on.
@@ -245,6 +247,7 @@ impl Object {
             apart: false,
             stored: true,
             dropped: false,
+            concealed_by: Barriers::new(),
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }

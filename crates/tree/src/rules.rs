@@ -6,8 +6,8 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Body, Csn, Entry, Keeper, Lamport, ObjectId, Op, Passage, Place, Seen, Time,
-    VersionId,
+    Action, AttrChange, Attrs, Barriers, Body, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op,
+    Passage, Place, Seen, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -213,6 +213,12 @@ pub fn apply(
             branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
             Ok(Outcome::Applied)
         }
+        Action::Conceal(_) if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::Conceal(barriers) => {
+            let room = MAX_BARRIERS.saturating_sub(branch.head.concealed_by.len());
+            branch.head.concealed_by.extend(barriers.iter().take(room));
+            Ok(Outcome::Applied)
+        }
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
@@ -297,6 +303,7 @@ pub(crate) fn version(
         apart: false,
         stored,
         dropped: false,
+        concealed_by: Barriers::new(),
     }
 }
 

@@ -86,6 +86,7 @@ impl Called<'_> {
                 for change in changes.iter().cloned() {
                     match change {
                         AttrChange::Mode(mode) => inode.attrs.mode = mode,
+                        AttrChange::LimitMode(limit) => inode.attrs.mode &= limit,
                         AttrChange::Uid(uid) => inode.attrs.uid = uid,
                         AttrChange::Gid(gid) => inode.attrs.gid = gid,
                         AttrChange::Mtime(time) => inode.mtime = inode.mtime.and(Some(time)),

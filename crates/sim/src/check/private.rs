@@ -216,7 +216,7 @@ fn opens_up(tree: &Tree, call: &Call) -> bool {
             AttrChange::Mode(mode) => mode & 0o077 != 0,
             AttrChange::Uid(_) | AttrChange::Gid(_) => true,
             AttrChange::Xattr { name, .. } => name.starts_with(b"system."),
-            AttrChange::Mtime(_) => false,
+            AttrChange::Mtime(_) | AttrChange::LimitMode(_) => false,
         }),
         _ => false,
     }

@@ -53,6 +53,7 @@ rules! {
     GuardGivesWay => "rule: guard gives way to somebody who passed the barriers",
     GuardTakesBack => "rule: guard takes back what was moved away",
     GuardQuarantines => "rule: guard puts in quarantine",
+    Conceal => "rule: a version is saved over behind a barrier",
     Stored => "rule: stored",
     Dropped => "rule: dropped",
     Missing => "rule: a new primary lacks what was stored",
@@ -184,6 +185,7 @@ impl Reference {
             }
             Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
             Action::Stored | Action::Create { .. } => Rule::Stored,
+            Action::Conceal(_) => Rule::Conceal,
             Action::Forget => self.forget(*seen),
             Action::Dropped => Rule::Dropped,
             Action::Missing => Rule::Missing,

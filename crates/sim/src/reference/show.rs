@@ -115,7 +115,10 @@ impl Reference {
             records.extend(line.records.keys().copied().chain(kept).filter(is_news));
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
-        let name = line.place.name.clone();
+        let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());
+        for (name, value) in members.iter().flat_map(|member| &self.versions[member].attrs.xattrs) {
+            attrs.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
+        }
         Thing {
             parent,
             name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, label) },
@@ -124,7 +127,7 @@ impl Reference {
                 .late_touch
                 .filter(|(touched, _)| *touched == first)
                 .map_or(version.mtime, |(_, time)| time),
-            attrs: version.attrs.clone(),
+            attrs,
             is_copy: !holds || line.pinned_from.is_some(),
             members: members.len(),
             outdated: line.head != first,

@@ -197,11 +197,7 @@ impl World {
             basis: Some(loaded.unwrap_or(opened.seen)),
             held_by,
             reclaim: !opened.is_copy,
-            last_shown: Some(Box::new(LastShown {
-                seen: opened.seen,
-                place: opened.place,
-                attrs: opened.attrs,
-            })),
+            last_shown: Some(Box::new(LastShown::of(&opened))),
             ..Save::new(opened.ino, content, self.wall_clock(site))
         };
         self.tally.count_if(shown.is_none(), "call: save through an old handle");

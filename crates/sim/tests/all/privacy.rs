@@ -2,6 +2,7 @@
 //! every step, so these stories only say where things end up.
 
 use hawser_sim::history::{Act, SiteIndex, Step, User};
+use hawser_sim::shown::describe;
 
 use crate::story::*;
 
@@ -129,4 +130,60 @@ fn a_change_of_mode_does_not_reach_another_users_replacement() {
         let attrs = &story.0.shown(BERGEN).find("f").unwrap().item.attrs;
         assert_eq!((attrs.uid, attrs.mode), (OLA, 0o600));
     }
+}
+
+#[test]
+fn an_old_handle_does_not_take_the_name_from_a_file_that_its_user_could_not_write() {
+    let start = Story::after(&[write("job", "draft"), Act::Chown("job".into(), OLA)])
+        .step(Step::Permissions(Vec::new()));
+    let story = by(
+        by(start, SKARV, OLA, &[Act::Open("job".into())]),
+        BERGEN,
+        0,
+        &[write("new", "root's"), mv("new", "job")],
+    );
+    let saves = [Act::Fsync("one".into()), Act::Fsync("ola's".into()), Act::Release];
+    let story = by(story.meet(BERGEN, SKARV), SKARV, OLA, &saves).settle();
+    story.shows(BERGEN, &["job=root's", "job (conflict from Skarv)=ola's"]);
+}
+
+/// Kari's `home/d/f` is at Skarv. She does `acts` ashore, and only their entries follow.
+fn opened_up(acts: &[Act]) -> Story {
+    let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+    let made = [mkdir("home"), chmod("home", 0o700), mkdir("home/d"), write("home/d/f", "secret")];
+    let story = by(start, BERGEN, KARI, &made).settle();
+    acts.iter()
+        .fold(story, |story, act| story.step(Step::Do(BERGEN, KARI, act.clone())))
+        .step(Step::Talk(BERGEN, SKARV))
+}
+
+fn is_secret_open_aboard(story: &Story) -> bool {
+    let mut secrets = story.0.shown(SKARV).nodes().filter(|node| describe(&node.item.body) == "=secret");
+    secrets.any(|node| !story.0.view(SKARV).is_withheld(&node.item))
+}
+
+#[test]
+fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
+    let cleanings = [
+        vec![rm("home/d/f")],
+        vec![write("home/d/f", "clean")],
+        vec![write("home/d/new", "clean"), mv("home/d/new", "home/d/f")],
+        vec![Act::Open("home/d/f".into()), Act::Close("clean".into())],
+    ];
+    for cleaning in cleanings {
+        for opening in [chmod("home", 0o755), mv("home/d", "d")] {
+            assert!(
+                !is_secret_open_aboard(&opened_up(&[&cleaning[..], &[opening]].concat())),
+                "{cleaning:?}"
+            );
+        }
+    }
+    let moved_out = opened_up(&[write("home/d/f", "clean"), mv("home/d/f", "f")]);
+    let story = moved_out.step(Step::Wait(BERGEN, 5_000)).step(Step::Talk(BERGEN, SKARV));
+    assert!(story.0.shown(SKARV).find("f").is_some() && !is_secret_open_aboard(&story));
+}
+
+#[test]
+fn what_was_opened_up_before_it_was_saved_over_stays_readable() {
+    assert!(is_secret_open_aboard(&opened_up(&[chmod("home", 0o755), write("home/d/f", "newer")])));
 }

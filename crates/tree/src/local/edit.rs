@@ -123,8 +123,9 @@ impl<'t, 'a> Edit<'t, 'a> {
         let slots: Vec<SlotRef> = thing.faces.iter().map(|face| self.slot_of(face)).collect();
         // A change can reorder merged files, so first make it immaterial which of them leads.
         if !thing.is_directory() {
-            let leader = self.face(slots[0]).clone();
-            for slot in &slots[1..] {
+            let mut leader = self.face(slots[0]).clone();
+            slots[1..].iter().for_each(|slot| leader.attrs.merge_user_xattrs(&self.face(*slot).attrs));
+            for slot in &slots {
                 let face = self.face(*slot);
                 (face.mtime, face.attrs) = (leader.mtime, leader.attrs.clone());
             }

@@ -102,7 +102,7 @@ impl Edit<'_, '_> {
                     let slots = self.slots_to_move(&from_dir, &source);
                     self.respell(&slots, &to.name);
                     // Of merged directories, one that was spelt so already does not move, and now leads.
-                    slots.iter().for_each(|slot| self.face(*slot).attrs = source.leader().attrs.clone());
+                    slots.iter().for_each(|slot| self.face(*slot).attrs = source.attrs());
                 }
                 return Ok(source.ino());
             }
@@ -113,6 +113,7 @@ impl Edit<'_, '_> {
             _ => self.tree.view().check_move(&source, &from_dir, &to_dir)?,
         }
         target.iter().try_for_each(|target| self.unlink(target, source.is_directory()))?;
+        self.follow_drafts_if_let_out(&source, &to_dir);
 
         let is_file = !source.is_directory();
         let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
@@ -159,6 +160,7 @@ impl Edit<'_, '_> {
         let mut ends = Vec::new();
         for ((dir, thing), (to_dir, other)) in [(a, b), (b, a)] {
             self.tree.view().check_move(thing, dir, to_dir)?;
+            self.follow_drafts_if_let_out(thing, to_dir);
             let slots = if is_save { self.slots_to_save(dir, thing) } else { self.slots_to_move(dir, thing) };
             let others = self.slots_of(other);
             ends.push((dir, thing, slots, self.inode(&others), to_dir, &other.name));
@@ -173,6 +175,21 @@ impl Edit<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// Whatever has been deleted or saved over in a directory must reach the log before the directory is opened up.
+    pub fn follow_drafts_in(&mut self, thing: &Thing) {
+        if thing.is_directory() {
+            self.follows.extend(self.tree.view().drafts_beneath(&thing.as_directory().members));
+        }
+    }
+
+    /// Likewise if it is moved out from behind a barrier.
+    fn follow_drafts_if_let_out(&mut self, thing: &Thing, to: &Directory) {
+        let (view, from) = (self.tree.view(), thing.leader().place.parent);
+        if thing.is_directory() && !view.barriers(from).is_subset(&view.barriers(to.members[0])) {
+            self.follow_drafts_in(thing);
+        }
     }
 
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {

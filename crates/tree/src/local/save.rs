@@ -20,6 +20,10 @@ const UNLINKED_SLOTS: u64 = 1 << 16;
 impl Edit<'_, '_> {
     pub fn save(&mut self, save: &Save) -> Result<Ino, CallError> {
         require(Body::File(save.content).is_valid(), CallError::Invalid)?;
+        require(
+            save.last_shown.iter().flat_map(|last| &last.changes).all(AttrChange::is_valid),
+            CallError::Invalid,
+        )?;
         let Ok(file) = self.tree.view().thing(save.ino) else { return self.save_unshown(save) };
         match file.leader().body {
             Body::File(content) => {
@@ -33,9 +37,10 @@ impl Edit<'_, '_> {
         let slots = self.slots_of(&file);
         self.changed_at =
             Some(save.mtime).filter(|at| self.record(slots[0]).ctime < *at && *at < self.tree.now);
-        let inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
+        let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
+        inode.attrs = with_own_changes(inode.attrs, save);
         let stale = self.stale_basis(&slots, &inode, save.basis);
-        self.save_over(&file, inode, stale, save.reclaim);
+        self.save_over(&file, inode, stale, self.may_reclaim(&file, save));
         self.keep_new(save.ino, false);
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
@@ -73,22 +78,42 @@ impl Edit<'_, '_> {
 
         let opened = handles.and_then(|seen| view.attrs_of(seen)).or(last.map(|last| last.attrs.clone()));
         let attrs = attrs_through_handle(opened, successor.map_or(&branch.attrs, |face| &face.attrs));
-        let inode = brought_back(save.ino, attrs, save);
+        let inode = brought_back(save.ino, with_own_changes(attrs, save), save);
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
         self.renumber_hidden(branch.place.parent);
         handles.into_iter().chain([basis]).for_each(|seen| self.reclaim_number(seen, save.ino));
-        if let Some(file) = successor {
-            let slots = self.slots_of(&file);
+        if let Some(file) = successor.as_ref().filter(|file| self.may_displace(file, save)) {
+            let slots = self.slots_of(file);
             // A copy does not go only because somebody who has not seen it saves the same bytes.
             let is_equal_copy =
                 file.is_copy() && file.faces.iter().all(|it| it.body == inode.body && it.seen != basis);
             let stale = (is_equal_copy || !self.has_seen(&slots, basis, &inode)).then_some(basis);
-            self.save_over(&file, inode, stale, save.reclaim);
+            self.save_over(file, inode, stale, self.may_reclaim(file, save));
         } else {
-            let basis = self.can_continue_from(basis, &branch.place).then_some(basis);
-            self.add(branch.place, inode, basis);
+            // It comes as a newcomer, and so is a conflict copy if anything has the name.
+            let place = successor.map_or(branch.place, |file| file.leader().place.clone());
+            let basis = self.can_continue_from(basis, &place).then_some(basis);
+            self.add(place, inode, basis);
         }
         Ok(save.ino)
+    }
+
+    /// Whether a save through a handle on one file may take the name of another, `holder`. The handle proves
+    /// only that its user could write a file with the attributes that it was opened with.
+    fn may_displace(&self, holder: &Thing, save: &Save) -> bool {
+        let attrs = &holder.leader().attrs;
+        [0, attrs.uid].contains(&self.by.uid)
+            || save
+                .last_shown
+                .as_ref()
+                .is_none_or(|last| !last.has_other_access && last.attrs.same_access(attrs))
+    }
+
+    /// See [`Save::reclaim`].
+    fn may_reclaim(&self, file: &Thing, save: &Save) -> bool {
+        let holder = |name| self.tree.view().thing_named(&self.directory_of(file), name);
+        save.reclaim
+            && file.original_name().and_then(holder).is_none_or(|holder| self.may_displace(&holder, save))
     }
 
     /// A save to a file that never reached the log as its handle saw it: it was dropped with its
@@ -134,6 +159,9 @@ impl Edit<'_, '_> {
         // Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
         if attrs.xattr_bytes() > thing.leader().attrs.xattr_bytes() {
             check_attrs(&attrs)?;
+        }
+        if thing.leader().attrs.barrier().is_some_and(|barrier| attrs.barrier() != Some(barrier)) {
+            self.follow_drafts_in(&thing);
         }
         let dir = self.directory_of(&thing);
         // A change of access could make it merge with another thing that wants its name.
@@ -206,13 +234,22 @@ fn saved(inode: Inode, save: &Save) -> Inode {
 }
 
 /// The attributes for a save through a handle on a version with `opened`, whose successor has `newer`. It follows
-/// the owner's changes, short of opening up, and never goes to another owner.
+/// the owner's changes, short of giving anybody more rights, and never goes to another owner.
 fn attrs_through_handle(opened: Option<Attrs>, newer: &Attrs) -> Attrs {
-    match opened {
-        Some(opened) if opened.uid != newer.uid => opened,
-        Some(opened) => Attrs { mode: newer.mode & (opened.mode | !0o066), ..newer.clone() },
-        None => newer.clone(),
+    let Some(opened) = opened else { return newer.clone() };
+    if opened.uid != newer.uid {
+        return opened;
     }
+    let is_users = |(name, _): &(&Vec<u8>, &Vec<u8>)| name.starts_with(b"user.");
+    let xattrs = newer.xattrs.iter().filter(is_users).chain(opened.xattrs.iter().filter(|it| !is_users(it)));
+    let xattrs = xattrs.map(|(name, value)| (name.clone(), value.clone())).collect();
+    Attrs { mode: newer.mode & (opened.mode | !0o6066), xattrs, ..opened }
+}
+
+/// See [`LastShown::changes`].
+fn with_own_changes(mut attrs: Attrs, save: &Save) -> Attrs {
+    save.last_shown.iter().for_each(|last| _ = attrs.apply_all(&last.changes));
+    attrs
 }
 
 /// The inode that `save` makes of a file that is not shown.

@@ -10,7 +10,7 @@ use super::edit::Edit;
 use super::replace::is_backup_of;
 use super::{Draft, Journal};
 use crate::face::{DRAFT, Face};
-use crate::sketch::{Before, Sketch, Slot};
+use crate::sketch::{Before, Hold, Sketch, Slot};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
 use crate::{DraftId, Note, Tree};
@@ -127,6 +127,11 @@ impl Tree<'_> {
                 for Note { by, .. } in before.notes.iter().filter(|note| !face.notes.contains(note)) {
                     emit(before.seen, Action::Close { site: by.site, seconds: by.seconds });
                 }
+                let is_closed_anew = slot.hold.as_ref().is_some_and(Hold::is_awaited)
+                    && slot.now.as_ref().is_some_and(|now| now.body != before.body);
+                if before.seen != seen || is_closed_anew {
+                    view.concealment(before).into_iter().for_each(|action| emit(before.seen, action));
+                }
                 let backups = slot.backups.extract_if(.., |_| before.seen != seen);
                 let backups: Vec<Thing> = backups.filter_map(|ino| view.thing(ino).ok()).collect();
                 if let Some(aside) = backups.iter().find(|it| !is_backup_of(&place.name, &it.name)) {
@@ -140,6 +145,7 @@ impl Tree<'_> {
                     [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));
                 }
                 let mut changes = before.attrs.changes_to(&attrs);
+                changes.extend(before.attrs.limit_without_list(&attrs));
                 if !before.attrs.same_access(&attrs)
                     && before.attrs.uid == attrs.uid
                     && view.may_change_owner(before.seen)

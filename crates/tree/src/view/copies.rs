@@ -17,8 +17,10 @@ impl View<'_> {
     pub(crate) fn copies(&self, dir: &Directory, name: &Name) -> Vec<Thing> {
         let key = self.key(name);
         let mut keys = vec![key.to_vec()];
-        for member in &dir.members {
-            let prefix = name_key(*member, &conflict_name::start_of_copies(&key));
+        let starts = conflict_name::starts_of_copies(&key);
+        for prefix in
+            dir.members.iter().flat_map(|member| starts.iter().map(|start| name_key(*member, start)))
+        {
             let rows = self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref());
             let names = rows.map(|(key, _)| Key::split_object(&key).1.to_vec());
             keys.extend(names.filter(|name| conflict_name::parse(name).is_some()));

@@ -282,7 +282,7 @@ impl<'a> View<'a> {
             is_copy: thing.is_copy(),
             place: leader.place,
             body: leader.body,
-            attrs: leader.attrs,
+            attrs: thing.attrs(),
         }
     }
 }

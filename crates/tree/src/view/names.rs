@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use hawser_model::{Name, ObjectId};
+use hawser_model::{Attrs, Name, ObjectId};
 
 use super::View;
 use crate::conflict_name::{self, Label, Original};
@@ -37,9 +37,16 @@ pub(crate) struct Directory {
 }
 
 impl Thing {
-    /// The face whose spelling, time and attributes are shown.
+    /// The face whose spelling, time and permissions are shown.
     pub fn leader(&self) -> &Face {
         &self.faces[0]
+    }
+
+    /// The leader's, with the extended attributes that users have put on any of the others.
+    pub fn attrs(&self) -> Attrs {
+        let mut attrs = self.leader().attrs.clone();
+        self.faces[1..].iter().for_each(|face| attrs.merge_user_xattrs(&face.attrs));
+        attrs
     }
 
     /// The oldest at this site, so that a newcomer which merges in does not change it.
@@ -135,7 +142,12 @@ impl View<'_> {
         let from = face.label();
         let site =
             self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
-        let label = Label { site: &site, time: from.time(), line: face.line };
+        let place_of = |id: ObjectId| {
+            Some(self.object(id).filter(|_| id != ObjectId::ROOT)?.branches.swap_remove(0).place)
+        };
+        let above = std::iter::successors(place_of(face.place.parent), |place| place_of(place.parent));
+        let avoids_spaces = conflict_name::is_among_git_references(above.map(|place| place.name));
+        let label = Label { site: &site, time: from.time(), line: face.line, avoids_spaces };
         conflict_name::derive(self.header.names, &face.place.name, &label, attempt)
     }
 

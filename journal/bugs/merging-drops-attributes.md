@@ -1,0 +1,8 @@
+# Merging equal files or directories dropped one side's extended attributes
+Status: fixed
+
+**How it showed.** Two sites made the same file and folder, and each put a note on them. One site's notes were gone, with no record.
+**Cause.** A merged thing showed its first member's attributes alone, and the next change copied those over the others'.
+**Fix.** It shows, and keeps, the `user.` attributes of all its members. Where two set the same name, the first to arrive holds.
+**Test.** `tests/defects/saves/merging-drops-attributes.sh` failed before and passes now. The simulator's reference has the same rule.
+**Cost.** None known.

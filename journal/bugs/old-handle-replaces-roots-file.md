@@ -1,0 +1,13 @@
+# An old descriptor put a user's text under the name of root's script
+Status: fixed
+
+**How it showed.** Bob kept a file of his own open, root renamed a script over it at another site, and Bob wrote. The name then held his bytes
+everywhere.
+**Cause.** A save through an old handle took the name from whatever had it, with no look at whose that was.
+**Fix.** It takes the name, or takes it back, only if the saver is root or owns the holder, or the holder has exactly the access that the handle was
+opened under (`may_displace` in `tree/src/local/save.rs`). Otherwise it is the conflict copy. Its attributes follow the successor's only in what gives
+nobody more rights: no set-id bit, group, access list or capability comes from there.
+**Test.** `tests/defects/access/old-handle-replaces-roots-file.sh` failed before and passes now. Also
+`an_old_handle_does_not_take_the_name_from_a_file_that_its_user_could_not_write` in `sim/tests/all/privacy.rs`.
+**Cost.** If colleagues save by replacement, and so change the owner, a save through an old handle now becomes the copy instead of the original. The
+record version and the data format are raised.
