@@ -30,7 +30,7 @@ impl Overwrites {
         let is_other_file = !called.victims().flat_map(|victim| &victim.members).any(is_heir);
         let has_moved = |old: &Node| {
             let is_resealed = is_other_file && old.item.ino == heir.item.ino && is_heir(&old.item.seen);
-            (old.members.contains(&heir.item.seen) || is_resealed) && old.at != heir.at
+            (old.members.iter().any(|it| heir.members.contains(it)) || is_resealed) && old.at != heir.at
         };
         if matches!(called.call, Call::Rename { .. }) && called.before.nodes().any(has_moved) {
             return;
