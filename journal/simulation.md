@@ -251,6 +251,3 @@ We looked for a way to make seeds cheaper, at 7 a second on a core. The profile 
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - No random seed stalls a node. Only `tests/all/stalls.rs` does.
-- Four of some 105,000 seeds from 3500000000 fail, and have not been traced: 3500019575 (`OwnSaves`, a restore after forgetting), 3500025262 (`Posix`, a save from a forgotten version),
-  3500044215 (`NeverEarly`, a conflict copy after a takeover) and 3500054385 (`NoSupersededSave`, one file renamed at two sites).
-  Their shrunk histories are in `journal/failing/`, for `hawser-sim replay`. Move each to `crates/sim/tests/histories` when it is mended.

@@ -81,6 +81,16 @@ impl Log<'_> {
             let is_held_back = || self.view.is_held_back(seen.object) && self.is_unmoved(seen, &branch.place);
             branch.has_left(&found.version, shown) && (self.view.is_frozen(seen.object) || is_held_back())
         };
+        // No primary answers for a deleted version, until the entry that revives it has been committed too.
+        let is_revived = || {
+            let shown = self.view.object(seen.object).filter(|it| !it.is_directory());
+            shown.is_some_and(|it| {
+                self.view.find(&it, seen).is_some_and(|found| !it.is_dismissed(found.position()))
+            })
+        };
+        if object.is_dismissed(found.position()) && is_revived() {
+            return false;
+        }
         found.version.stored && (branch.place == *shown || has_yet_to_leave())
     }
 

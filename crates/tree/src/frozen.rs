@@ -323,7 +323,8 @@ impl View<'_> {
         };
         let is = record.faces(id);
         let is_blank = |line: VersionId| is.iter().all(|face| face.line != line);
-        was.iter().any(|old| is_blank(old.line) && self.find(object, old.seen).is_none())
+        // Which branch it was on is forgotten with it, so any may be the one that follows it.
+        was.iter().any(|old| self.find(object, old.seen).is_none())
             && record.incoming().any(|branch| is_blank(branch.fork.map_or(id.0, |(first, _)| first)))
     }
 

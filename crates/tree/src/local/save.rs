@@ -87,6 +87,9 @@ impl Edit<'_, '_> {
             // A copy does not go only because somebody who has not seen it saves the same bytes.
             let is_equal_copy =
                 file.is_copy() && file.faces.iter().all(|it| it.body == inode.body && it.seen != basis);
+            // If what the process read has been forgotten, that was older than the version that its handle has.
+            let forgotten = save.basis.filter(|read| read.object == basis.object && *read != basis);
+            let basis = forgotten.unwrap_or(basis);
             let stale = (is_equal_copy || !self.has_seen(&slots, basis, &inode)).then_some(basis);
             self.save_over(file, inode, stale, self.may_reclaim(file, save));
         } else {
