@@ -21,8 +21,8 @@ use crate::{Remains, Tree, View};
 enum Duty {
     /// To say that it lacks them, and the depth of what it has instead.
     Speak(Option<u64>),
-    /// To put this version back, or to delete the file if no site has any.
-    PutBack(Option<OldVersion>),
+    /// To put its earlier version back, or to delete the file if no site has any.
+    PutBack,
 }
 
 impl View<'_> {
@@ -51,8 +51,7 @@ impl View<'_> {
             .iter()
             .filter(|doubt| !self.is_retired(doubt.site))
             .max_by_key(|doubt| (doubt.has, doubt.site))?;
-        (best.site == site && self.members().iter().all(|member| spoke(member.id)))
-            .then_some(Duty::PutBack(earlier))
+        (best.site == site && self.members().iter().all(|member| spoke(member.id))).then_some(Duty::PutBack)
     }
 
     /// The files that gave way to the `lost` branch of an object: those that its author has deleted under one of its
@@ -130,7 +129,7 @@ impl Tree<'_> {
         let earlier = match view.duty(&record, branch) {
             None => return Vec::new(),
             Some(Duty::Speak(has)) => return vec![op(Action::Lack { has })],
-            Some(Duty::PutBack(earlier)) => earlier,
+            Some(Duty::PutBack) => record.earlier_version(branch),
         };
         let displaced = view.displaced_by(seen.object, branch, earlier.as_ref());
         let mut ops = vec![op(Action::Abandon)];
