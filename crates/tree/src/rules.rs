@@ -11,6 +11,7 @@ use hawser_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::local::is_backup_of;
 use crate::object::{
     Arrival, Aside, Branch, Dismissal, Doubt, LateChange, NoteKind, Object, OldVersion, Position, Stamp,
     Version,
@@ -443,7 +444,10 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
         return Outcome::AlreadyDone;
     }
     if branch.place != *from {
-        branch.note(NoteKind::DeleteMetMove, by);
+        // A restored site seals a rename to a backup's name as a delete and an equal file, and may have sealed it as a move.
+        if branch.arrival.by.site != by.site || !is_backup_of(&from.name, &branch.place.name) {
+            branch.note(NoteKind::DeleteMetMove, by);
+        }
         return Outcome::DeleteMetMove;
     }
     if branch.head.id == seen.id && !branch.keepers.is_empty() {

@@ -358,7 +358,11 @@ impl Reference {
             return Rule::DeleteAlreadyDone;
         }
         if line.place != *from {
-            self.lines[index].note(MoveDelete, deed);
+            let is_backup =
+                [".bak", ".tmp", "~"].iter().any(|end| line.place.name.as_bytes().ends_with(end.as_bytes()));
+            if !(is_backup && line.arrival.site == deed.site) {
+                self.lines[index].note(MoveDelete, deed);
+            }
             return Rule::DeleteMetMove;
         }
         if line.head == seen && !line.kept.is_empty() {

@@ -389,6 +389,17 @@ fn a_rename_that_was_a_draft_on_a_backup_meets_what_followed_it_as_another_sites
 }
 
 #[test]
+fn a_save_that_was_given_up_after_its_first_rename_leaves_no_record_when_a_backup_repeats_that() {
+    Story::after(&[write("f.dwg", "old")])
+        .begin(SKARV, &[mv("f.dwg", "f.dwg~")])
+        .step(Step::Backup(SKARV))
+        .settle()
+        .step(Step::Restore(SKARV))
+        .settle()
+        .ends_with(&["f.dwg~=old"], &[]);
+}
+
+#[test]
 fn an_editor_at_a_restored_site_does_not_overwrite_a_save_that_came_back_meanwhile() {
     for program in [Program::InPlace, Program::Git, Program::Word] {
         let story = Story::after(&[write("f", "old")])

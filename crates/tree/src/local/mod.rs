@@ -23,6 +23,7 @@ use hawser_model::{Op, Seen};
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
+pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 
 use crate::record::Record;

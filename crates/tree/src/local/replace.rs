@@ -180,7 +180,7 @@ impl Edit<'_, '_> {
 }
 
 /// Whether a file that is renamed from `original` to `name` is surely being saved, and not renumbered.
-pub(super) fn is_backup_of(original: &Name, name: &Name) -> bool {
+pub(crate) fn is_backup_of(original: &Name, name: &Name) -> bool {
     // Revit keeps `hull.rvt` as `hull.0001.rvt`.
     let (stem, extension) = split_extension(original.as_bytes());
     let inserted = name.as_bytes().strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension));
