@@ -34,7 +34,7 @@ pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
             verdict.accuse(promise, "a call failed, and no fault explains that", &[call]);
         }
         verdict.count("saves refused for lack of room", usize::from(call.failed_with(&[Errno::NOSPC])));
-        if evidence.faults.is_some() && call.end.min(end) - call.start >= LONGEST_CALL {
+        if evidence.faults.is_some() && call.end.min(end) - call.start >= LONGEST_CALL / 4 {
             check_wait(evidence, call, call.end.min(end), verdict);
         }
     }
@@ -294,7 +294,12 @@ fn check_wait(evidence: &Evidence, call: &Call, end: Micros, verdict: &mut Verdi
     let waited = waited.saturating_sub(if may_await_index(evidence, call) { SQLITE_RETRIES } else { 0 });
     // A link takes about as long to come back as a node does.
     let limit = if may_fetch { LONGEST_RECOVERY } else { LONGEST_CALL };
-    if waited >= limit * evidence.slowness && !matches!(call.op, Op::Wait | Op::Apply(..) | Op::Survey) {
+    if matches!(call.op, Op::Wait | Op::Apply(..) | Op::Survey) {
+        return;
+    }
+    let nearest = verdict.counts.entry("longest wait, in % of its limit".into()).or_default();
+    *nearest = (waited * 100 / (limit * evidence.slowness)).max(*nearest);
+    if waited >= limit * evidence.slowness {
         let claim = format!("a call waited {} s while its node could reach a majority", seconds(waited));
         verdict.accuse(Promise::NoWaiting, claim, &[call]);
     }
