@@ -14,6 +14,8 @@ pub struct Past {
     pub(super) unlinked: HashSet<Ino>,
     /// The versions that those were, if they had merged. A member may never have shown under its own number.
     pub(super) unlinked_versions: HashSet<Seen>,
+    /// The inodes whose version a stale editor's save then kept as a conflict copy. Their handles follow that.
+    pub(super) kept: HashSet<Ino>,
     /// The number of each version when it last showed as a file of its own.
     numbers: HashMap<Seen, Ino>,
     /// Files that may have gone before they left their draft: with their node, or under a stale editor's save.
@@ -56,6 +58,21 @@ impl Past {
     pub fn node_died(&mut self, before: &Tree, after: &Tree) {
         let empty = before.nodes().filter(|node| node.item.body == Body::File(Content::EMPTY));
         self.abandoned.extend(empty.map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
+    }
+
+    /// Notes which files a call that filled a name has kept as conflict copies, though they had lost that name.
+    pub fn record_kept(&mut self, call: &Call, before: &Tree, after: &Tree) {
+        if !matches!(call, Call::Create { basis: Some(_), .. } | Call::Rename { basis: Some(_), .. }) {
+            return;
+        }
+        let was_copy = |node: &Node| before.node(node.item.ino).is_some_and(|was| was.item.is_copy);
+        let copies = after.nodes().filter(|node| node.item.is_copy && !was_copy(node));
+        for member in copies.flat_map(|copy| &copy.members) {
+            let left = self.left.iter().filter(|left| left.members.contains(member));
+            self.kept.extend(left.map(|left| left.item.ino).chain(self.numbers.get(member).copied()));
+            let replaced = before.nodes().filter(|was| was.members.contains(member));
+            self.kept.extend(replaced.map(|was| was.item.ino));
+        }
     }
 
     /// Notes a call that succeeded on `before`. There is no `after` if other sites' changes are mixed into it.

@@ -27,7 +27,10 @@ impl Called<'_> {
     /// with the directories that it needs. If this site unlinked it, the save has nowhere to go.
     pub(super) fn revive(&self, inodes: &mut Inodes, mut ino: Ino) -> Result<Ino, CallError> {
         let was_merged = matches!(self.call, Call::Save(Save { last_shown: Some(last), .. }) if self.past.unlinked_versions.contains(&last.seen));
-        if self.past.unlinked.contains(&ino) || was_merged && self.result == Err(CallError::Unlinked) {
+        let lives_on = self.past.kept.contains(&ino) && self.result.is_ok();
+        if self.past.unlinked.contains(&ino) && !lives_on
+            || was_merged && self.result == Err(CallError::Unlinked)
+        {
             return Err(CallError::Unlinked);
         } else if self.past.abandoned.contains(&ino) {
             // It never reached the log, so it comes back as a new file.
