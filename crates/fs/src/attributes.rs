@@ -7,6 +7,7 @@ use hawser_tree::{Call, CallError, Ino, Item};
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
+use crate::progress::Change;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
 
@@ -165,12 +166,29 @@ impl FileSystem {
         }
         changes.extend(mtime.map(AttrChange::Mtime));
         if !changes.is_empty() || set.atime.is_some() {
+            self.save_before_opening_up(ino, &changes).await?;
             self.set_attrs(caller.uid, ino, changes, set.atime).await?;
         }
         let rows = self.0.site.view();
         match &file {
             Some(file) => Ok(self.observed(file, &rows).await),
             None => self.metadata(ino).await,
+        }
+    }
+
+    /// New rights are for the bytes that the caller sees. Other nodes must not find them on those that it has overwritten.
+    async fn save_before_opening_up(&self, ino: Ino, changes: &[AttrChange]) -> Result<()> {
+        let Some(file) = self.0.files.get(ino) else { return Ok(()) };
+        let state = file.state.lock().await;
+        let mut attrs = state.item.attrs.clone();
+        attrs.apply_all(changes);
+        let opens_up = attrs.no_wider_than(&state.item.attrs) != attrs;
+        let hides_old_bytes = state.progress.change() == Change::Rewritten && state.database.is_none();
+        drop(state);
+        if opens_up && hides_old_bytes {
+            self.save_if_written(&file, &file.turn.lock().await).await
+        } else {
+            Ok(())
         }
     }
 
@@ -290,7 +308,10 @@ impl FileSystem {
         {
             return Err(if must_exist { Errno::NODATA } else { Errno::EXIST });
         }
-        self.set_attrs(caller.uid, ino, vec![AttrChange::Xattr { name, value }], None).await
+        let changes = vec![AttrChange::Xattr { name, value }];
+        // Samba's access lists are ordinary attributes.
+        self.save_before_opening_up(ino, &changes).await?;
+        self.set_attrs(caller.uid, ino, changes, None).await
     }
 
     /// Sets or removes an access control list, and the mode with it. The kernel enforces them.
@@ -311,6 +332,7 @@ impl FileSystem {
             None if !attrs.xattrs.contains_key(&name) => return Ok(()),
             _ => vec![AttrChange::Xattr { name, value }],
         };
+        self.save_before_opening_up(ino, &changes).await?;
         self.set_attrs(caller.uid, ino, changes, None).await
     }
 }

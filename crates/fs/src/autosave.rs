@@ -65,12 +65,12 @@ impl FileSystem {
             let is_old = state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
             is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now)
         };
-        if file.is_unlinked() || !needs_saving(&*file.state.lock().await) {
+        if file.is_unlinked(&self.0.site) || !needs_saving(&*file.state.lock().await) {
             return;
         }
         let turn = file.turn.lock().await;
         let mut state = file.state.lock().await;
-        if !needs_saving(&state) {
+        if !needs_saving(&state) || self.may_have_refused_last_close(&state).await {
             return;
         }
         state.progress.outlives_closes |= state.progress.has_outlived_close(now);

@@ -14,8 +14,9 @@ use tokio::sync::{Mutex, RwLock};
 use crate::database::Index;
 use crate::open_files::OpenFiles;
 use crate::process::Process;
-use crate::progress::{Progress, SAVE_AFTER};
+use crate::progress::{Change, Progress, SAVE_AFTER};
 use crate::stage::Stage;
+use crate::truncation::Truncated;
 use crate::{Errno, HandleId, Metadata};
 
 /// If a release has not begun this long after a close, another descriptor is still open.
@@ -66,6 +67,8 @@ pub(crate) struct State {
     pub index: Option<Index>,
     /// While its writes are [kept](crate::refusals), the file that this node has locked for their sake.
     pub kept_under: Option<Ino>,
+    /// The handle whose close was refused, until the file is written or saved again, or that handle's release is done.
+    pub refused_close: Option<HandleId>,
 }
 
 /// What the next save will consist of.
@@ -84,6 +87,8 @@ pub(crate) struct Unsaved {
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
     pub writers: HashMap<HandleId, Option<Process>>,
+    /// What was there, if the stage cuts the file short.
+    pub truncated: Option<Truncated>,
     /// Why a close could not save them.
     pub refused: Option<Errno>,
     /// Some are pages of a mapping.
@@ -101,6 +106,7 @@ impl Unsaved {
             basis: None,
             by_real_name: false,
             writers: HashMap::new(),
+            truncated: None,
             refused: None,
             is_mapped: false,
         }
@@ -153,6 +159,7 @@ impl OpenFile {
             database: None,
             index: None,
             kept_under: None,
+            refused_close: None,
         };
         Self {
             ino,
@@ -191,8 +198,9 @@ impl OpenFile {
     }
 
     /// Whether it is known to have been unlinked at this site, so that saves have nowhere to go.
-    pub fn is_unlinked(&self) -> bool {
-        self.unlinked.load(Ordering::Relaxed)
+    pub fn is_unlinked(&self, site: &Site) -> bool {
+        // A stale editor that deletes a file and makes it anew brings it back, as a conflict copy.
+        self.unlinked.load(Ordering::Relaxed) && site.view().tree().kept_as(self.ino).is_none()
     }
 
     pub fn mark_unlinked(&self) {
@@ -220,6 +228,11 @@ impl State {
             (None, Some(unsaved)) => unsaved.stage.size(self.base().size),
             (None, None) => self.base().size,
         }
+    }
+
+    /// Whether a rewrite has got no further than emptying it.
+    pub fn is_emptied(&self) -> bool {
+        self.size() == 0 && self.progress.change() == Change::Rewritten
     }
 
     /// Catches up with `rows`, unless it has seen later ones.
@@ -264,11 +277,12 @@ impl State {
         let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());
+        self.refused_close = None;
         self.unsaved.take()
     }
 
     fn has_writes_to_discard(&self) -> bool {
-        self.kept_under.is_none() && self.unsaved.as_ref().is_some_and(|unsaved| unsaved.refused.is_some())
+        self.kept_under.is_none() && self.refused_close.is_some()
     }
 
     /// Throws the unsaved writes away.

@@ -351,7 +351,8 @@ impl FileSystem {
 
     async fn write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
         let _writing = self.0.writing.read().await;
-        let written = self.try_write(handle, edit, source).await;
+        let written = self.try_write(handle, edit.clone(), source).await;
+        handle.file.state.lock().await.progress.note_outcome(handle.id, &edit, written);
         if written.is_err() {
             // The kernel puts a write in its cache before it asks, and leaves it there when refused.
             handle.file.state.lock().await.pages.changes += 1;
@@ -361,6 +362,10 @@ impl FileSystem {
 
     async fn try_write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
         let file = &handle.file;
+        if let Edit::Truncate(_) = edit {
+            // It cuts all that has been saved by now.
+            self.0.site.fresh().await;
+        }
         let turn = file.turn.lock().await;
         self.drop_privileges(handle.uid, file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
@@ -386,6 +391,14 @@ impl FileSystem {
         if edit.reach(state.size()) > MAX_FILE_BYTES {
             return Err(Errno::FBIG);
         }
+        // Making a file longer cuts nothing, also of what other nodes save meanwhile.
+        let edit = match edit {
+            Edit::Truncate(size) if size > 0 => {
+                state.observe(&self.0.site, &self.0.site.view());
+                if size >= state.size() { Edit::Grow(size) } else { edit }
+            }
+            _ => edit,
+        };
         // Without `fsync` this is how a program hears that its commits are no longer being saved.
         let is_refused_log = state.kept_under.is_some()
             && matches!(edit, Edit::Write { .. })
@@ -414,6 +427,11 @@ impl FileSystem {
     }
 
     fn stage_from(&self, source: Source, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
+        let truncated = matches!(edit, Edit::Truncate(_)).then(|| {
+            let rows = self.0.site.view();
+            state.observe(&self.0.site, &rows);
+            state.as_truncated(&rows)
+        });
         let (now, change) = (now(), Change::by(edit, state.size()));
         let apply = |stage: &mut Stage| match source {
             Source::Call { .. } => stage.apply(edit).map_err(Cause::errno),
@@ -436,6 +454,8 @@ impl FileSystem {
             unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
             handle.knows_content.store(true, Ordering::Relaxed);
         }
+        let empties = matches!(edit, Edit::Truncate(0));
+        unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
         if !handle.has_written.swap(true, Ordering::Relaxed) {
@@ -445,6 +465,10 @@ impl FileSystem {
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
         unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
         state.progress.note(handle.id, change);
+        state.refused_close.take_if(|_| source != Source::Mapping);
+        if empties {
+            state.progress.note_fresh_start(handle.id);
+        }
         if handle.bypasses_cache() || appends {
             state.pages.changes += 1;
         }
@@ -502,12 +526,17 @@ impl FileSystem {
 
     /// `fsync`: saves the file, and lets other sites see it.
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
-        let file = &self.0.handles.get(handle)?.file;
-        let turn = file.turn.lock().await;
-        if let Some(error) = file.state.lock().await.abandoned.get(&handle) {
+        let handle = self.0.handles.get(handle)?;
+        let file = &handle.file;
+        let (turn, state) = (file.turn.lock().await, file.state.lock().await);
+        if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
-        let state = file.state.lock().await;
+        // Another program has emptied the file, and has yet to write it.
+        if state.is_emptied() && !state.progress.has_changed(handle.id) && state.database.is_none() {
+            drop(state);
+            return self.save_if_written(file, &turn).await;
+        }
         let (stays_here, database) = (self.role_of(&state.item).stays_here, state.database);
         drop(state);
         self.check_lock_on(database)?;
@@ -539,7 +568,8 @@ impl FileSystem {
             self.0.writers.lock().closed(file.ino, self.0.site.stopwatch());
         }
         let _releasing = file.releasing.read().await;
-        let saved = self.save_writes_of(&handle).await;
+        let was_refused = handle.may_have_written() && file.state.lock().await.was_refused_to(handle.id);
+        let saved = if was_refused { Ok(()) } else { self.save_writes_of(&handle).await };
         if let Err(error) = saved {
             tracing::warn!(
                 ino = file.ino.0,
@@ -552,6 +582,7 @@ impl FileSystem {
             if !self.let_go_with_database(&handle, &turn).await {
                 self.let_go(&handle, &turn).await;
             }
+            file.state.lock().await.refused_close.take_if(|refused| *refused == handle.id);
         }
         self.unlock_all(&handle).await;
         handle.pages_were_dropped(&mut *file.state.lock().await);
@@ -569,22 +600,22 @@ impl FileSystem {
             return Ok(());
         }
         let turn = handle.file.turn.lock().await;
-        // The kernel writes a mapping back through any handle that could have made it.
-        let mapped = handle.access.read && handle.access.write;
-        let wrote = |unsaved: &Unsaved| mapped || unsaved.writers.contains_key(&handle.id);
         let mut state = handle.file.state.lock().await;
-        if let Some(error) = state.abandoned.get(&handle.id) {
-            return Err(*error);
+        let is_whole = if handle.has_part_in(&state) { state.check_whole(Occasion::Close) } else { Ok(()) };
+        if let Some(error) = state.abandoned.get(&handle.id).copied().or(is_whole.err()) {
+            if state.progress.has_changed(handle.id) {
+                state.note_refused_close(handle.id, error);
+            }
+            return Err(error);
         }
         // A shell begins `command > file` by emptying the file, duplicating the descriptor and closing the first.
-        let is_emptied = state.size() == 0 && state.progress.change() == Change::Rewritten;
-        let is_output_to_come = is_emptied && self.is_still_open_in_opener(handle).await;
-        if state.unsaved.as_ref().is_some_and(wrote) {
+        let is_output_to_come = state.is_emptied() && self.is_still_open_in_opener(handle).await;
+        if state.unsaved.as_ref().is_some_and(|unsaved| handle.may_have_staged(unsaved)) {
             state.progress.note_close(Instant::now());
             drop(state);
             let occasion = if is_output_to_come { Occasion::Unasked } else { Occasion::Close };
             if let Err(error) = self.save(&handle.file, &turn, occasion).await {
-                handle.file.update_unsaved(|unsaved| unsaved.refused = Some(error)).await;
+                handle.file.state.lock().await.note_refused_close(handle.id, error);
                 return Err(error);
             }
         } else if state.holders.contains(&handle.id)
@@ -601,7 +632,7 @@ impl FileSystem {
     }
 
     /// The kernel does not say whether a close is the last.
-    async fn is_still_open_in_opener(&self, handle: &Handle) -> bool {
+    pub(crate) async fn is_still_open_in_opener(&self, handle: &Handle) -> bool {
         let Some((process, &device)) = handle.process.zip(self.0.device.get()) else { return false };
         let inode = handle.file.ino.0;
         let look = hawser_site::blocking(move || process.has_open(device, inode));
@@ -626,6 +657,17 @@ impl Handle {
 
     pub fn of_samba(&self) -> Option<(Process, NameKey)> {
         self.document.filter(|(process, _)| process.is_samba())
+    }
+
+    /// The kernel writes a mapping back through any handle that could have made it.
+    fn may_have_staged(&self, unsaved: &Unsaved) -> bool {
+        unsaved.writers.contains_key(&self.id) || unsaved.is_mapped && self.access.read && self.access.write
+    }
+
+    /// Whether any of the changes since the file was last whole may be its own.
+    pub fn has_part_in(&self, state: &State) -> bool {
+        state.progress.has_changed(self.id)
+            || state.unsaved.as_ref().is_some_and(|it| self.may_have_staged(it))
     }
 
     fn may_have_written(&self) -> bool {

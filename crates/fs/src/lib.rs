@@ -33,6 +33,7 @@ mod save;
 mod stage;
 mod stand_ins;
 mod strays;
+mod truncation;
 mod writers;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};

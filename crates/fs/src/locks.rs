@@ -65,9 +65,9 @@ impl FileSystem {
         }
         if held_before && (mode == Mode::Shared || lock.family == Family::Flock) {
             // It may be giving up an exclusive lock. On a task, because this call can be dropped.
-            let (fs, file) = (self.clone(), file.clone());
+            let (fs, handle) = (self.clone(), handle.clone());
             // The task is cancelled only if the node is stopping.
-            tokio::spawn(async move { fs.save_for_others(&file).await })
+            tokio::spawn(async move { fs.save_for_others(&handle.file, Some(&handle)).await })
                 .await
                 .unwrap_or(Err(Errno::NOTCONN))?;
         }
@@ -150,7 +150,7 @@ impl FileSystem {
         owner: u64,
         range: RangeInclusive<u64>,
     ) -> Result<()> {
-        let saved = self.save_for_others(&handle.file).await;
+        let saved = self.save_for_others(&handle.file, Some(handle)).await;
         if family == Family::Posix {
             self.leave_index(&handle.file, owner, &range).await;
         }
@@ -169,10 +169,16 @@ impl FileSystem {
     }
 
     /// Other nodes get no lock while writes are [kept](crate::refusals), so those need not be saved.
-    pub(crate) async fn save_for_others(&self, file: &OpenFile) -> Result<()> {
-        let turn = file.turn.lock().await;
-        if !file.is_kept().await
-            && let Err(error) = self.save(file, &turn, Occasion::Close).await
+    /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
+    pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
+        let (turn, state) = (file.turn.lock().await, file.state.lock().await);
+        let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
+        let is_nothing_to_save = is_bystander && state.unsaved.is_none();
+        drop(state);
+        let occasion = if is_bystander { Occasion::Unasked } else { Occasion::Close };
+        if !is_nothing_to_save
+            && !file.is_kept().await
+            && let Err(error) = self.save(file, &turn, occasion).await
             && !file.is_kept().await
         {
             // Saved later, they would land on top of whatever the next holder of the lock has written.

@@ -97,6 +97,7 @@ impl FileSystem {
         }
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
+            state.progress.note_fresh_start(handle.id);
         }
         Ok(handle.opened(&state, false))
     }

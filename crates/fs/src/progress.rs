@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_tree::Writing;
 
-use crate::{Edit, HandleId};
+use crate::{Edit, Errno, HandleId};
 
 /// Writes are saved when they are this old, which leaves ten seconds of the thirty that are promised.
 /// Appended bytes then go on to other sites.
@@ -37,7 +37,7 @@ impl Change {
     pub fn by(edit: &Edit, size: u64) -> Self {
         match *edit {
             Edit::Append(_) => Self::Appended,
-            Edit::Truncate(from) if from == size => Self::Nothing,
+            Edit::Truncate(to) | Edit::Grow(to @ 1..) if to == size => Self::Nothing,
             Edit::Write { offset: from, .. } | Edit::Truncate(from) if from < size => Self::Rewritten,
             Edit::Zero(ref range) if range.start < size => Self::Rewritten,
             _ => Self::Grown,
@@ -45,9 +45,25 @@ impl Change {
     }
 }
 
+/// A handle that has written.
+#[derive(Clone, Copy)]
+struct Writer {
+    began: Instant,
+    change: Change,
+    /// It has emptied or created the file since that was last whole.
+    began_afresh: bool,
+    /// A write that failed and has not been made good since: where it began, unless it was an append, and why.
+    refused: Option<(Option<u64>, Errno)>,
+}
+
+impl Writer {
+    fn new(began: Instant) -> Self {
+        Self { began, change: Change::Nothing, began_afresh: false, refused: None }
+    }
+}
+
 pub(crate) struct Progress {
-    /// For each handle that has written, what it has done and when it began.
-    writers: HashMap<HandleId, (Change, Instant)>,
+    writers: HashMap<HandleId, Writer>,
     /// When the oldest write was made that other sites may not see yet.
     pub kept_since: Option<Instant>,
     /// When a close last saved the file, unless that is known not to have been the last close.
@@ -67,9 +83,49 @@ impl Progress {
 
     pub fn note(&mut self, writer: HandleId, change: Change) {
         let now = Instant::now();
-        let (so_far, _) = self.writers.entry(writer).or_insert((change, now));
-        *so_far = change.max(*so_far);
+        let writer = self.writers.entry(writer).or_insert(Writer::new(now));
+        writer.change = change.max(writer.change);
         self.kept_since.get_or_insert(now);
+    }
+
+    /// `writer` has emptied or created the file.
+    pub fn note_fresh_start(&mut self, writer: HandleId) {
+        self.writers.values_mut().for_each(|writer| writer.refused = None);
+        self.writers.entry(writer).and_modify(|writer| writer.began_afresh = true);
+    }
+
+    /// Notes what came of an edit, so as to know whether the file lacks something that its program meant it to have.
+    pub fn note_outcome(&mut self, writer: HandleId, edit: &Edit, outcome: Result<(), Errno>) {
+        let Some(Writer { refused, .. }) = self.writers.get_mut(&writer) else { return };
+        let range = match edit {
+            Edit::Write { offset, data } => Some(*offset..offset + data.len() as u64),
+            Edit::Append(_) => None,
+            Edit::Zero(_) | Edit::Grow(_) | Edit::Truncate(_) => return,
+        };
+        let is_made_good =
+            |at: Option<u64>| at.zip(range.clone()).is_none_or(|(at, range)| range.contains(&at));
+        match outcome {
+            Ok(()) => *refused = refused.filter(|(at, _)| !is_made_good(*at)),
+            Err(error) => _ = refused.get_or_insert((range.map(|range| range.start), error)),
+        }
+    }
+
+    /// Why the file must not be called whole: a write was refused to the program that is rewriting it.
+    /// One that only patches, and then calls `fsync`, has asked for the rest all the same.
+    pub fn refusal(&self, is_sync: bool) -> Option<Errno> {
+        let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing);
+        // Their writes cannot be told apart, and another's must not be lost.
+        let (Some(only), None) = (writers.next(), writers.next()) else { return None };
+        let is_broken_off = only.change == Change::Rewritten && (only.began_afresh || !is_sync);
+        only.refused.filter(|_| is_broken_off).map(|(_, error)| error)
+    }
+
+    pub fn has_changed(&self, writer: HandleId) -> bool {
+        self.writers.get(&writer).is_some_and(|writer| writer.change != Change::Nothing)
+    }
+
+    pub fn began_afresh(&self, writer: HandleId) -> bool {
+        self.writers.get(&writer).is_some_and(|writer| writer.began_afresh)
     }
 
     /// A close is about to save the file.
@@ -88,12 +144,12 @@ impl Progress {
 
     /// A program has said that the file is whole as it is.
     pub fn begin_again(&mut self) {
-        let writers = self.writers.drain().map(|(writer, (_, since))| (writer, (Change::Nothing, since)));
+        let writers = self.writers.drain().map(|(id, writer)| (id, Writer::new(writer.began)));
         *self = Self { writers: writers.collect(), ..Self::new() };
     }
 
     pub fn change(&self) -> Change {
-        self.writers.values().map(|(change, _)| *change).max().unwrap_or_default()
+        self.writers.values().map(|writer| writer.change).max().unwrap_or_default()
     }
 
     /// Whether the file is still open so long after a close that this cannot have been the last.
@@ -103,9 +159,9 @@ impl Progress {
 
     /// Whether it is time for other sites to see the file as it is.
     pub fn is_due_elsewhere(&self, now: Instant) -> bool {
-        let may_be_seen = |&(change, since): &(Change, Instant)| match change {
+        let may_be_seen = |writer: &Writer| match writer.change {
             Change::Nothing | Change::Appended => true,
-            Change::Grown => since + UNFINISHED_AFTER <= now,
+            Change::Grown => writer.began + UNFINISHED_AFTER <= now,
             Change::Rewritten => false,
         };
         self.kept_since.is_some_and(|since| since + SAVE_AFTER <= now)

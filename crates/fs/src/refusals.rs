@@ -2,6 +2,7 @@
 //!
 //! They stay staged while a program can still ask again. A document's writes are then thrown away: when its
 //! last writer has closed it, or gives up its lock. That leaves the last saved version, and the program is told.
+//! The same becomes of a rewrite once one of its writes has been refused, though the rest would fit.
 //!
 //! Other writes have been built on by then, so that taking them back would give wrong answers: a log's
 //! commits are in its database's index, and a mapping's pages are in the memory of every program that shares it.
@@ -12,15 +13,41 @@ use hawser_site::{Family, Lock, Mode};
 
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
-use crate::save::Turn;
-use crate::{Errno, FileSystem, Result};
+use crate::save::{Occasion, Turn};
+use crate::{Errno, FileSystem, HandleId, Result};
+
+impl State {
+    /// Whether programs have built on the unsaved writes, which must then not be thrown away.
+    fn is_built_on(&self) -> bool {
+        self.database.is_some() || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_mapped)
+    }
+
+    /// Fails if a save now would pass off as whole a rewrite that lacks a refused write.
+    pub fn check_whole(&self, occasion: Occasion) -> Result<()> {
+        let is_pending = self.unsaved.is_some() || !self.holders.is_empty();
+        let is_asked = matches!(occasion, Occasion::Sync | Occasion::Close);
+        let refusal = self.progress.refusal(occasion == Occasion::Sync);
+        refusal.filter(|_| is_pending && is_asked && !self.is_built_on()).map_or(Ok(()), Err)
+    }
+
+    /// A program has been told that its save failed. If that was its last close, nothing may now make the save.
+    pub fn note_refused_close(&mut self, handle: HandleId, error: Errno) {
+        self.refused_close = Some(handle);
+        self.unsaved.iter_mut().for_each(|unsaved| unsaved.refused = Some(error));
+    }
+
+    /// Whether the release of `handle` must save nothing, because its last close has failed.
+    pub fn was_refused_to(&self, handle: HandleId) -> bool {
+        self.refused_close == Some(handle) && !self.is_built_on()
+    }
+}
 
 impl FileSystem {
     /// Call it after every save. It begins to keep the file's writes, or ends that.
     pub(crate) async fn keep_if_refused(&self, file: &OpenFile, turn: &Turn<'_>, saved: Result<()>) {
         let (site, state) = (&self.0.site, file.state.lock().await);
         let (was, locked) = (state.kept_under, state.database.unwrap_or(file.ino));
-        let is_built_on = state.unsaved.as_ref().is_some_and(|it| it.is_mapped || state.database.is_some());
+        let is_built_on = state.unsaved.is_some() && state.is_built_on();
         let keeps = saved == Err(Errno::NOSPC) && is_built_on && site.is_locked_here(locked);
         let uid = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.uid);
         drop(state);
@@ -43,11 +70,20 @@ impl FileSystem {
         }
     }
 
+    /// Whether a close has failed, and its program is not seen to have the file open still.
+    pub(crate) async fn may_have_refused_last_close(&self, state: &State) -> bool {
+        match state.refused_close.filter(|id| state.was_refused_to(*id)).map(|id| self.0.handles.get(id)) {
+            Some(Ok(handle)) => !self.is_still_open_in_opener(&handle).await,
+            Some(Err(_)) => true,
+            None => false,
+        }
+    }
+
     /// A search for room is for a program that waits, so this saves only once there is some.
     pub(crate) async fn try_kept_writes_again(&self, file: &OpenFile) {
         let turn = file.turn.lock().await;
         self.give_up_if_lock_is_lost(file, &turn).await;
-        if file.is_unlinked() || self.space().is_ok_and(|space| space.free_bytes > 0) {
+        if file.is_unlinked(&self.0.site) || self.space().is_ok_and(|space| space.free_bytes > 0) {
             // If it is refused again, they are still kept.
             let _ = self.save_if_written(file, &turn).await;
         }
@@ -74,7 +110,7 @@ impl FileSystem {
     /// `handle` is being released. If it was the last to have a part in the unsaved writes, their save has failed.
     pub(crate) fn leave_unsaved_writes(&self, handle: &Handle, state: &mut State) {
         let Some(unsaved) = &mut state.unsaved else { return };
-        if unsaved.writers.remove(&handle.id).is_none() || handle.file.is_unlinked() {
+        if unsaved.writers.remove(&handle.id).is_none() || handle.file.is_unlinked(&self.0.site) {
             return;
         }
         if unsaved.is_mapped {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use hawser_content::{Purpose, Saved, Store};
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Cargo, Family, Lock, LockLost, Mode};
-use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Save, Writing};
+use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Save, Writing};
 use tokio::sync::MutexGuard;
 
 use crate::database::Role;
@@ -16,6 +16,7 @@ use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
 use crate::progress::Change;
 use crate::stage::Stage;
+use crate::truncation::Spared;
 use crate::{Errno, FileSystem, Result};
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
@@ -63,6 +64,7 @@ impl FileSystem {
         if occasion == Occasion::Unasked && file.state.lock().await.unsaved.is_none() {
             return self.show_instead(file, turn, None, false).await;
         }
+        file.state.lock().await.check_whole(occasion)?;
         let saved = self.save_despite_other_nodes(file, occasion).await;
         self.keep_if_refused(file, turn, saved).await;
         saved
@@ -94,10 +96,13 @@ impl FileSystem {
     async fn try_save(&self, file: &OpenFile, occasion: Occasion) -> Result<Attempt> {
         let site = &self.0.site;
         let mut state = file.state.lock().await;
-        if file.is_unlinked() && occasion != Occasion::StageFull {
+        if file.is_unlinked(site) && occasion != Occasion::StageFull {
             return Ok(Attempt::Done);
         }
-        state.observe(site, &site.view());
+        let rows = site.view();
+        state.observe(site, &rows);
+        let spared = state.order_truncation(&rows);
+        drop(rows);
         let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
                 state.holders.clear();
@@ -114,15 +119,19 @@ impl FileSystem {
         if stage.size(0) == 0 && state.base().size == 0 {
             site.admit_change(uid, state.item.attrs.xattr_bytes()).map_err(Cause::errno)?;
         }
-        let built_on = (!stage.replaces_all()).then(|| state.base());
-        let _base_pin = built_on.map(|base| site.content().pin(base));
+        let built_on = state.base();
+        let (base, tail) = match spared {
+            Spared::Tail(from) => (built_on, from),
+            _ if stage.replaces_all() => (Content::EMPTY, 0),
+            _ => (built_on, built_on.size),
+        };
+        let _base_pin = site.content().pin(base);
         drop(state);
 
-        let base = built_on.unwrap_or(Content::EMPTY);
-        let built = match self.build(base, stage).await {
+        let built = match self.build(base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
-                if has_moved_on || file.is_unlinked() && occasion != Occasion::StageFull {
+                if has_moved_on || file.is_unlinked(site) && occasion != Occasion::StageFull {
                     return Ok(Attempt::Overtaken);
                 }
                 site.content().note_loss(base.into());
@@ -135,19 +144,19 @@ impl FileSystem {
         let securing_since = Instant::now();
         let cargo = site.cargo(content);
         let apart = built.as_ref().filter(|_| cargo.is_none());
-        if let Some(built) = apart.filter(|_| !file.is_unlinked()) {
+        if let Some(built) = apart.filter(|_| !file.is_unlinked(site)) {
             site.secure(built).await.map_err(Cause::errno)?;
         }
 
         // Held until the answer is in: a reader must not find the new base with the old stage on top.
         let mut state = file.state.lock().await;
-        if built_on.is_some_and(|base| base != state.base()) {
+        if built_on != state.base() {
             return Ok(Attempt::Overtaken);
         }
-        let saved = match file.is_unlinked() {
+        let saved = match file.is_unlinked(site) {
             true => Err(CallError::Unlinked),
             false => self
-                .submit(&mut state, content, cargo.unwrap_or_default(), built_on, occasion)
+                .submit(&mut state, content, cargo.unwrap_or_default(), spared, occasion)
                 .await
                 .map_err(|LockLost| {
                     self.discard_writes(file, &mut state, Errno::IO);
@@ -168,25 +177,32 @@ impl FileSystem {
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         self.finish_save(&mut state, item, occasion);
         drop(state);
-        if apart.is_some() && !file.is_unlinked() && securing_since.elapsed() > SURELY_KEPT_FOR {
-            site.secure_all(&[content], Purpose::Save).await.map_err(Cause::errno)?;
+        if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
+            // The save has taken effect, so it is too late to refuse it.
+            let secure = async || site.secure_all(&[content], Purpose::Save).await;
+            while let Err(error) = secure().await {
+                if error != BytesError::Full {
+                    return Err(error.errno());
+                }
+                tokio::time::sleep(SURELY_KEPT_FOR).await;
+            }
         }
         Ok(Attempt::Done)
     }
 
     /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room
     /// there, so that a file can be emptied on a full disk.
-    async fn build(&self, base: Content, stage: Arc<Stage>) -> Result<Option<Saved>, Unbuilt> {
+    async fn build(&self, base: Content, tail: u64, stage: Arc<Stage>) -> Result<Option<Saved>, Unbuilt> {
         let site = &self.0.site;
-        if stage.size(base.size) == 0 {
+        if stage.size(base.size) == 0 && tail == base.size {
             return Ok(None);
         }
         let attempt = || async {
             if base == Content::EMPTY && stage.size(0) <= BUILT_IN_PLACE_BYTES {
-                return stage.build(base);
+                return stage.build(base, tail);
             }
             let stage = stage.clone();
-            hawser_site::blocking(move || stage.build(base)).await
+            hawser_site::blocking(move || stage.build(base, tail)).await
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
@@ -208,7 +224,7 @@ impl FileSystem {
         state: &mut State,
         content: Content,
         cargo: Cargo,
-        built_on: Option<Content>,
+        spared: Spared,
         occasion: Occasion,
     ) -> Result<Result<Option<Item>, CallError>, LockLost> {
         let role = self.role_of(&state.item);
@@ -220,12 +236,22 @@ impl FileSystem {
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
         let Item { ino, seen, .. } = state.item;
         let (changes, has_other_access) = (state.unshown_changes.clone(), state.has_other_access);
+        let began_afresh = unsaved.writers.keys().any(|writer| state.progress.began_afresh(*writer));
+        let manner = match spared {
+            Spared::Tail(_) => Manner::Patch,
+            _ if unsaved.stage.replaces_all() => Manner::Rewrite,
+            _ if unsaved.stage.only_appends() => Manner::Append,
+            _ if began_afresh => Manner::Rewrite,
+            _ => Manner::Patch,
+        };
         let save = Save {
             ino,
             content,
             mtime: unsaved.mtime,
             // Also if the inode is not shown: another node's save may have brought it back since.
-            built_on,
+            built_on: Some(state.base()),
+            manner,
+            keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
@@ -275,6 +301,7 @@ impl FileSystem {
         let (built_on, held_by) = (Some(state.base()), Some(site.node()));
         let save = Save {
             built_on,
+            manner: Manner::Append,
             basis: Some(seen),
             held_by,
             writing,
@@ -347,15 +374,20 @@ impl FileSystem {
 
     /// Takes a released handle out of the file's affairs.
     pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
-        let mut state = handle.file.state.lock().await;
+        let (site, mut state) = (&self.0.site, handle.file.state.lock().await);
+        let was_refused = state.was_refused_to(handle.id);
         self.leave_unsaved_writes(handle, &mut state);
-        if state.unsaved.is_none() || handle.file.is_unlinked() {
+        if state.unsaved.is_none() || handle.file.is_unlinked(site) {
             drop(state);
             self.stop_keeping(&handle.file).await;
             state = handle.file.state.lock().await;
         }
-        let is_broken_off =
-            state.abandoned.remove(&handle.id).is_some() && state.progress.told.fate == Fate::SetAside;
+        let has_failed = state.abandoned.remove(&handle.id).is_some() || was_refused;
+        // What earlier closes saved of a file that it had emptied was only a beginning.
+        let has_emptied =
+            state.progress.began_afresh(handle.id) && state.progress.change() == Change::Rewritten;
+        let is_broken_off = has_failed
+            && (state.progress.told.fate == Fate::SetAside || has_emptied && state.database.is_none());
         let was_last = state.holders == [handle.id];
         state.holders.retain(|holder| *holder != handle.id);
         let ino = state.item.ino;

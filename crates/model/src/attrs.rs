@@ -71,6 +71,16 @@ impl Attrs {
         *blake3::hash(&codec::encode(&access)).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
+    /// These attributes, cut down to let nobody in whom `earlier` kept out.
+    pub fn no_wider_than(&self, earlier: &Self) -> Self {
+        if (Self { mode: earlier.mode, ..self.clone() }).same_access(earlier) {
+            Self { mode: self.mode & (earlier.mode | !0o077), ..self.clone() }
+        } else {
+            // Other owners or lists cannot be compared, so only the earlier owner is let in.
+            Self { mode: earlier.mode & !0o077, ..earlier.clone() }
+        }
+    }
+
     pub(crate) fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
         self.xattrs.get(NT_ACL).map(|value| without_time(value))
     }

@@ -58,7 +58,7 @@ pub enum Call {
         /// The node.
         node: NodeId,
     },
-    /// Like a release, where the last writes could not be saved: see [`Fate`].
+    /// Like a release, where the last writes of a rewrite could not be saved: see [`Fate::SetAside`].
     Break {
         /// The file.
         ino: Ino,
@@ -116,6 +116,10 @@ pub struct Save {
     /// The bytes that the new ones were made from. If the file now has others, the call fails with
     /// [`CallError::Changed`], for the caller to apply its ranges to those.
     pub built_on: Option<Content>,
+    /// How they were made from those.
+    pub manner: Manner,
+    /// The file's present version stays, as a conflict copy: a truncation that came before it is only now being saved.
+    pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
     pub basis: Option<Seen>,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
@@ -137,9 +141,44 @@ pub struct Save {
 impl Save {
     /// See [`Call::overwrite`].
     pub fn new(ino: Ino, content: Content, mtime: Time) -> Self {
-        let (built_on, basis, held_by, reclaim, last_shown, writing, public, claim) = Default::default();
-        Self { ino, content, mtime, built_on, basis, held_by, reclaim, last_shown, writing, public, claim }
+        Self {
+            ino,
+            content,
+            mtime,
+            built_on: None,
+            manner: Manner::Rewrite,
+            keeps_present: false,
+            basis: None,
+            held_by: None,
+            reclaim: false,
+            last_shown: None,
+            writing: Writing::default(),
+            public: None,
+            claim: false,
+        }
     }
+}
+
+/// How a save's bytes came about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    /// Its program emptied or created the file, and wrote all that is in it.
+    Rewrite,
+    /// It changed some ranges.
+    Patch,
+    /// It only appended.
+    Append,
+}
+
+/// How this site has been saving a file. Two readings tell what kinds of save came between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastSaves {
+    /// The manner of the latest.
+    pub latest: Option<Manner>,
+    /// When it was last rewritten.
+    pub rewritten_at: Option<Time>,
+    /// When it was last patched.
+    pub patched_at: Option<Time>,
 }
 
 /// What is known of content that is held.

@@ -41,7 +41,9 @@ mod versions;
 mod view;
 
 pub use ascent::Ascent;
-pub use call::{At, Call, CallError, Event, Fate, Ino, LastShown, NO_NODE, RenameMode, Save, Writing};
+pub use call::{
+    At, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save, Writing,
+};
 pub use companion::Companion;
 pub use conflict_name::attributed_name;
 pub use depth::MAX_DEPTH;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::face::Face;
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::{Sketch, Slot};
-use crate::{DraftId, Ino};
+use crate::{DraftId, Ino, LastSaves};
 
 /// One row of `Table::Objects`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub(crate) struct Record {
     pub sketch: Option<Sketch>,
     /// Who created its files at this site, until they are renamed.
     pub makers: Vec<Maker>,
+    /// For those of its files that this site has saved.
+    pub last_saves: Vec<(Ino, LastSaves)>,
     /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
     pub ctime: Time,

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Barriers, Body, Lamport, Name, NameRules, NodeId, Seen, Time, VersionId};
+use hawser_model::{Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, Seen, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::view::Directory;
-use crate::{Ino, NO_NODE, Writing};
+use crate::{Fate, Ino, NO_NODE, Writing};
 
 /// Names a draft within its site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ pub(crate) struct Hold {
     pub holders: Vec<(NodeId, Ino)>,
     /// The last content that other sites may see, if it has had any.
     pub public: Option<(Body, Time)>,
+    /// The attributes that those bytes had, if they have been changed since the bytes were overwritten.
+    pub public_attrs: Option<Attrs>,
     /// A program has been told that it is durable. Otherwise it has only been created.
     pub saved: bool,
     /// As its latest save said.
@@ -89,7 +91,8 @@ impl Sketch {
 impl Hold {
     /// The hold of one node, with nothing public.
     pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
-        Self { holders: vec![(node, ino)], public: None, saved, writing: Writing::default() }
+        let (public, public_attrs, writing) = Default::default();
+        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing }
     }
 
     /// Whether it keeps a program's save from other sites.
@@ -129,12 +132,16 @@ impl Slot {
         }
     }
 
-    /// The face as other sites may see it. It differs from `now` only in content that is held.
+    /// The face as other sites may see it. It differs from `now` only in content that is held, and the rights to that.
     pub fn public(&self) -> Option<Face> {
         let now = self.now.clone()?;
         match (self.hold.as_ref().map(|hold| hold.public.clone()), self.shown_before()) {
             (None, _) => Some(now),
-            (Some(Some((body, mtime))), _) => Some(Face { body, mtime, ..now }),
+            (Some(Some((body, mtime))), _) => {
+                let earlier = self.hold.as_ref().and_then(|hold| hold.public_attrs.as_ref());
+                let attrs = earlier.map_or(now.attrs.clone(), |earlier| now.attrs.no_wider_than(earlier));
+                Some(Face { body, mtime, attrs, ..now })
+            }
             (Some(None), Some(before)) => Some(Face {
                 body: before.body.clone(),
                 mtime: before.mtime,
@@ -142,6 +149,17 @@ impl Slot {
                 ..now
             }),
             (Some(None), None) => None,
+        }
+    }
+
+    /// Call it before the attributes change. New rights are for the new bytes, not for those that others still see.
+    pub fn keep_attrs_of_public_bytes(&mut self) {
+        if let (Some(hold), Some(now)) = (&mut self.hold, &self.now)
+            && hold.public.as_ref().is_some_and(|(body, _)| *body != now.body)
+            // A database stays held for as long as it is in use, and what others see of it is no older version.
+            && hold.writing.fate != Fate::Kept
+        {
+            hold.public_attrs.get_or_insert_with(|| now.attrs.clone());
         }
     }
 

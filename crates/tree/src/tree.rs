@@ -173,8 +173,16 @@ impl<'a> Tree<'a> {
             is_head || landed.superseded.is_some()
         });
         let (sketch, frozen) = (old.sketch.clone(), old.frozen.clone());
-        let mut record =
-            Record { object, tentative, landed, sketch, frozen, makers: old.makers.clone(), ..old };
+        let mut record = Record {
+            object,
+            tentative,
+            landed,
+            sketch,
+            frozen,
+            makers: old.makers.clone(),
+            last_saves: old.last_saves.clone(),
+            ..old
+        };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         if record.sketch.is_some() && !view.must_keep_rank(id) {

@@ -652,3 +652,50 @@ fn writes_that_were_taken_up_to_the_last_byte_of_room_are_saved() {
     lab.restart("bergen").unwrap();
     assert!(fs::read(&path).unwrap() == expected && expected.len() < 17 * MIB);
 }
+
+#[test]
+fn a_refused_rewrite_leaves_the_file_as_it_was() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), small("skarv")]));
+    let ways = [
+        "printf new > plan",
+        "printf new | dd of=plan conv=fsync",
+        "exec 3> plan; flock 3; printf new >&3; written=$?; flock -u 3; exit $written",
+    ];
+    let mount = lab.mount("skarv");
+    save(&mount.join("plan"), b"old").unwrap();
+    converge(&lab);
+    fill_from_outside(&lab, "skarv-1");
+    for way in ways {
+        assert_eq!(
+            sh(&mount, &format!("if sh -c '{way}' 2>/dev/null; then echo saved; fi; cat plan")),
+            "old",
+            "{way}"
+        );
+    }
+    make_room(&lab.disk_dir("skarv").join("filler"));
+    converge(&lab);
+    assert_eq!(hawser_e2e::listing(lab.mount("bergen")), ["plan = old"]);
+}
+
+#[test]
+fn a_close_that_was_refused_is_not_saved_by_the_release() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let mount = lab.mount("skarv-1");
+    save(&mount.join("plan"), b"old").unwrap();
+    ["skarv-2", "skarv-3"].iter().for_each(|node| fill_from_outside(&lab, node));
+    let mut program = Program::start(&mount);
+    // A descriptor that is on its way through a socket keeps the release back, and is never closed.
+    program
+        .run("import socket; ends = socket.socketpair(); file = os.open('plan', os.O_WRONLY | os.O_TRUNC)");
+    program.run("os.write(file, os.urandom(1 << 20)); socket.send_fds(ends[0], [b'x'], [file])");
+    assert_eq!(program.run("try: os.close(file)\nexcept OSError as error: print(error.errno)"), "28");
+    ["skarv-2", "skarv-3"].iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
+    program.run("[end.close() for end in ends]");
+    eventually("the refused writes to go", || fs::read(mount.join("plan")).unwrap() == b"old");
+}

@@ -30,6 +30,7 @@ mod poison;
 mod privacy;
 mod programs;
 mod reclaiming;
+mod records;
 mod reference;
 mod rejoining;
 mod relaying;

@@ -45,7 +45,7 @@ impl FileSystem {
         let Some((database, _, companion)) = self.database_with_companion(&item) else { return Ok(()) };
         let mut saved = Ok(());
         for file in [companion, database].into_iter().filter_map(|item| self.0.files.get(item.ino)) {
-            saved = saved.and(self.save_for_others(&file).await);
+            saved = saved.and(self.save_for_others(&file, None).await);
         }
         saved
     }

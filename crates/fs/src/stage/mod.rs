@@ -79,6 +79,8 @@ pub(crate) struct Stage {
     appending: bool,
     /// The shortest that the file was truncated to. Nothing of the base survives beyond it.
     cut: Option<u64>,
+    /// Since the file was last emptied, something other than an append has changed it.
+    has_offsets: bool,
     /// The file reaches at least this offset.
     end: u64,
     /// The room that saving will need in order to join the pieces that are in the store.
@@ -96,6 +98,7 @@ impl Stage {
             extents,
             appending,
             cut: None,
+            has_offsets: false,
             end: 0,
             seam_bytes: 0,
             stream: Stream::default(),
@@ -138,7 +141,25 @@ impl Stage {
                 }
             }
         }
+        match edit {
+            Edit::Append(_) => {}
+            _ => self.has_offsets = !matches!(edit, Edit::Truncate(0)),
+        }
         Ok(())
+    }
+
+    /// If it has only emptied the file and appended, it now only appends. Returns whether it has.
+    pub fn forget_emptying(&mut self) -> bool {
+        let has_only_appended = self.replaces_all() && !self.has_offsets;
+        if has_only_appended {
+            (self.cut, self.appending) = (None, true);
+        }
+        has_only_appended
+    }
+
+    /// Whether it leaves all of any base as it is.
+    pub fn only_appends(&self) -> bool {
+        self.appending
     }
 
     /// Like [`Self::apply`], but a write needs no room on the disk for as long as it fits in memory.
@@ -150,6 +171,7 @@ impl Stage {
                 self.settle();
                 self.extents.insert(offset, Extent::Memory(data.clone()));
                 self.end = self.end.max(offset + data.len() as u64);
+                self.has_offsets = true;
                 Ok(())
             }
             (applied, _) => applied,
@@ -234,8 +256,8 @@ impl Stage {
         Ok(Extent::Stored(Arc::new(piece), 0..size))
     }
 
-    /// Stores the file that this stage makes of `base`.
-    pub fn build(&self, base: Content) -> Result<Saved> {
+    /// Stores the file that this stage makes of `base`, followed by the bytes of `base` from `tail` on.
+    pub fn build(&self, base: Content, tail: u64) -> Result<Saved> {
         let origin = self.origin(base.size);
         let mut patches = Vec::new();
         for piece in self.pieces(base.size, 0..u64::MAX) {
@@ -253,9 +275,12 @@ impl Stage {
                 }
             }
         }
+        let end = self.size(base.size);
+        let size = end + (base.size - tail);
+        patches.extend((end < size).then_some(Patch::Copied(end..size, base, tail)));
         let read =
             |offset, buffer: &mut [u8]| self.read(base.size, offset, buffer).map_err(std::io::Error::other);
-        self.allowance.store().edit(base, self.size(base.size), &patches, read)
+        self.allowance.store().edit(base, size, &patches, read)
     }
 
     /// Whether the result is the same on any base.

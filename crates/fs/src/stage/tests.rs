@@ -77,7 +77,7 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
         }
         let stage = stage.unwrap();
         for (base, file) in bases.iter().zip(&files) {
-            let built = stage.build(store.save(base).unwrap().content).unwrap();
+            let built = stage.build(store.save(base).unwrap().content, base.len() as u64).unwrap();
             assert_eq!(built.content, store.save(file).unwrap().content, "seed {seed}");
         }
         spilled += usize::from(stage.seam_bytes > 0);
@@ -143,7 +143,7 @@ fn long_runs_are_stored_as_they_come_and_make_the_same_file() {
         assert!(read(&stage, b"", 0..u64::MAX) == file, "seed {seed}");
         stage.settle();
         assert_eq!(
-            stage.build(Content::EMPTY).unwrap().content,
+            stage.build(Content::EMPTY, 0).unwrap().content,
             store.save(&file).unwrap().content,
             "seed {seed}"
         );
@@ -161,7 +161,7 @@ fn a_file_that_is_written_from_start_to_end_is_stored_only_once() {
     stage.apply(&Edit::Truncate(0)).unwrap();
     bytes.chunks(MIB / 8).for_each(|part| stage.apply(&Edit::Append(part.to_vec().into())).unwrap());
     stage.settle();
-    let built = stage.build(Content::EMPTY).unwrap();
+    let built = stage.build(Content::EMPTY, 0).unwrap();
     assert!(store.written_bytes() < 40 * MIB as u64 + 200_000, "{} bytes", store.written_bytes());
     assert_eq!(built.content, store.save(&bytes).unwrap().content);
 }

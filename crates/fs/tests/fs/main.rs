@@ -7,3 +7,4 @@ mod nodes;
 mod reclaiming;
 mod sites;
 mod support;
+mod truncation;

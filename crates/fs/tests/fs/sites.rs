@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_fs::{Caller, FileSystem};
+use hawser_fs::{Access, Caller, FileSystem};
 use hawser_model::FleetChange;
 use hawser_replica::{Command, Exchange};
 use hawser_site::testing::Group;
@@ -92,4 +92,25 @@ async fn a_save_keeps_its_name_though_its_process_remembers_a_file_that_never_re
 async fn a_save_does_not_follow_an_earlier_holder_of_its_name() {
     let (_shore, node) = rewrite_a_newcomer_that_is_deleted(true).await;
     assert_eq!(node.get("g").await, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_patch_does_not_replace_its_programs_conflict_copy() {
+    let (shore, [office]) = site().await;
+    let vessel = vessel_of(&shore).await;
+    let (aboard, logger) = (Node::of(&vessel, 0), Caller { thread: std::process::id(), ..USER });
+    trade([&shore, &vessel]).await;
+    office.put("f", "").await;
+    let first = aboard.create(logger, Ino::ROOT, b"f", 0o644, REWRITE).await.unwrap().handle;
+    aboard.write(first, 0, "one").await;
+    aboard.finish(first).await;
+    trade([&shore, &vessel]).await;
+    assert_eq!(aboard.texts().await, ["", "one"]);
+
+    let blind = Access { read: false, ..UPDATE };
+    let second = aboard.open(logger, aboard.stat("f").await.ino, blind).await.unwrap().handle;
+    aboard.write(second, 3, "two").await;
+    aboard.finish(second).await;
+    let texts = aboard.texts().await;
+    assert!(texts[0] == "\0\0\0two" && texts.contains(&"one".into()), "{texts:?}");
 }

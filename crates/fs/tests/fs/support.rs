@@ -22,7 +22,7 @@ pub struct Node {
 
 pub async fn site<const NODES: usize>() -> (Group, [Node; NODES]) {
     let group = Group::start(NODES).await;
-    let nodes = std::array::from_fn(|index| Node { fs: FileSystem::new(group.site(index)) });
+    let nodes = std::array::from_fn(|index| Node::of(&group, index));
     for node in &nodes {
         node.metadata(Ino::ROOT).await.unwrap();
     }
@@ -38,6 +38,10 @@ impl Deref for Node {
 }
 
 impl Node {
+    pub fn of(group: &Group, index: usize) -> Self {
+        Self { fs: FileSystem::new(group.site(index)) }
+    }
+
     pub async fn stat(&self, name: &str) -> Metadata {
         self.lookup(Ino::ROOT, name.as_bytes()).await.unwrap()
     }
@@ -75,6 +79,15 @@ impl Node {
         self.write(opened.handle, 0, text).await;
         self.finish(opened.handle).await;
         opened.metadata.ino
+    }
+
+    /// What all the files hold, in the order of their names.
+    pub async fn texts(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        for name in self.names().await {
+            texts.push(self.get(&name).await);
+        }
+        texts
     }
 
     pub async fn get(&self, name: &str) -> String {

@@ -448,3 +448,27 @@ fn a_save_on_many_merged_forks_follows_a_rename_and_leaves_none_of_them_behind()
         story.commit(&order).ends_with(&["g=new"], &[]);
     }
 }
+
+#[test]
+fn a_handle_goes_on_saving_when_a_stale_editor_has_made_its_file_a_conflict_copy() {
+    use Program::*;
+    for program in [Git, Hasty, Install, Excel, Word, Vim] {
+        let story = Story::after(&[write("f", "old")]).at(SKARV, &[Act::Load("f".into())]);
+        let story = story.at(BERGEN, &[write("f", "bergen")]).settle();
+        let story = story.step(Step::Do(SKARV, 1, Act::Open("f".into())));
+        let story = story.at(SKARV, &program.save("f", "kari"));
+        let story = story.step(Step::Do(SKARV, 1, Act::Fsync("ola".into())));
+        story.settle().shows(BERGEN, &["f=ola", "f (conflict from Skarv)=kari"]);
+    }
+}
+
+#[test]
+fn rotating_a_log_leaves_its_conflict_copy() {
+    let story = Story::after(&[write("log", "")]).at(SKARV, &[Act::Load("log".into())]);
+    let story = story.at(SKARV, &[write("log", "skarv")]).at(BERGEN, &[write("log", "bergen")]).settle();
+    let story = story.at(SKARV, &[mv("log", "log.1"), write("log", "next")]).settle();
+    let shown = story.0.shown(BERGEN).listing();
+    for text in ["=skarv", "log.1=bergen", "log=next"] {
+        assert!(shown.iter().any(|line| line.ends_with(text)), "{shown:?}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Attrs, Body, Lamport, Name, ObjectId, Place, Seen, Time};
+use hawser_model::{Attrs, Body, Content, Lamport, Name, ObjectId, Place, Seen, Time};
 
 use crate::face::{DRAFT, Face};
 use crate::object::{Arrival, Stamp};
@@ -31,6 +31,24 @@ pub(super) struct Edit<'t, 'a> {
     pub follows: BTreeSet<DraftId>,
     /// The change time of the call's file, if that is not now.
     pub changed_at: Option<Time>,
+    /// What the call's new bytes were made from, as far as that is known.
+    pub source: Source,
+    /// The numbers that have lost their names, unless the call goes on to keep them as conflict copies.
+    pub unlinked: Vec<Ino>,
+    /// The files that were brought back to a name to be replaced there, each by the number that it had left with.
+    pub recalled: Vec<(Ino, Seen)>,
+}
+
+/// What a save was made from. It may replace no other version that its caller has not seen.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Source {
+    /// What its process last read or saved under the name.
+    #[default]
+    Basis,
+    /// These bytes, whatever the process has read.
+    Patched(Content),
+    /// Nothing: the file that had the name was moved away to be kept, as a log is when it is rotated.
+    Nothing,
 }
 
 /// A slot of one of an edit's records.
@@ -54,8 +72,9 @@ pub(super) struct Inode {
 impl<'t, 'a> Edit<'t, 'a> {
     pub fn new(tree: &'t mut Tree<'a>, uid: u32) -> Self {
         let by = Stamp { site: tree.header.origin.site, uid, seconds: tree.now.parts().0 };
-        let (records, follows) = Default::default();
-        Self { tree, by, records, vacated: false, saved: None, urgent: false, follows, changed_at: None }
+        let (records, follows, source, unlinked, recalled) = Default::default();
+        let (vacated, saved, urgent, changed_at) = (false, None, false, None);
+        Self { tree, by, records, vacated, saved, urgent, follows, changed_at, source, unlinked, recalled }
     }
 
     /// An edit of a whole draft, as whoever last changed it. There is none if the draft has been sealed.

@@ -48,7 +48,7 @@ impl Edit<'_, '_> {
             self.keep_new(face.ino, false);
             self.slot(slot).hold.iter_mut().for_each(|hold| hold.saved = true);
             if let Some(hold) = self.end_hold(slot, |by| ends(face, by)).filter(|_| is_broken_off) {
-                self.leave_unfinished(slot, hold);
+                self.set_aside_rewrite(slot, hold, true);
             }
         }
     }
@@ -65,7 +65,7 @@ impl Edit<'_, '_> {
     fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold) {
         match if hold.saved { hold.writing.fate } else { Fate::Dropped } {
             Fate::Sealed => {}
-            Fate::SetAside => self.set_aside_rewrite(slot, hold),
+            Fate::SetAside => self.set_aside_rewrite(slot, hold, false),
             Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
             Fate::Dropped | Fate::Kept => self.slot(slot).hold_for_no_node(hold),
         }
@@ -79,8 +79,9 @@ impl Edit<'_, '_> {
             .is_some_and(|(kind, it)| kind != Companion::Journal && view.is_locked(it.ino))
     }
 
-    /// The copy keeps the inode number: a handle that outlives its hold must never add its writes to the old bytes.
-    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold) {
+    /// The copy keeps the inode number, unless its writer `has_closed` it: a handle that outlives its hold
+    /// must never add its writes to the old bytes.
+    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, has_closed: bool) {
         self.slot(slot).hold = Some(hold);
         let whole = self.slot(slot).public();
         self.slot(slot).hold = None;
@@ -92,8 +93,9 @@ impl Edit<'_, '_> {
             let Face { seen, author, saved_at, claim, apart, .. } = *before;
             whole = Face { seen, author, saved_at, claim, apart, ..whole };
         }
-        let (unfinished, place) = (self.take(&[slot]), whole.place.clone());
-        self.slot(slot).now = Some(Face { ino: self.tree.header.next_ino(), ..whole });
+        let (mut unfinished, place) = (self.take(&[slot]), whole.place.clone());
+        *(if has_closed { &mut unfinished.ino } else { &mut whole.ino }) = self.tree.header.next_ino();
+        self.slot(slot).now = Some(whole);
         // An empty file is nobody's work.
         if unfinished.body.bytes_apart().is_some() {
             self.add(place, unfinished, None);

@@ -49,6 +49,7 @@ impl Tree<'_> {
         self.keep_directories(uid, call, journal);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
+        edit.mark_unlinked();
         let changed_at = edit.changed_at;
         edit.finish(journal);
         if let Some((ctime, id)) =

@@ -212,7 +212,7 @@ impl Edit<'_, '_> {
                 self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
             }
         }
-        self.mark_unlinked(thing);
+        self.unlinked.extend(thing.faces.iter().map(|face| face.ino));
         Ok(())
     }
 }

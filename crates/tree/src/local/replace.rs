@@ -4,7 +4,7 @@
 use hawser_model::{Name, Seen};
 
 use super::draft::REFILL_MS;
-use super::edit::{Edit, Inode, SlotRef};
+use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::Ino;
 use crate::conflict_name::split_extension;
 use crate::face::Face;
@@ -50,17 +50,21 @@ impl Edit<'_, '_> {
     /// Whether a file that is no longer new, and takes the name that others have `left`, is a stale editor's save.
     /// As a move, it would leave a version that the editor has not seen to be deleted, now or as a backup.
     pub fn is_late_stale_save(&mut self, file: &Thing, left: &[Left], basis: Option<Seen>) -> bool {
-        let is_on_its_way_out = |&(slot, vacancy): &Left| {
-            let Slot { now, vacancies, .. } = self.slot(slot);
-            now.as_ref().is_none_or(|now| is_backup_of(&vacancies[vacancy].face.place.name, &now.place.name))
-        };
-        if left.is_empty() || !left.iter().all(is_on_its_way_out) || !self.is_new(file, true) {
+        if left.is_empty() || !self.are_on_their_way_out(left) || !self.is_new(file, true) {
             return false;
         }
         let as_it_was = |&(slot, vacancy): &Left| (slot, self.slot(slot).vacancies[vacancy].face.clone());
         let (were, slots) = (Vec::from_iter(left.iter().map(as_it_was)), self.slots_of(file));
         let inode = self.inode(&slots);
         self.is_unseen(&were, &inode, basis)
+    }
+
+    /// Whether the files that have `left` a name were deleted, or given a backup's name.
+    fn are_on_their_way_out(&mut self, left: &[Left]) -> bool {
+        left.iter().all(|&(slot, vacancy)| {
+            let Slot { now, vacancies, .. } = self.slot(slot);
+            now.as_ref().is_none_or(|now| is_backup_of(&vacancies[vacancy].face.place.name, &now.place.name))
+        })
     }
 
     /// Notes that the file `ino` has just been written or closed, and whether it has just been `created` too.
@@ -118,6 +122,13 @@ impl Edit<'_, '_> {
 
     /// Brings a file back to the name that it left, to be replaced there. If it was only renamed, a backup stays.
     pub fn recall(&mut self, dir: &Directory, left: &[Left]) -> Vec<SlotRef> {
+        if !self.are_on_their_way_out(left) {
+            self.source = Source::Nothing;
+        }
+        for &(slot, vacancy) in left {
+            let Face { ino, seen, .. } = self.slot(slot).vacancies[vacancy].face;
+            self.recalled.push((ino, seen));
+        }
         let slots: Vec<SlotRef> = left.iter().map(|(slot, _)| *slot).collect();
         self.leave_backup(&slots);
         self.put_back(dir, left)

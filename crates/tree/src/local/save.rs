@@ -2,13 +2,15 @@
 
 use hawser_model::{AttrChange, Attrs, Body, ObjectId, Place, Seen, SiteId, Time};
 
-use super::edit::{Edit, Inode};
+use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
 use crate::face::{DRAFT, Face};
 use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
-use crate::{Ascent, Branch, CallError, ConflictKind, Event, Ino, LastShown, Note, Save, View};
+use crate::{
+    Ascent, Branch, CallError, ConflictKind, Event, Ino, LastSaves, LastShown, Manner, Note, Save, View,
+};
 
 /// The most bytes of extended attributes that a call may give one file.
 const MAX_XATTR_BYTES: usize = 128 * 1024;
@@ -24,7 +26,34 @@ impl Edit<'_, '_> {
             save.last_shown.iter().flat_map(|last| &last.changes).all(AttrChange::is_valid),
             CallError::Invalid,
         )?;
-        let Ok(file) = self.tree.view().thing(save.ino) else { return self.save_unshown(save) };
+        if let Some(base) = save.built_on.filter(|_| save.manner != Manner::Rewrite) {
+            self.source = Source::Patched(base);
+        }
+        let ino = match self.tree.view().thing(save.ino) {
+            Ok(file) => self.save_shown(&file, save)?,
+            Err(_) => self.save_unshown(save)?,
+        };
+        if save.manner != Manner::Append || save.built_on != Some(save.content) {
+            self.note_save(ino, save.manner);
+        }
+        Ok(ino)
+    }
+
+    fn note_save(&mut self, ino: Ino, manner: Manner) {
+        let mut saves = LastSaves { latest: Some(manner), ..self.tree.view().last_saves(ino) };
+        match manner {
+            Manner::Rewrite => saves.rewritten_at = Some(self.tree.now),
+            Manner::Patch => saves.patched_at = Some(self.tree.now),
+            Manner::Append => {}
+        }
+        for (id, record) in &mut self.records {
+            let shown: Vec<Ino> = record.faces(*id).iter().map(|face| face.ino).collect();
+            record.last_saves.retain(|(other, _)| *other != ino && shown.contains(other));
+            record.last_saves.extend(shown.contains(&ino).then_some((ino, saves)));
+        }
+    }
+
+    fn save_shown(&mut self, file: &Thing, save: &Save) -> Result<Ino, CallError> {
         match file.leader().body {
             Body::File(content) => {
                 require(save.built_on.is_none_or(|base| base == content), CallError::Changed)?
@@ -34,18 +63,24 @@ impl Edit<'_, '_> {
         }
         // The file changed when it was written. Git records the change time just before it closes a
         // file, and would read every one again if closing moved it.
-        let slots = self.slots_of(&file);
+        let slots = self.slots_of(file);
         self.changed_at =
             Some(save.mtime).filter(|at| self.record(slots[0]).ctime < *at && *at < self.tree.now);
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
         let stale = self.stale_basis(&slots, &inode, save.basis);
-        self.save_over(&file, inode, stale, self.may_reclaim(&file, save));
+        if save.keeps_present {
+            let dir = self.directory_of(file);
+            let slots = self.slots_to_save(&dir, file);
+            self.keep_both(&dir, &slots, inode, None);
+        } else {
+            self.save_over(file, inode, stale, self.may_reclaim(file, save));
+        }
         self.keep_new(save.ino, false);
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
         self.urgent |= save.public.is_some();
-        for slot in slots.into_iter().filter(|_| save.claim && stale.is_none()) {
+        for slot in slots.into_iter().filter(|_| save.claim && stale.is_none() && !save.keeps_present) {
             self.slot(slot).now.iter_mut().for_each(|face| face.claim = DRAFT);
         }
         Ok(save.ino)
@@ -57,7 +92,7 @@ impl Edit<'_, '_> {
         require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let last = save.last_shown.as_deref();
-        let handles = last.map(|last| view.reissued(last.seen));
+        let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {
             handles.is_some_and(|seen| seen.object == basis.object)
@@ -65,7 +100,8 @@ impl Edit<'_, '_> {
         };
         let known =
             |seen: Option<Seen>| seen.zip(view.branch_of(seen?).filter(|it| !it.head.body.is_directory()));
-        let Some((basis, branch)) = known(save.basis).filter(is_this_file).or_else(|| known(handles)) else {
+        let remembered = known(save.basis).filter(|it| self.source == Source::Basis && is_this_file(it));
+        let Some((basis, branch)) = remembered.or_else(|| known(handles)) else {
             return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);
         };
         let record = view.record(basis.object);
@@ -89,7 +125,7 @@ impl Edit<'_, '_> {
                 file.is_copy() && file.faces.iter().all(|it| it.body == inode.body && it.seen != basis);
             // If what the process read has been forgotten, that was older than the version that its handle has.
             let forgotten = save.basis.filter(|read| read.object == basis.object && *read != basis);
-            let basis = forgotten.unwrap_or(basis);
+            let basis = forgotten.filter(|_| self.source == Source::Basis).unwrap_or(basis);
             let stale = (is_equal_copy || !self.has_seen(&slots, basis, &inode)).then_some(basis);
             self.save_over(file, inode, stale, self.may_reclaim(file, save));
         } else {
@@ -173,6 +209,7 @@ impl Edit<'_, '_> {
         let merges = others.any(|other| other.ino() != thing.ino() && other.leader().merges_with(&changed));
         let merges = merges && ino != Ino::ROOT;
         for slot in if merges { self.slots_to_move(&dir, &thing) } else { self.slots_of(&thing) } {
+            self.slot(slot).keep_attrs_of_public_bytes();
             let (now, record) = (self.tree.now, self.record(slot));
             // The access time follows the modification time only until either is set.
             record.atime = atime.or(record.atime).or(mtime.map(|_| thing.leader().mtime));
@@ -199,10 +236,24 @@ impl Edit<'_, '_> {
         }
     }
 
-    pub fn mark_unlinked(&mut self, thing: &Thing) {
-        for face in &thing.faces {
-            self.tree.txn.put(Table::Unlinked, unlinked_key(face.ino), &face.ino);
-            self.tree.touched.add(Event::Unlinked(face.ino));
+    /// Ends a call: saves to the files that it has removed for good have nowhere to go.
+    pub fn mark_unlinked(&mut self) {
+        for ino in std::mem::take(&mut self.unlinked) {
+            let mut shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
+            if !shown.any(|face| face.ino == ino) && self.tree.view().kept_as(ino).is_none() {
+                self.tree.txn.put(Table::Unlinked, unlinked_key(ino), &ino);
+                self.tree.touched.add(Event::Unlinked(ino));
+            }
+        }
+    }
+
+    /// The files that left a name are about to be shown as conflict copies, under new numbers. Their handles follow.
+    pub fn mark_recalled_as_kept(&mut self) {
+        for (ino, seen) in std::mem::take(&mut self.recalled) {
+            self.tree.txn.put(Table::Unlinked, kept_key(ino), &(ino, seen));
+            if load(self.tree.rows(), Table::Unlinked, unlinked_key(ino)) == Some(ino) {
+                self.tree.txn.delete(Table::Unlinked, unlinked_key(ino));
+            }
         }
     }
 
@@ -231,7 +282,8 @@ fn saved(inode: Inode, save: &Save) -> Inode {
         hold.holders.retain(|&holder| holder != (node, save.ino));
         hold.holders.push((node, save.ino));
         let public = save.public.map(|content| (Body::File(content), save.mtime)).or(hold.public);
-        Hold { saved: true, writing: save.writing, public, ..hold }
+        let public_attrs = hold.public_attrs.take().filter(|_| save.public.is_none());
+        Hold { saved: true, writing: save.writing, public, public_attrs, ..hold }
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
@@ -280,6 +332,22 @@ impl View<'_> {
     pub fn was_unlinked(&self, ino: Ino) -> bool {
         load(self.rows, Table::Unlinked, unlinked_key(ino)) == Some(ino)
     }
+
+    /// The version that `ino` had when a stale editor's save removed it, and then kept it as a conflict copy.
+    pub fn kept_as(&self, ino: Ino) -> Option<Seen> {
+        let (kept, seen): (Ino, Seen) = load(self.rows, Table::Unlinked, kept_key(ino))?;
+        (kept == ino).then_some(seen)
+    }
+
+    /// How this site has been saving the file `ino`.
+    pub fn last_saves(&self, ino: Ino) -> LastSaves {
+        let all = self.owner_of(ino).into_iter().flat_map(|id| self.record(id).last_saves);
+        all.filter(|(of, _)| *of == ino).map(|(_, saves)| saves).next().unwrap_or_default()
+    }
+}
+
+fn kept_key(ino: Ino) -> Key {
+    Key::new().number(UNLINKED_SLOTS + ino.0 % UNLINKED_SLOTS)
 }
 
 fn unlinked_key(ino: Ino) -> Key {

@@ -1,9 +1,10 @@
 //! Saves by an editor that has not seen the file's current version.
 
-use hawser_model::{Name, Passage, Place, Seen};
+use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
-use super::edit::{Edit, Inode, SlotRef};
+use super::edit::{Edit, Inode, SlotRef, Source};
+use crate::Manner;
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
 use crate::view::{Directory, Thing};
@@ -21,7 +22,10 @@ impl Edit<'_, '_> {
     ) {
         self.respell(slots, name);
         match self.stale_basis(slots, &inode, basis) {
-            Some(basis) => self.keep_both(dir, slots, inode, basis),
+            Some(basis) => {
+                self.mark_recalled_as_kept();
+                self.keep_both(dir, slots, inode, Some(basis))
+            }
             None => self.put(dir, slots, &inode),
         }
     }
@@ -35,7 +39,7 @@ impl Edit<'_, '_> {
         let Some(usurper) = usurper.filter(|it| !it.is_directory() && it.ino() != file.ino()) else {
             let slots = self.slots_to_save(dir, file);
             return match stale {
-                Some(basis) => self.keep_both(dir, &slots, inode, basis),
+                Some(_) => self.keep_both(dir, &slots, inode, stale),
                 None => self.put(dir, &slots, &inode),
             };
         };
@@ -53,7 +57,7 @@ impl Edit<'_, '_> {
         let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
         match same_file && self.has_seen(&holder, basis, &inode) {
             true => self.put(dir, &holder, &inode),
-            false => self.keep_both(dir, &holder, inode, basis),
+            false => self.keep_both(dir, &holder, inode, stale),
         }
     }
 
@@ -115,7 +119,16 @@ impl Edit<'_, '_> {
     /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
     pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
         let file = self.faces_in(slots);
-        self.loses_nothing(&file, basis, inode)
+        let body = &file[0].1.body;
+        self.loses_nothing(&file, basis, inode) && (inode.body == *body || self.may_be_made_from(body))
+    }
+
+    fn may_be_made_from(&self, body: &Body) -> bool {
+        match self.source {
+            Source::Basis => true,
+            Source::Patched(base) => *body == Body::File(base),
+            Source::Nothing => false,
+        }
     }
 
     fn loses_nothing(&self, file: &[(SlotRef, Face)], basis: Seen, inode: &Inode) -> bool {
@@ -129,10 +142,11 @@ impl Edit<'_, '_> {
     }
 
     /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
-    fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Seen) {
+    pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Option<Seen>) {
         let name = self.face(unseen[0]).place.name.clone();
-        let own_copy = self.own_copy(dir, &name, basis);
-        let same_file = unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object);
+        let own_copy = basis.and_then(|basis| self.own_copy(dir, &name, basis));
+        let of_same_file =
+            basis.filter(|basis| unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object));
         let place = self.displace(dir, unseen, &inode);
         // What was public of this inode may be the version just displaced.
         if let Some(hold) = &mut inode.hold {
@@ -143,7 +157,7 @@ impl Edit<'_, '_> {
             self.move_to(&slots, dir, &place.name);
             return self.put(dir, &slots, &inode);
         }
-        let basis = (same_file && self.can_continue_from(basis, &place)).then_some(basis);
+        let basis = of_same_file.filter(|basis| self.can_continue_from(*basis, &place));
         let slot = self.add(place, inode, basis);
         self.claim(dir, &[slot]);
     }
@@ -170,12 +184,17 @@ impl Edit<'_, '_> {
         }
     }
 
-    /// The caller's last save, if it has since become a conflict copy of `name`. A copy of another name
-    /// has only passed through this one, as an original does on its way to becoming a backup.
+    /// The caller's last save, if it has since become a conflict copy of `name` and this one is made from it. A copy
+    /// of another name has only passed through this one, as an original does on its way to becoming a backup.
     fn own_copy(&mut self, dir: &Directory, name: &Name, basis: Seen) -> Option<Vec<SlotRef>> {
         let view = self.tree.view();
         let face =
             view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
+        // A program that only patched or appended need not have had the rest of the file.
+        let was_written_whole = view.last_saves(face.ino).latest.is_none_or(|it| it == Manner::Rewrite);
+        if !self.may_be_made_from(&face.body) || self.source == Source::Basis && !was_written_whole {
+            return None;
+        }
         let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
         let mut originals = copy.original_name().into_iter().chain(&face.pinned_from);
         originals.find(|original| view.header.names.same(original, name))?;
