@@ -6,6 +6,9 @@
 //! mark: if its level has been swept and it is still there, its children are marked already.
 //! Last, *compact* the packs with the most waste by copying what is left of them.
 //!
+//! What cannot be read is never taken for waste. A sweep ends at a list that is needed and cannot be read,
+//! since anything below may be part of it, and a pack stays while the index has a blob in it.
+//!
 //! Reference counts would avoid the marking, but would have to be right across two databases and
 //! every crash; this starts afresh each time.
 
@@ -20,7 +23,7 @@ use crate::blob::Node;
 use crate::marks::Marks;
 use crate::record::{self, Location, PackId, Position};
 use crate::store::Shared;
-use crate::{BlobId, Error, Result, Store};
+use crate::{BlobId, Result, Store};
 
 /// How much of the index is handled at a time, and so how long a pin can be kept waiting.
 const PAGE_ENTRIES: usize = 1024;
@@ -121,8 +124,7 @@ impl Sweep<'_> {
                 list.children().iter().for_each(|child| self.marks.mark_chunk(child.id));
             }
             Ok(Node::List(list)) => list.children().iter().for_each(|child| self.marks.mark(child.id)),
-            // What was under it cannot be read through it any more. A repair brings both back.
-            Ok(Node::Chunk(_)) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
+            Ok(Node::Chunk(_)) => {}
             Err(error) => return Err(error),
         }
         Ok(())
@@ -194,7 +196,7 @@ impl Store {
     }
 
     /// Rewrites the emptiest pack of `waste`, and returns the bytes that this freed. `None` once there is
-    /// none left that the disk has room to copy.
+    /// none left that the disk has room to copy. After an error, `waste` has the other packs.
     pub fn compact(&self, waste: &mut Waste) -> Result<Option<u64>> {
         let (_alone, packs) = (self.0.reclaiming.lock(), &self.0.packs);
         let space = self.space()?;
@@ -213,8 +215,25 @@ impl Store {
             }
         }
         self.sync_index()?;
+        if copied != next.live_bytes && self.note_damage_left_in(pack)? {
+            return Ok(Some(0));
+        }
         self.0.index.write(packs, 0, |index| index.persist())?;
         packs.delete(pack)?;
-        Ok(Some(length - copied))
+        Ok(Some(length.saturating_sub(copied)))
+    }
+
+    /// For a pack whose readable blobs have been copied: whether the index still has others there.
+    fn note_damage_left_in(&self, pack: PackId) -> Result<bool> {
+        let (mut after, mut found) = (None, false);
+        loop {
+            let page = self.0.index.read(&self.0.packs, |index| index.page(after, PAGE_ENTRIES))?;
+            let Some(&(last, _)) = page.last() else { return Ok(found) };
+            after = Some(last);
+            for (id, _) in page.into_iter().filter(|(_, location)| location.at.pack == pack) {
+                self.note_damage(id);
+                found = true;
+            }
+        }
     }
 }

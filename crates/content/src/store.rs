@@ -260,20 +260,22 @@ impl Store {
 
     /// Reads the record, because a save must not come to rest on a copy that has rotted.
     pub(crate) fn has_sound_copy(&self, id: BlobId) -> Result<bool> {
-        if self.0.damaged.lock().contains(&id) {
-            return Ok(false);
+        let (was_damaged, packs) = (self.0.damaged.lock().contains(&id), &self.0.packs);
+        let blob = match packs.remote.as_ref().map(|_| self.locate(id)).transpose()?.flatten() {
+            // Storing it again is better than waiting for a bucket.
+            Some(location) => packs.read_without_waiting(location)?.filter(|blob| blob.id == id),
+            None => match self.get(id) {
+                Ok(blob) => Some(blob),
+                Err(Error::Missing(_) | Error::Damaged(_)) => None,
+                Err(error) => return Err(error),
+            },
+        };
+        // A disk that misread it once may read it well now.
+        let is_sound = blob.is_some_and(|blob| !was_damaged || blob.open().is_ok());
+        if is_sound && was_damaged {
+            self.0.damaged.lock().remove(&id);
         }
-        // Storing it again is better than waiting for a bucket.
-        if self.0.packs.remote.is_some()
-            && let Some(location) = self.locate(id)?
-        {
-            return Ok(self.0.packs.read_without_waiting(location)?.is_some_and(|blob| blob.id == id));
-        }
-        match self.get(id) {
-            Ok(_) => Ok(true),
-            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
-            Err(error) => Err(error),
-        }
+        Ok(is_sound)
     }
 
     /// Stores a few blobs that the caller has checked and pinned.

@@ -88,6 +88,8 @@ pub enum Command {
     Reclaim {
         /// See [`EFFORT`].
         effort: u64,
+        /// See [`crate::Now::elapsed_ms`].
+        elapsed_ms: u64,
     },
     /// A step in catching up from another site's state. Repeat it like [`Self::Ingest`].
     Transfer {
@@ -299,7 +301,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 writer.write_from_here(tree, &ops);
             }
         }
-        Command::Reclaim { effort } => reclaim::step(tree, writer, (*effort).max(1)),
+        Command::Reclaim { effort, elapsed_ms } => reclaim::step(tree, writer, (*effort).max(1), *elapsed_ms),
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
         Command::Tend => writer.tend(tree),

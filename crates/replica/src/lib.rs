@@ -32,5 +32,6 @@ pub use exchange::{
 };
 pub use log::Log;
 pub use office::take_over;
+pub use reclaim::Now;
 pub use sum::{StateHash, Sum};
 pub use vector::Vector;

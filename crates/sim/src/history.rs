@@ -50,8 +50,10 @@ pub enum Step {
     Unlock(SiteIndex),
     /// A site is asked to seal its drafts now.
     Seal(SiteIndex),
-    /// A site's wall clock is set so many seconds wrong.
+    /// A site's wall clock is set so many seconds wrong. If that is forward, as much time passes for the site.
     Skew(SiteIndex, i64),
+    /// The same, and no time passes.
+    Jump(SiteIndex, i64),
     /// From now on a site redoes at most so many operations in one command, so its replays are rehearsed.
     Throttle(SiteIndex, u64),
 

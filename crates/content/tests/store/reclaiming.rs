@@ -148,3 +148,41 @@ fn saving_and_reading_race_safely_with_reclaiming() {
         result.unwrap();
     });
 }
+
+#[test]
+fn nothing_goes_from_under_a_list_that_cannot_be_read() {
+    let (dir, store) = new_store();
+    let bytes = noise(1, MIB);
+    let content = store.save(&bytes).unwrap().content;
+    let flip_the_top = || flip(&packs(dir.path())[0], pack_bytes(dir.path()) - 1);
+    flip_the_top();
+    let name = |keep: &mut dyn FnMut(Content)| {
+        keep(content);
+        Ok(())
+    };
+    store.sweep(Effort::Thorough, name).unwrap_err();
+    flip_the_top();
+    assert_reads(&store, content, &bytes);
+
+    // The node believes its disk again without a restart.
+    assert!(Assembly::repair(&store, content.into()).unwrap().is_complete());
+    assert!(store.holds(content).unwrap());
+
+    flip_the_top();
+    assert!(reclaim(&store, &[]) >= 1 << 20, "once its file has gone, the list holds nothing up");
+}
+
+#[test]
+fn a_pack_stays_while_a_blob_in_it_cannot_be_copied() {
+    let (dir, store) = new_store();
+    let bytes = noise(1, 300 * KIB);
+    let [kept, _] = [&bytes, &noise(2, MIB)].map(|bytes| store.save(bytes).unwrap().content);
+    let pack = packs(dir.path()).remove(0);
+    flip(&pack, 5000);
+    assert_eq!((reclaim(&store, &[kept]), store.damaged().len()), (0, 1));
+    flip(&pack, 5000);
+    assert_reads(&store, kept, &bytes);
+    reclaim(&store, &[kept]);
+    assert!(!pack.exists());
+    assert_reads(&store, kept, &bytes);
+}

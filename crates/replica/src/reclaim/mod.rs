@@ -21,6 +21,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ages::Ages;
+pub use ages::Now;
 
 use crate::log::segment::{Commits, Entries, Reader};
 
@@ -83,16 +84,16 @@ impl Log<'_> {
     }
 
     /// What there is to do in the background at `now`. Ask again when it is done.
-    pub fn chore(&self, now: Time, effort: u64) -> Option<Command> {
+    pub fn chore(&self, now: Now, effort: u64) -> Option<Command> {
         if self.is_adopting() {
             return Some(Command::Ingest { batches: Vec::new(), effort });
         }
         let is_due = self.next_ages(now).is_some()
-            || self.next_pledge(now).is_some()
+            || self.next_pledge(now.time).is_some()
             || self.truncatable(now).next().is_some()
             || self.sweepable().next().is_some()
             || transfer::is_abandoned(self.rows);
-        is_due.then_some(Command::Reclaim { effort })
+        is_due.then_some(Command::Reclaim { effort, elapsed_ms: now.elapsed_ms })
     }
 
     /// The members that have yet to acknowledge commits which are old enough to go.
@@ -122,7 +123,7 @@ impl Log<'_> {
     }
 
     /// The commits that the primary may truncate, a segment at a time.
-    fn truncatable(&self, now: Time) -> impl Iterator<Item = Vec<(Csn, EntryId)>> {
+    fn truncatable(&self, now: Now) -> impl Iterator<Item = Vec<(Csn, EntryId)>> {
         let (agreed, from) = (Agreed::load(self.rows), self.truncated().csn);
         let aged = if self.is_committing() { self.aged(self.view.retention(), now) } else { from };
         let members = (aged > from).then(|| self.view.members()).into_iter().flatten();
@@ -182,8 +183,9 @@ impl Log<'_> {
 }
 
 /// Executes [`Command::Reclaim`].
-pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
-    let (now, limit) = (tree.now(), effort.div_ceil(EFFORT_PER_ENTRY));
+pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64, elapsed_ms: u64) {
+    Ages::count(tree.txn(), elapsed_ms);
+    let (now, limit) = (Now { time: tree.now(), elapsed_ms: 0 }, effort.div_ceil(EFFORT_PER_ENTRY));
     if transfer::is_adopting(tree.rows()) {
         return;
     }
@@ -193,14 +195,14 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, effort: u64) {
     // A slice of each, so that none can starve the others. The log is read before anything is added to it.
     sweep(tree, limit);
     Log::new(tree.rows()).next_ages(now).into_iter().for_each(|ages| ages.store(tree.txn()));
-    let pledge = Log::new(tree.rows()).next_pledge(now);
-    truncate(tree, writer, limit);
+    let pledge = Log::new(tree.rows()).next_pledge(now.time);
+    truncate(tree, writer, now, limit);
     pledge.into_iter().for_each(|pledge| pledge.store(tree, writer));
 }
 
-fn truncate(tree: &mut Tree, writer: &mut Writer, limit: u64) {
+fn truncate(tree: &mut Tree, writer: &mut Writer, now: Now, limit: u64) {
     let log = Log::new(tree.rows());
-    let commits: Vec<_> = log.truncatable(tree.now()).flatten().take(limit as usize).collect();
+    let commits: Vec<_> = log.truncatable(now).flatten().take(limit as usize).collect();
     if commits.is_empty() {
         return;
     }

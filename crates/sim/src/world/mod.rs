@@ -141,8 +141,11 @@ impl World {
             Step::Seal(site) => self.order(site, Command::Seal)?,
             Step::Skew(site, seconds) => {
                 self.tally.count("fault: wrong clock");
-                self.sites[site].skew_seconds = seconds;
+                let site = &mut self.sites[site];
+                site.leaps_ms += (seconds - site.skew_seconds).max(0) as u64 * 1000;
+                site.skew_seconds = seconds;
             }
+            Step::Jump(site, seconds) => self.sites[site].skew_seconds = seconds,
             Step::Throttle(site, effort) => self.sites[site].effort = effort,
 
             Step::Connect(a, b) => self.connect(a, b),

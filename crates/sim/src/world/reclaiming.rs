@@ -2,7 +2,7 @@
 
 use hawser_model::{Action, Entry, FleetChange, Seen, codec};
 use hawser_replica::transfer::{self, Answer, Inquiry, Question, Step, Summit};
-use hawser_replica::{Command, Log, Refusal, Reply};
+use hawser_replica::{Command, Log, Now, Refusal, Reply};
 use hawser_tree::Save;
 use hawser_tree::storage::{MemoryRows, Rows, Table};
 use serde::Serialize;
@@ -36,8 +36,13 @@ impl World {
     pub(super) fn tidy(&mut self, site: SiteIndex, limit: usize) -> Checked {
         for _ in 0..limit {
             let log = Log::new(self.rows(site));
-            let Some(chore) = log.chore(self.wall_clock(site), self.sites[site].effort) else { break };
+            let run_ms = self.sites[site].leaps_ms + self.elapsed.as_secs() * 1000;
+            let now = Now { time: self.wall_clock(site), elapsed_ms: run_ms - self.sites[site].counted_ms };
+            let Some(chore) = log.chore(now, self.sites[site].effort) else { break };
             let floor = log.floor();
+            if let Command::Reclaim { .. } = chore {
+                self.sites[site].counted_ms = run_ms;
+            }
             self.order(site, chore)?;
             self.tally.count_if(Log::new(self.rows(site)).floor() > floor, "log: swept");
         }

@@ -80,6 +80,10 @@ pub struct Site {
     pub processes: BTreeMap<User, Process>,
 
     pub skew_seconds: i64,
+    /// The time that has passed for it alone, as its clock went forward.
+    pub leaps_ms: u64,
+    /// How much of its time its replica has been told of.
+    pub counted_ms: u64,
 }
 
 impl Site {
@@ -105,6 +109,8 @@ impl Site {
             processes: BTreeMap::new(),
 
             skew_seconds: 0,
+            leaps_ms: 0,
+            counted_ms: 0,
         }
     }
 

@@ -123,6 +123,16 @@ fn a_clock_that_is_wrong_for_a_while_neither_holds_history_nor_drops_it_early() 
 }
 
 #[test]
+fn a_primary_whose_clock_jumps_ahead_drops_nothing_early() {
+    let story = Story::after(&[write("f", "1")]).at(BERGEN, &[write("f", "2")]).settle();
+    let story = story.tidy_all().on_day(2).tidy_all();
+    let story = story.step(Step::Jump(BERGEN, 367 * DAY)).tidy_all().step(Step::Jump(BERGEN, 2 * DAY));
+    let story = story.on_day(29).tidy_all();
+    assert_eq!(story.rows(SKARV, Table::Versions), 1);
+    assert_eq!(story.on_day(31).tidy_all().rows(SKARV, Table::Versions), 0);
+}
+
+#[test]
 fn a_primary_whose_clock_has_been_ahead_goes_on_reclaiming() {
     let story = Story::after(&[write("f", "1")]).step(Step::Skew(BERGEN, 365 * DAY));
     let story = story.at(BERGEN, &[write("f", "2")]).settle().tidy_all().on_day(0).tidy_all();

@@ -299,7 +299,9 @@ fn truncate(primary: &mut Replica, others: &mut [&mut Replica]) {
     let tidy = |site: &mut Replica| {
         let wanted = View::new(&site.rows).wants(None).map(|want| want.seen).collect();
         site.execute(&Command::Land(wanted)).unwrap();
-        while let Some(chore) = Log::new(&site.rows).chore(Time(0), EFFORT) {
+        while let Some(chore) =
+            Log::new(&site.rows).chore(hawser_replica::Now { time: Time(0), elapsed_ms: 0 }, EFFORT)
+        {
             site.execute(&chore).unwrap();
         }
     };

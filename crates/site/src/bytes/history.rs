@@ -25,10 +25,17 @@ impl Horizon {
 
     /// A later one, to free about `bytes`. `None` if no history is left.
     pub fn advance(self, view: &View, store: &Store, bytes: u64) -> Option<Self> {
-        let tree = view.tree();
+        Self::freeing(self.held(&view.tree(), store), bytes)
+    }
+
+    /// The most that giving up all the rest could free.
+    pub fn held_bytes(self, view: &View, store: &Store) -> u64 {
+        self.held(&view.tree(), store).fold(0, |sum, past| past.content.size.saturating_add(sum))
+    }
+
+    fn held(self, tree: &hawser_tree::View, store: &Store) -> impl Iterator<Item = Past> {
         let past = tree.retained_and_past().flat_map(|(_, _, past)| past);
-        let held = past.filter(|past| self.keeps(past) && store.holds(past.content).unwrap_or(false));
-        Self::freeing(held, bytes)
+        past.filter(move |past| self.keeps(past) && store.holds(past.content).unwrap_or(false))
     }
 
     /// Versions share chunks, so they may free far less than their size. Taking a quarter of them at the

@@ -2,6 +2,7 @@
 //!
 //! While there is room, only what the tree has forgotten goes. A *tight* disk gives up the oldest
 //! [history](super::history) too. Once it is *pressed*, everything goes that the tree does not need.
+//! A call that wants more than is free presses nothing: it gets only the history that it takes to fit.
 
 use std::ops::Range;
 use std::path::Path;
@@ -57,6 +58,19 @@ pub(super) struct Room {
     pub rounds: Rounds,
     /// What other sites' entries have taken since the disk last had room for them.
     overdraft_bytes: AtomicU64,
+}
+
+/// The first half of a round.
+struct Swept {
+    /// `None` if the sweep failed.
+    waste: Option<Waste>,
+    started: Instant,
+    /// How long the store worked.
+    took: Duration,
+}
+
+fn cannot_reclaim(error: &hawser_content::Error) {
+    tracing::warn!(%error, "cannot reclaim disk space just now");
 }
 
 /// Whether other sites' work is about to stop for lack of space.
@@ -126,7 +140,7 @@ impl Site {
                 continue;
             }
             let space = self.content().space().ok().filter(|_| can_make_room);
-            if is_wanted || space.as_ref().is_some_and(is_pressed) {
+            if space.as_ref().is_some_and(is_pressed) {
                 pressed_at = Some(Instant::now());
             }
             // Unless a save is waiting, it takes no more than a fifth of the time.
@@ -149,12 +163,14 @@ impl Site {
                     continue;
                 }
                 self.reclaim_everything().await;
+            } else if is_wanted {
+                self.make_room(&mut horizon).await;
             } else if is_tight && (has_history || has_grown) && ended_at.elapsed() >= took * 4 {
                 has_history = self.thin_history(&mut horizon).await;
             } else if is_filling && (has_grown || has_leisure) {
-                self.reclaim(Effort::Routine, horizon, None).await;
+                self.reclaim(Effort::Routine, horizon).await;
             } else if has_leisure {
-                self.reclaim(Effort::Sparing(self.time_to_spare().await), horizon, None).await;
+                self.reclaim(Effort::Sparing(self.time_to_spare().await), horizon).await;
             } else {
                 continue;
             }
@@ -176,9 +192,11 @@ impl Site {
         .await
     }
 
-    /// Moves `horizon` on, unless what nothing names is enough. False if there is no history left.
+    /// Moves `horizon` on, unless what nothing names is enough. False if no more history can be given up.
     async fn thin_history(&self, horizon: &mut Horizon) -> bool {
-        self.reclaim(Effort::Thorough, *horizon, None).await;
+        if !self.reclaim(Effort::Thorough, *horizon).await {
+            return false;
+        }
         let bytes = self.content().space().ok().as_ref().and_then(shortfall);
         let Some(bytes) = bytes.filter(|_| !self.0.keeper.room.rounds.is_wanted()) else { return true };
         let (view, from) = (self.view(), *horizon);
@@ -187,18 +205,53 @@ impl Site {
         };
         tracing::warn!("the disk is getting full; giving up the oldest versions and deleted files");
         *horizon = later;
-        self.reclaim(Effort::Thorough, later, None).await;
+        self.reclaim(Effort::Thorough, later).await;
         true
     }
 
-    /// Only such a round tells the calls that wait for room what is to be had.
-    pub(crate) async fn reclaim_everything(&self) {
-        self.reclaim(Effort::Thorough, Horizon::KEEP_NONE, Some(self.0.keeper.room.rounds.begin())).await;
+    /// A round for the calls that wait for room on a disk that is not pressed. It moves `horizon` on only
+    /// for bytes that have been written, and only while that could make them fit.
+    async fn make_room(&self, horizon: &mut Horizon) {
+        let rounds = &self.0.keeper.room.rounds;
+        let (round, needed) = (rounds.begin(), rounds.take_needed_bytes());
+        loop {
+            let swept = self.find_waste(Effort::Thorough, *horizon).await;
+            let free = self.content().space().map_or(u64::MAX, |space| space.free_bytes);
+            let short = swept
+                .waste
+                .as_ref()
+                .map_or(0, |waste| needed.saturating_sub(free).saturating_sub(waste.bytes()));
+            let (view, from) = (self.view(), *horizon);
+            let advance = move |store: &Store| {
+                let is_worth_it = short > 0 && from.held_bytes(&view, store) >= short;
+                is_worth_it.then(|| from.advance(&view, store, short))?
+            };
+            let Some(later) = self.with_store(advance).await else {
+                return self.compact(Effort::Thorough, swept, Some(round)).await;
+            };
+            tracing::warn!("a save does not fit; giving up the oldest versions and deleted files");
+            *horizon = later;
+        }
     }
 
-    /// One round. It ends early for a call that needs a newer sweep, since the next finds the same waste.
-    async fn reclaim(&self, effort: Effort, horizon: Horizon, round: Option<u64>) {
-        let (room, started) = (&self.0.keeper.room, Instant::now());
+    /// A round for a disk that is pressed.
+    pub(crate) async fn reclaim_everything(&self) {
+        let rounds = &self.0.keeper.room.rounds;
+        let (round, _) = (rounds.begin(), rounds.take_needed_bytes());
+        let swept = self.find_waste(Effort::Thorough, Horizon::KEEP_NONE).await;
+        self.compact(Effort::Thorough, swept, Some(round)).await;
+    }
+
+    /// A round that no call is waiting for. False if its sweep failed.
+    async fn reclaim(&self, effort: Effort, horizon: Horizon) -> bool {
+        let swept = self.find_waste(effort, horizon).await;
+        let has_worked = swept.waste.is_some();
+        self.compact(effort, swept, None).await;
+        has_worked
+    }
+
+    async fn find_waste(&self, effort: Effort, horizon: Horizon) -> Swept {
+        let started = Instant::now();
         self.release_named_pins().await;
         if horizon != Horizon::KEEP_ALL {
             self.discard_deleted_files(horizon).await;
@@ -210,10 +263,15 @@ impl Site {
                 Ok(())
             })
         };
-        let cannot = |error: &_| tracing::warn!(%error, "cannot reclaim disk space just now");
         let sweeping_since = Instant::now();
-        let mut waste = self.with_store(sweep).await.inspect_err(cannot).unwrap_or_default();
-        let took = sweeping_since.elapsed();
+        let waste = self.with_store(sweep).await.inspect_err(cannot_reclaim).ok();
+        Swept { waste, started, took: sweeping_since.elapsed() }
+    }
+
+    /// Tells the calls that wait for `round` what is to be had, and frees it. It ends early for a call that
+    /// needs a newer sweep, since the next finds the same waste.
+    async fn compact(&self, effort: Effort, Swept { waste, started, took }: Swept, round: Option<u64>) {
+        let (room, mut waste) = (&self.0.keeper.room, waste.unwrap_or_default());
         let report = |waste: &Waste| round.map(|round| room.rounds.report(round, took, waste.bytes()));
         report(&waste);
 
@@ -223,8 +281,11 @@ impl Site {
             let (freed, began) =
                 (self.with_store(move |store| (store.compact(&mut waste), waste)), Instant::now());
             let (freed, rest) = freed.await;
-            waste = if freed.is_ok() { rest } else { Waste::default() };
-            freed_bytes += freed.inspect_err(cannot).ok().flatten().unwrap_or(0);
+            // One pack that cannot be read must not keep the others from being rewritten.
+            let may_go_on = self.content().bucket_state() != Some(BucketState::Down)
+                && !matches!(freed, Err(hawser_content::Error::Full));
+            waste = if may_go_on { rest } else { Waste::default() };
+            freed_bytes += freed.inspect_err(cannot_reclaim).ok().flatten().unwrap_or(0);
             report(&waste);
             if let Effort::Sparing(_) = effort {
                 // Nothing is waiting for the space, so the disk is left to saves most of the time.

@@ -35,6 +35,8 @@ pub(super) struct Rounds {
     begun: AtomicU64,
     /// The latest round that a call has asked for.
     wanted: watch::Sender<u64>,
+    /// The most room that one of those calls needs for bytes that have been written.
+    needed_bytes: AtomicU64,
     outlook: watch::Sender<Outlook>,
 }
 
@@ -61,6 +63,10 @@ impl Rounds {
         self.begun.fetch_add(1, Relaxed) + 1
     }
 
+    pub fn take_needed_bytes(&self) -> u64 {
+        self.needed_bytes.swap(0, Relaxed)
+    }
+
     pub fn report(&self, round: u64, took: Duration, reclaimable_bytes: u64) {
         self.outlook.send_replace(Outlook { round, reclaimable_bytes, took });
     }
@@ -69,7 +75,10 @@ impl Rounds {
         self.begun.load(Relaxed) + 1
     }
 
-    fn want(&self, round: u64) {
+    fn want(&self, round: u64, needed_bytes: u64) {
+        if round >= self.next() {
+            self.needed_bytes.fetch_max(needed_bytes, Relaxed);
+        }
         self.wanted.send_if_modified(|wanted| std::mem::replace(wanted, round.max(*wanted)) < round);
     }
 }
@@ -114,6 +123,8 @@ impl Outlook {
 pub struct RoomSearch<'a> {
     site: &'a Site,
     bytes: u64,
+    /// How much of that is worth giving up history for.
+    needed_bytes: u64,
     /// Begun at the first [`Self::find`].
     waiting: Option<Waiting>,
     is_over: bool,
@@ -131,12 +142,14 @@ struct Waiting {
 impl Site {
     /// For a call that needs about `bytes`, and may meet [`BytesError::Full`].
     pub fn search_for_room(&self, bytes: u64) -> RoomSearch<'_> {
-        RoomSearch { site: self, bytes: bytes.max(LEAST_BYTES), waiting: None, is_over: false }
+        let bytes = bytes.max(LEAST_BYTES);
+        RoomSearch { site: self, bytes, needed_bytes: bytes, waiting: None, is_over: false }
     }
 
-    /// Fails unless this node has, or can reclaim, room for a save of `bytes`.
+    /// Fails unless this node has, or can reclaim, room for a save of `bytes`. Nothing has been written, so no
+    /// history gives way for it.
     pub async fn admit(&self, bytes: u64) -> Result<(), BytesError> {
-        let mut room = self.search_for_room(bytes);
+        let mut room = RoomSearch { needed_bytes: 0, ..self.search_for_room(bytes) };
         loop {
             match self.content().admit(bytes, Purpose::Save).map_err(BytesError::from) {
                 Err(BytesError::Full)
@@ -195,7 +208,7 @@ impl RoomSearch<'_> {
                 Advice::Wait => {}
                 _ if is_offloading => {}
                 Advice::Sweep => {
-                    rounds.want(waiting.round);
+                    rounds.want(waiting.round, self.needed_bytes);
                     if outlook.is_too_slow() {
                         break;
                     }
