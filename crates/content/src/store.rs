@@ -141,7 +141,8 @@ impl Store {
         Ok(!self.0.damaged.lock().contains(&id) && self.is_stored(id)?)
     }
 
-    fn is_stored(&self, id: BlobId) -> Result<bool> {
+    /// Whether the blob is stored, damaged or not.
+    pub fn is_stored(&self, id: BlobId) -> Result<bool> {
         Ok(list::zeros(id).is_some() || self.locate(id)?.is_some())
     }
 

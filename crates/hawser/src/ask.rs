@@ -66,7 +66,7 @@ pub(crate) fn list_nodes(args: args::ListNodes) -> Result<()> {
 }
 
 pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
-    ask(&find(args.node)?, Request::RemoveNode(args.which.clone()))?;
+    follow(Client::ask(&find(args.node)?, &Request::RemoveNode(args.which.clone()))?, None)?;
     say!(
         "Removed {}. Its data directory still holds the site's keys: erase it, or see `hawser site revoke --help`.",
         args.which

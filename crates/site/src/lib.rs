@@ -23,6 +23,7 @@ mod stopwatch;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod view;
+mod voters;
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
@@ -47,6 +48,7 @@ pub use poison::{POISON_DIR, Poison, Sort};
 pub use seed::{disown, found_on_seed};
 pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
 pub use view::View;
+pub use voters::RemoveError;
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
@@ -153,7 +155,7 @@ impl Site {
         self.0.stopwatch.read()
     }
 
-    /// The site log, for changing its members and for recovery.
+    /// The site log, for recovery.
     pub fn log(&self) -> &SiteLog {
         &self.0.log
     }

@@ -11,6 +11,7 @@ use crate::bytes::Cargo;
 use crate::leases;
 use crate::locks::{self, Holding, Lock};
 use crate::poison::{self, StepId};
+use crate::voters;
 
 /// An order as the log holds it.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub(crate) enum Order {
     GiveUp { node: NodeId, era: u64 },
     /// Changes who may hold a lease.
     Lease(leases::Step),
+    /// Prepares a change of the site's voters.
+    Voters(voters::Step),
     /// Succeeds only the first time.
     Claim([u8; 16]),
     /// The site has skipped this step. A node that has executed it must not go on.
@@ -111,7 +114,7 @@ pub(crate) enum Answer {
     Granted(Life),
     InTheWay(Lock),
     Claimed,
-    /// A fenced or unsynced command, or a claim, was not carried out.
+    /// A fenced or unsynced command, a claim, or a step toward new voters was not carried out.
     Refused,
     /// The order never entered the log.
     TooLarge,
@@ -150,6 +153,8 @@ pub(crate) enum Row {
     Tenants = 5,
     /// The steps that have been skipped.
     Poison = 6,
+    /// The change of voters that is being prepared.
+    Proposal = 7,
 }
 
 impl Row {
@@ -243,6 +248,10 @@ impl Executor<'_> {
                 leases::apply(&mut self.txn, index, by, step.clone());
                 Answer::Done
             }
+            Order::Voters(ref step) => {
+                self.live(index, by);
+                if voters::apply(&mut self.txn, by, step) { Answer::Done } else { Answer::Refused }
+            }
             Order::Claim(key) => {
                 let key = Row::Claimed.key().bytes(&key);
                 let first = self.txn.get(Table::Host, key.as_ref()).is_none();
@@ -320,6 +329,7 @@ impl Executor<'_> {
     fn release(&mut self, node: NodeId, at: Time) -> Answer {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
+            voters::release(&mut self.txn, node);
             let _ = self.run(at, &Command::NodeGone(node));
             let files = locks::release_all(&mut self.txn, node);
             self.note_locks(at, files);

@@ -56,6 +56,13 @@ impl Group {
 
     /// Adds a node with an empty disk, and waits until it votes.
     pub async fn add_node(&mut self) -> usize {
+        let number = self.launch_node().await;
+        self.until_it_votes(number).await;
+        number
+    }
+
+    /// Adds a node with an empty disk, and does not wait for it.
+    pub async fn launch_node(&mut self) -> usize {
         let (number, id) = (self.nodes.len(), NodeId(rand::random()));
         let net =
             Net::bind(&format!("{}:0", self.host), self.credentials.identity(id)).await.expect("a port");
@@ -66,10 +73,15 @@ impl Group {
             crate::found(&self.dir(0), &me).expect("a new site");
         }
         self.nodes[number].1 = Some(Site::start(self.config(number), net).await.expect("a new node"));
+        number
+    }
+
+    /// Waits until every running node counts this one toward the majority.
+    pub async fn until_it_votes(&self, number: usize) {
+        let id = self.nodes[number].0.id;
         let votes = |site: &Site| site.nodes().iter().any(|node| node.member.id == id && node.voter);
         until("the new node votes", async || self.running().all(votes)).await;
         self.site(number).ready().await;
-        number
     }
 
     /// A node that is running.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hawser_model::NodeId;
@@ -24,8 +23,7 @@ pub(crate) fn is_voter(roster: &Roster, id: u64) -> bool {
     roster.get_joint_config().last().is_some_and(|voters| voters.contains(&id))
 }
 
-/// Keeps this node a member at its present address and, once it serves, a voter. That is not
-/// done just once, because a recovery turns the other survivors back into learners.
+/// Keeps this node a member at its present address, and makes it a voter when its owner says so.
 pub(crate) async fn enlist(node: Arc<Node>) {
     loop {
         tokio::time::sleep(PERIOD).await;
@@ -35,7 +33,9 @@ pub(crate) async fn enlist(node: Arc<Node>) {
         let (roster, address) = (node.roster(), node.config.me.address.clone());
         let change = if roster.get_node(&node.id()).is_none_or(|known| known.addr != address) {
             Change::Admit { address }
-        } else if !is_voter(&roster, node.id()) && node.serves.load(Ordering::Relaxed) && *node.ready.borrow()
+        } else if !is_voter(&roster, node.id())
+            && Arc::strong_count(&node.promotions) > 1
+            && *node.ready.borrow()
         {
             Change::Promote
         } else {

@@ -46,8 +46,10 @@ pub(crate) struct Node {
     pub ready: watch::Sender<bool>,
     /// Whether it has been ready at any time in this run.
     pub was_ready: AtomicBool,
-    /// Set by [`SiteLog::promote`](crate::SiteLog::promote).
+    /// Set by [`SiteLog::serve`](crate::SiteLog::serve).
     pub serves: AtomicBool,
+    /// Each call of [`SiteLog::promote`](crate::SiteLog::promote) that is waiting holds a clone.
+    pub promotions: Arc<()>,
     pub group: watch::Sender<Group>,
     pub stopped: watch::Sender<Option<Stopped>>,
 

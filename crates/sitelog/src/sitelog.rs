@@ -175,6 +175,7 @@ impl SiteLog {
             ready: watch::Sender::default(),
             was_ready: false.into(),
             serves: false.into(),
+            promotions: Arc::default(),
             group: watch::Sender::default(),
             stopped: watch::Sender::default(),
             ticket: Ticket::new().into(),
@@ -232,10 +233,17 @@ impl SiteLog {
         self.node().unless_stopped(async { drop(ready.wait_for(|ready| *ready).await) }).await
     }
 
-    /// Says that this node serves and holds all that it should, and waits until it counts toward
-    /// the majority. Until this is called, in each run, the node is shown as catching up.
-    pub async fn promote(&self) -> Result<(), Stopped> {
+    /// Says that this node serves and holds all that it should. Until this is called, in each run, the node
+    /// is shown as catching up.
+    pub fn serve(&self) {
         self.node().serves.store(true, Ordering::Relaxed);
+    }
+
+    /// Like [`Self::serve`], and waits until this node counts toward the majority. A node asks for a vote
+    /// only while such a call is waiting.
+    pub async fn promote(&self) -> Result<(), Stopped> {
+        self.serve();
+        let _asking = self.node().promotions.clone();
         self.ready().await?;
         let node = self.node();
         node.unless_stopped(node.until_applied(|progress| {
@@ -301,6 +309,17 @@ impl SiteLog {
     /// The site's nodes and their roles.
     pub fn group(&self) -> watch::Receiver<Group> {
         self.node().group.subscribe()
+    }
+
+    /// Brings [`Self::group`] up to date with this node's log, which it otherwise follows with a delay.
+    pub fn refresh_group(&self) {
+        self.node().publish_group();
+    }
+
+    /// Like [`Group::is_majority`], without that delay.
+    pub fn is_majority(&self, holders: &[NodeId]) -> bool {
+        Group { voters: self.node().roster().get_joint_config().clone(), ..Group::default() }
+            .is_majority(holders)
     }
 
     /// If this node leads and `heir` serves, asks `heir` to lead instead. Returns whether it asked.

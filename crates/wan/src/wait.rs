@@ -31,6 +31,8 @@ pub enum Waiting {
     /// This site's nodes.
     #[default]
     Majority,
+    /// A change of this site's nodes waits for this, in words.
+    Nodes(String),
     /// These sites have not said what they have saved.
     Answers(Vec<SiteName>),
     /// Entries that are on their way.
@@ -60,6 +62,7 @@ impl fmt::Display for Waiting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Majority => write!(f, "a majority of this site's nodes"),
+            Self::Nodes(what) => f.write_str(what),
             Self::Answers(sites) => {
                 let sites = sites.iter().map(SiteName::as_str).collect::<Vec<_>>().join(", ");
                 write!(f, "{sites} (unreachable, or a file saved there is still open for writing)")

@@ -76,7 +76,7 @@ pub(super) async fn answer(
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
-        Request::RemoveNode(which) => opened()?.remove_node(&which).await.map(|()| Response::Done),
+        Request::RemoveNode(which) => opened()?.remove_node(&which, progress).await.map(|()| Response::Done),
         Request::Fleet { order, confirmed } => {
             serving()?.order_fleet(order, confirmed).await.map(Response::Consequences)
         }
@@ -109,7 +109,7 @@ impl Node {
         Ok(lines)
     }
 
-    async fn remove_node(&self, which: &str) -> Result<(), String> {
+    async fn remove_node(&self, which: &str, progress: &watch::Sender<Waiting>) -> Result<(), String> {
         let mut named = self.members().filter(|node| node.address == which || node.id.to_string() == which);
         let node = match (named.next(), named.next()) {
             (Some(node), None) => node,
@@ -123,7 +123,10 @@ impl Node {
             }
         };
         self.fresh().await?;
-        self.site.log().remove(node.id).await.map_err(text)
+        self.site
+            .remove_node(node.id, |what| drop(progress.send_replace(Waiting::Nodes(what))))
+            .await
+            .map_err(text)
     }
 }
 

@@ -34,7 +34,7 @@ impl Horizon {
     }
 
     fn held(self, tree: &hawser_tree::View, store: &Store) -> impl Iterator<Item = Past> {
-        let past = tree.retained_and_past().flat_map(|(_, _, past)| past);
+        let past = tree.retained_and_past(None).flat_map(|(_, _, past)| past);
         past.filter(move |past| self.keeps(past) && store.holds(past.content).unwrap_or(false))
     }
 
@@ -62,8 +62,16 @@ impl Horizon {
 /// How much a tight disk should free, or `None` if it is not tight. It aims for twice the margin, so that
 /// it is not tight again at once.
 pub(super) fn shortfall(space: &Space) -> Option<u64> {
-    let margin = space.headroom_bytes.max(space.total_bytes / 20);
-    (space.incoming_bytes < margin).then(|| 2 * margin - space.incoming_bytes)
+    (space.incoming_bytes < margin(space)).then(|| 2 * margin(space) - space.incoming_bytes)
+}
+
+/// How much more history a disk can take, and not have to give it up again soon.
+pub(super) fn room_for_history(space: &Space) -> u64 {
+    space.incoming_bytes.saturating_sub(2 * margin(space))
+}
+
+fn margin(space: &Space) -> u64 {
+    space.headroom_bytes.max(space.total_bytes / 20)
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::Site;
 pub use cargo::Cargo;
 pub use damage::Damage;
+pub(crate) use fill::{Filled, Filling};
 use pull::{Goal, Trouble};
 pub use scrub::Scrub;
 pub use search::RoomSearch;
@@ -84,6 +85,9 @@ pub(crate) struct Keeper {
     direct_reads: Semaphore,
     takes_cargo: AtomicBool,
     convoy: secure::Convoy,
+    secured: Mutex<secure::Secured>,
+    /// This node's work for the latest change of voters that it was asked about.
+    preparation: Mutex<Option<fill::Preparation>>,
     /// How many pulls of each content are under way.
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
@@ -104,6 +108,8 @@ impl Keeper {
             windows: Default::default(),
             direct_reads: Semaphore::new(direct_reads),
             convoy: Default::default(),
+            secured: Mutex::default(),
+            preparation: Mutex::default(),
             takes_cargo: false.into(),
             pulling: Mutex::default(),
             missed: Mutex::default(),

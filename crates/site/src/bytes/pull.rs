@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Purpose, Store};
 use hawser_model::{Content, NodeId, codec};
@@ -44,7 +45,8 @@ pub(super) enum Trouble {
     Local(BytesError),
     /// Every node says that it lacks them.
     Nowhere,
-    /// Some did not answer, but a majority lacks the bytes. So they were never secured, or are damaged.
+    /// A majority lacks the bytes, and only nodes that are down did not answer. So the bytes were never
+    /// secured, or are damaged.
     Unlikely,
 }
 
@@ -228,6 +230,21 @@ impl Site {
         Ok(bytes.into())
     }
 
+    /// The replies of all the neighbours that are up. `None` unless each has answered, and they and this node
+    /// are a majority.
+    pub(super) async fn ask_all<R: DeserializeOwned>(&self, request: &Give) -> Option<Vec<R>> {
+        let (mut nodes, request) = (self.nodes(), Bytes::from(codec::encode(request)));
+        nodes.retain(|node| node.role != Role::Down);
+        let up = Vec::from_iter(nodes.iter().map(|node| node.member.id));
+        self.0.log.group().borrow().is_majority(&up).then_some(())?;
+        let ask = async |node: NodeAddr| {
+            timeout(DEADLINE, self.ask(&node, Service::Content, request.clone())).await.ok()?
+        };
+        let others =
+            Vec::from_iter(nodes.iter().filter(|node| node.member.id != self.node()).map(address_of));
+        join_all(others.into_iter().map(ask)).await.into_iter().collect()
+    }
+
     /// Asks one neighbour after another, until one's reply is `useful`.
     pub(super) async fn ask_any<R: DeserializeOwned, T>(
         &self,
@@ -261,7 +278,9 @@ impl Site {
                     },
                     Some(_) => unreachable = true,
                     None if unreachable => {
-                        let unlikely = self.0.log.group().borrow().is_majority(&lacking);
+                        lacking.push(self.node());
+                        let unlikely = self.0.log.group().borrow().is_majority(&lacking)
+                            && nodes.iter().all(|node| node.role == Role::Down || lacking.contains(&node.member.id));
                         return Err(if unlikely { Trouble::Unlikely } else { Trouble::Unreachable });
                     }
                     None => return Err(Trouble::Nowhere),

@@ -304,7 +304,7 @@ impl Site {
         let view = self.view();
         let revivable: Vec<ObjectId> = blocking(move || {
             let tree = view.tree();
-            let revivable = tree.retained_and_past().filter(|(_, needs, past)| {
+            let revivable = tree.retained_and_past(None).filter(|(_, needs, past)| {
                 needs.iter().any(|&(_, need)| need == Need::Revivable)
                     && !past.iter().any(|past| horizon.keeps(past))
             });
@@ -328,7 +328,7 @@ impl Site {
     ///
     /// Whoever found a content in an older view may pin it too late, and must check that it is still held.
     fn name_roots(&self, horizon: Horizon, keep: &mut dyn FnMut(Content)) {
-        for (_, needs, past) in self.view().tree().retained_and_past() {
+        for (_, needs, past) in self.view().tree().retained_and_past(None) {
             needs.into_iter().for_each(|(content, _)| keep(content));
             past.into_iter().filter(|past| horizon.keeps(past)).for_each(|past| keep(past.content));
         }

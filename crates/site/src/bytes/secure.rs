@@ -6,21 +6,26 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hawser_content::{Blob, Purpose, Saved};
+use hawser_content::{Blob, Purpose, Saved, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use super::pull::Goal;
 use super::serve::{self, Keep};
 use super::{BytesError, RETRY};
+use crate::voters::Proposal;
 use crate::{NodeStatus, Role, Site, address_of, or_wait};
 
 /// A save sends this much unasked. Neighbours pull the rest, at their own pace.
 const OFFERED_BYTES: usize = 1 << 20;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a save that is on a majority waits for a majority of the [proposed voters](crate::voters) too.
+const PROPOSAL_PATIENCE: Duration = Duration::from_secs(30);
 
 const CONTENTS_PER_REQUEST: usize = 4096;
 
@@ -32,6 +37,32 @@ const CONVOY_FILES: usize = 64;
 pub(super) struct Convoy {
     waiting: Mutex<VecDeque<(Saved, oneshot::Sender<()>)>>,
     turn: tokio::sync::Mutex<()>,
+}
+
+/// What this node has secured, or is securing, and may not have named yet. Whoever will name a content pins it.
+#[derive(Default)]
+pub(super) struct Secured {
+    contents: HashSet<Content>,
+    tidy_at: usize,
+}
+
+impl Secured {
+    fn note(&mut self, store: &Store, contents: &[Content]) {
+        if self.contents.len() >= self.tidy_at {
+            self.tidy(store);
+        }
+        self.contents.extend(contents);
+    }
+
+    pub fn list(&mut self, store: &Store) -> Vec<Content> {
+        self.tidy(store);
+        self.contents.iter().copied().collect()
+    }
+
+    fn tidy(&mut self, store: &Store) {
+        self.contents.retain(|&content| store.is_pinned(content.into()));
+        self.tidy_at = 2 * self.contents.len() + CONTENTS_PER_REQUEST;
+    }
 }
 
 impl Site {
@@ -95,13 +126,15 @@ impl Site {
         offered: Vec<Blob>,
     ) -> Result<(), BytesError> {
         self.ready().await;
+        // Before looking for a proposal: one that this does not see will see this.
+        self.0.keeper.secured.lock().note(self.content(), contents);
         let request =
             Bytes::from(codec::encode(&Keep::Whole { contents: contents.to_vec(), purpose, offered }));
         let ask = |node: NodeAddr, after: Duration| {
             let request = &request;
             async move {
                 if !after.is_zero() {
-                    tokio::time::sleep(after).await;
+                    sleep(after).await;
                 }
                 let reply = self.until_answered(&node, contents, purpose, request).await;
                 (node, reply)
@@ -110,12 +143,16 @@ impl Site {
         let mut group = self.0.log.group();
         let (mut asked, mut replies) = (HashSet::new(), FuturesUnordered::new());
         let (mut holders, mut refusals) = (Vec::new(), Vec::<(NodeId, BytesError)>::new());
+        let mut on_majority_since = None;
         loop {
+            // In this order, since a proposal ends after the change that it was for.
+            let proposal = Proposal::load(&self.view()).filter(|it| !it.is_majority(&holders));
+            let is_on_majority = self.0.log.is_majority(&holders);
+            if is_on_majority && proposal.is_none() {
+                return Ok(());
+            }
             {
                 let group = group.borrow_and_update();
-                if group.is_majority(&holders) {
-                    return Ok(());
-                }
                 let willing = may_yet_hold(&group.nodes, |id| refusals.iter().any(|(node, _)| *node == id));
                 if let Some(&(_, error)) = refusals.first().filter(|_| !group.is_majority(&willing)) {
                     return Err(error);
@@ -124,7 +161,16 @@ impl Site {
                     replies.push(ask(address_of(node), Duration::ZERO));
                 }
             }
+            if let Some(proposal) = proposal.filter(|_| is_on_majority) {
+                let mut willing = self.nodes_up();
+                willing.retain(|id| refusals.iter().all(|(node, _)| node != id));
+                let waited = on_majority_since.get_or_insert_with(Instant::now).elapsed();
+                if !proposal.is_majority(&willing) || waited > PROPOSAL_PATIENCE {
+                    self.withdraw(&proposal).await;
+                }
+            }
             tokio::select! {
+                () = sleep(RETRY), if is_on_majority => {}
                 Some((node, reply)) = replies.next() => {
                     refusals.retain(|(earlier, _)| *earlier != node.id);
                     match reply {
@@ -158,7 +204,7 @@ impl Site {
             match reply {
                 Some(Ok(())) => return Ok(()),
                 Some(Err(trouble)) if let Some(error) = trouble.verdict() => return Err(error),
-                Some(Err(_)) | None => tokio::time::sleep(RETRY).await,
+                Some(Err(_)) | None => sleep(RETRY).await,
             }
         }
     }

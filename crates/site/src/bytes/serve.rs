@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_content::{Blob, BlobId, Purpose, Store};
+use hawser_content::{Blob, BlobId, Error, Purpose, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::Service;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,12 @@ pub(super) enum Give {
     Pin(Content),
     /// The reply is `bool`: whether the reserve of its disk is low.
     Reserve,
+    /// The reply is `Vec<bool>`: whether it has each, damaged or not.
+    Census(Vec<Content>),
+    /// The reply is `Vec<Content>`: what it has secured and may yet name. It knows of the latest proposal by then.
+    Unnamed,
+    /// Prepare for this proposal. The reply is [`Filling`](super::Filling).
+    Filling(u64),
 }
 
 impl Site {
@@ -93,15 +99,32 @@ impl Site {
     }
 
     pub(crate) async fn give(self, from: NodeId, request: Bytes) -> Bytes {
+        let request = codec::decode(&request);
+        if let Ok(Give::Unnamed) = request {
+            self.confirmed().await;
+        }
         let site = self.clone();
-        let lend =
-            move |content| site.0.keeper.awaiting_names.lock().keep(from, vec![site.content().pin(content)]);
-        let answer = move |store: &Store| match codec::decode(&request) {
-            Ok(Give::Blobs(ids)) => codec::encode(&load(store, &ids, MESSAGE_BYTES)),
-            Ok(Give::Range { content, offset, length }) => {
-                lend(content);
-                codec::encode(&store.read(content, offset, length.min(MESSAGE_BYTES)).ok().map(Bytes::from))
+        let lend = |site: &Site, from, content| {
+            site.0.keeper.awaiting_names.lock().keep(from, vec![site.content().pin(content)]);
+        };
+        // A store that fails has not said that it lacks anything, so the asker gets no answer.
+        let answer = move |store: &Store| match request {
+            Ok(Give::Blobs(ids)) => {
+                try_load(store, &ids, MESSAGE_BYTES).map(|blobs| codec::encode(&blobs)).unwrap_or_default()
             }
+            Ok(Give::Range { content, offset, length }) => {
+                lend(&site, from, content);
+                match store.read(content, offset, length.min(MESSAGE_BYTES)) {
+                    Err(Error::Io(_)) => Vec::new(),
+                    read => codec::encode(&read.ok().map(Bytes::from)),
+                }
+            }
+            Ok(Give::Census(contents)) => {
+                let has = contents.into_iter().map(|content| store.is_stored(content.into()));
+                has.collect::<Result<Vec<_>, _>>().map(|has| codec::encode(&has)).unwrap_or_default()
+            }
+            Ok(Give::Unnamed) => codec::encode(&site.0.keeper.secured.lock().list(store)),
+            Ok(Give::Filling(proposal)) => codec::encode(&site.prepare_for(proposal)),
             Ok(Give::Unpinned(mut ids)) => {
                 ids.retain(|&id| !store.is_pinned(id));
                 codec::encode(&ids)
@@ -109,8 +132,8 @@ impl Site {
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
             Ok(Give::Pin(content)) => {
-                lend(content);
-                codec::encode(&store.holds(content).unwrap_or(false))
+                lend(&site, from, content);
+                store.holds(content).map(|holds| codec::encode(&holds)).unwrap_or_default()
             }
             Err(_) => Vec::new(),
         };
@@ -120,7 +143,22 @@ impl Site {
 
 /// Those of `ids` that the store has, in order, until they come to `max_bytes` or time is up.
 pub(super) fn load(store: &Store, ids: &[BlobId], max_bytes: usize) -> Vec<Blob> {
-    some_of(ids.iter().filter_map(|&id| store.get(id).ok()), max_bytes, LOAD_FOR)
+    try_load(store, ids, max_bytes).unwrap_or_default()
+}
+
+/// Like [`load`]. It fails if it found none, and could not look for some.
+fn try_load(store: &Store, ids: &[BlobId], max_bytes: usize) -> Result<Vec<Blob>, Error> {
+    let mut failure = None;
+    let get = |&id: &BlobId| match store.get(id) {
+        Ok(blob) => Some(blob),
+        Err(Error::Missing(_) | Error::Damaged(_)) => None,
+        Err(error) => {
+            failure = Some(error);
+            None
+        }
+    };
+    let blobs = some_of(ids.iter().filter_map(get), max_bytes, LOAD_FOR);
+    failure.filter(|_| blobs.is_empty()).map_or(Ok(blobs), Err)
 }
 
 fn some_of(all: impl Iterator<Item = Blob>, max_bytes: usize, limit: Duration) -> Vec<Blob> {

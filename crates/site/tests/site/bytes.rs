@@ -9,24 +9,24 @@ use rand::RngCore;
 
 use super::*;
 
-fn write(site: &Site, length: usize) -> (Saved, Vec<u8>) {
+pub fn write(site: &Site, length: usize) -> (Saved, Vec<u8>) {
     let mut bytes = vec![0; length];
     rand::rng().fill_bytes(&mut bytes);
     (site.content().save(&bytes).unwrap(), bytes)
 }
 
-async fn save(site: &Site, name: &str, length: usize) -> (Content, Vec<u8>) {
+pub async fn save(site: &Site, name: &str, length: usize) -> (Content, Vec<u8>) {
     let (saved, bytes) = write(site, length);
     soon(site.secure(&saved)).await.unwrap();
     soon(create(site, name, saved.content)).await.unwrap();
     (saved.content, bytes)
 }
 
-fn holds(site: &Site, content: Content) -> bool {
+pub fn holds(site: &Site, content: Content) -> bool {
     site.content().holds(content).unwrap()
 }
 
-fn flip_a_stored_byte(group: &Group, node: usize, offset: u64) {
+pub fn flip_a_stored_byte(group: &Group, node: usize, offset: u64) {
     let pack = std::fs::read_dir(group.dir(node).join("content/packs")).unwrap().next().unwrap().unwrap();
     let pack = std::fs::File::options().read(true).write(true).open(pack.path()).unwrap();
     let mut byte = [0];

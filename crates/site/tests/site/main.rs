@@ -5,6 +5,7 @@ mod calls;
 mod cargo;
 mod leases;
 mod locks;
+mod voters;
 
 use std::time::Duration;
 

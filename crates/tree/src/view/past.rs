@@ -19,12 +19,15 @@ pub struct Past {
 
 impl View<'_> {
     /// Like [`Self::retained`], and with each object's past.
-    pub fn retained_and_past(&self) -> impl Iterator<Item = (ObjectId, Vec<(Content, Need)>, Vec<Past>)> {
+    pub fn retained_and_past(
+        &self,
+        after: Option<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, Vec<(Content, Need)>, Vec<Past>)> {
         // Most objects have no old version, so one scan of those costs far less than a seek for each.
-        let old = self.scan_after(Table::Versions, None);
+        let old = self.scan_after(Table::Versions, after);
         let mut old =
             old.map(|(id, value)| (id, decode_row::<OldVersion>(Table::Versions, &value))).peekable();
-        self.records(None).map(move |(id, record)| {
+        self.records(after).map(move |(id, record)| {
             let mut versions = Vec::new();
             while let Some((of, row)) = old.next_if(|(of, _)| Key::of(*of).as_ref() <= Key::of(id).as_ref()) {
                 versions.extend((of == id).then_some(row));

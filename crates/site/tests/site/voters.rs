@@ -1,0 +1,68 @@
+//! Changes of voters, and the bytes that they must not leave behind.
+
+use hawser_site::testing::{Group, until};
+
+use super::bytes::{flip_a_stored_byte, holds, save, write};
+use super::*;
+
+async fn remove(group: &Group, on: usize, node: hawser_model::NodeId) {
+    soon(group.site(on).remove_node(node, drop)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_votes_only_with_what_was_secured_and_is_not_yet_named() {
+    let mut group = Group::start(1).await;
+    let (saved, _) = write(&group.site(0), 1 << 20);
+    group.site(0).secure(&saved).await.unwrap();
+    let node = group.add_node().await;
+    assert!(holds(&group.site(node), saved.content));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_votes_only_with_what_was_saved_while_it_filled() {
+    let mut group = Group::start(1).await;
+    let (old, new) = (group.site(0), group.launch_node().await);
+    let new = group.site(new);
+    let votes = || old.nodes().iter().any(|node| node.member.id == new.node() && node.voter);
+    let mut saved = Vec::new();
+    until("it votes", async || {
+        saved.push(save(&old, &saved.len().to_string(), 200_000).await.0);
+        votes()
+    })
+    .await;
+    assert!(saved.into_iter().all(|content| holds(&new, content)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_waits_until_a_majority_of_the_rest_has_the_bytes() {
+    let group = Group::start(3).await;
+    group.starve(2, true);
+    let (content, _) = save(&group.site(0), "a", 1 << 20).await;
+    let site = group.site(1);
+    let mut removal = Box::pin(site.remove_node(group.site(0).node(), drop));
+    assert_waits("the removal", &mut removal).await;
+    group.starve(2, false);
+    soon(removal).await.unwrap();
+    assert!(holds(&group.site(2), content));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_node_is_removed_once_its_copies_are_made_good() {
+    let mut group = Group::start(3).await;
+    group.starve(2, true);
+    let (content, _) = save(&group.site(0), "a", 1 << 20).await;
+    let dead = group.site(0).node();
+    group.stop(0).await;
+    group.starve(2, false);
+    remove(&group, 1, dead).await;
+    assert!(holds(&group.site(2), content));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_node_mends_its_unseen_damage_before_the_other_goes() {
+    let group = Group::start(2).await;
+    let (content, _) = save(&group.site(0), "a", 1 << 20).await;
+    flip_a_stored_byte(&group, 1, 500_000);
+    remove(&group, 1, group.site(0).node()).await;
+    assert_eq!(group.site(1).content().verify(content).unwrap(), []);
+}

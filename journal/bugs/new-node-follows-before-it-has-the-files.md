@@ -1,0 +1,13 @@
+# A new node was a follower without what was saved during its copy
+Status: fixed
+
+**How it showed.** A file was saved while a site's only server was being replaced. Once the old one was removed, it gave `EIO`.
+
+**Cause.** Until the promotion a save needed no copy on the newcomer, and its one sweep had passed.
+
+**Fix.** See [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md).
+
+**Test.** `tests/defects/recovery/new-node-follows-before-it-has-the-files.sh` failed before, and passes now. Also
+`a_new_node_votes_only_with_what_was_saved_while_it_filled`, `a_new_node_votes_only_with_what_was_secured_and_is_not_yet_named`.
+
+**Cost.** As there.
