@@ -1,7 +1,8 @@
 # Fresh reads across a site's nodes
 
 Once a save returns on one node, an open on any other must see it. We built this three ways. All three are in commit
-`2989b76`, chosen by `HAWSER_FRESHNESS`; the next commit on the subject keeps only the last.
+`2989b76`, chosen by `HAWSER_FRESHNESS`; the next commit on the subject keeps only the last. We have since
+[gone back](#what-the-kernel-may-keep) to the second.
 
 - **Ask** (`ask`). Each request from the kernel waits for a read barrier: the leader confirms its majority and names a
   log position. Concurrent requests share one.
@@ -90,3 +91,17 @@ it the lease does, and it needs 64 quick ones at most.
 
 The price: a paused node now holds saves up for about 570 ms in all, up from 400, though no one call waits more than 300. A node that has turned slow delays them for a second longer,
 and one that is quick once a second goes on doing so.
+
+## What the kernel may keep
+
+Lending attributes gave wrong answers in three ways. Taking a loan back makes the kernel discard an answer that is on its way, which no care about timing can rule out.
+An access list lives as long as the attributes, and a lookup renews those without it. And `sendfile` never asks for them. So now:
+
+- **Nothing is lent.** That is the middle column above.
+- **Reads and writes bypass the cache** on a site of several nodes, from Linux 6.6, so one read is answered from one version. A site of one node keeps its cache, since only
+  its own kernel and its own commands change an open file there.
+- **What is left is refreshed**: the size, and the pages of mappings and of `sendfile`. FUSE's own messages can grow a file but not shrink it, and they discard answers too.
+  A lookup does all that is needed, and an answer that it displaces is older than its own. So the node looks the inode up on its own mount, by number, in a directory whose
+  name is secret and too long for a real one. If its user may not enter the root, it falls back on the messages.
+
+The node confirms a change only after the refresh, or after 0.2 s, and does not wait for a file that it is saving itself: two nodes would wait for each other.

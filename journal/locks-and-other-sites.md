@@ -140,7 +140,7 @@ About one seed with locks in 6,000 failed after that, none with lost bytes. [The
   if its database wins; if both have, the other's may win. A new connection then misses commits, or reads the wrong log. We found this by reading, and `LocksHold` does not judge those logs.
   The cure is to choose the database first in `keep_locked_names`, and keep only its companions' names.
 - A `-wal` that was copied into one of two merged directories, beside a database in the other, goes with its own when they part, lock or no lock.
-- A connection that has lost its locks with its node makes all others to that database on that node fail, until it closes. A save is fenced for the whole node, not for one program.
+- A connection in WAL mode that has lost its locks with its node makes the others that share its index fail, until it closes.
 - Writes that are kept for lack of room are only in memory. If their node stops first they are lost, like any that were not synced. That goes to the node's log, and raises no alarm.
 - When a half-written database is copied in with its journal, another site may land the one before the other, and read it wrongly until that comes. It writes nothing then.
 - If a locked file is deleted elsewhere and the retention passes, a later save to it goes to `Recovered/`.

@@ -15,8 +15,8 @@ as on a disk that is kept full: at first it counted as present, and kept its loc
 reading a clock, or it would find everyone dead after its own pause. Its verdict names its era, so one that was queued on a leader
 that had been cut off is void.
 
-**A node that was only paused must not then write as if it had the lock.** Each save to a locked file carries the *life* in which
-the lock was taken, and the log refuses it if that life has ended; the program gets `EIO`. This is the one case in which a save is
+**A node that was only paused must not then write as if it had the lock.** The program [is stopped](#a-lost-lock-stops-a-program),
+and gets `EIO`. This is the one case in which a save is
 refused with room on the disk. The alternatives were to hold a dead node's locks for ever, or to let SQLite corrupt a database.
 Taking further locks does not clear the fault, since the program still trusts what it read under the first.
 
@@ -24,3 +24,16 @@ Taking further locks does not clear the fault, since the program still trusts wh
 
 A lock's holder died, the leadership then changed twice for a full disk, and each new leader began its ten seconds afresh: waiters waited 17 s (seed 9204).
 Followers now count missed roll calls too, for a node that has also lost its lease, and a node that has been removed is given up in a second.
+
+## A lost lock stops a program
+
+Fencing the locked file was both too little and too much: the holder of a lock file overwrote other files, and a viewer's lost lock failed the owner's saves.
+Now the node knows who made each change (`fs/src/lost_locks.rs`).
+
+- **Who is stopped.** The process that took the lock, for `flock` also the one that opened the descriptor and any that has inherited it, and all their
+  descendants, since `flock FILE COMMAND` does its work in a child. Processes that are hidden from the node go by their user.
+- **No race.** The site counts each node's losses. Every call of a program carries the count that its node knew when it let the call pass, and the log refuses it
+  if the count has grown. The node then looks again, and sends an innocent program's call once more.
+- **Staged writes** remember their programs, and are thrown away before anybody opens the file or is granted a lock, and before the lost lock is given up.
+- **`O_EXCL`.** Keeping a silent node's unsaved files would show an empty file for as long as the node was dead, and refusing all their saves would fail a `cp` for
+  a mere pause. So they are still dropped, and count as a lost lock only from the moment that somebody takes the name.

@@ -16,8 +16,8 @@ on four nodes at two sites, with only the rule that an error must be one that a 
 - **My first table of those ids moved whatever had last been seen under the old name**, though the kernel had long dropped it, and
   `ESTALE` came back in 6 of 40 runs. It now follows each answer that the kernel is given: none in 47 runs.
 
-The price is that such a directory, and those under it, get no cached attributes until the kernel forgets the second id, and that a
-process already inside keeps the old path for `..`.
+The price is that such a directory is known to the kernel twice. A process already inside kept the old path for `..`, until the node
+[had the kernel move](bugs/dot-dot-leads-to-the-old-parent.md) the first.
 
 About one run in 60 hung instead. The stacks of a hung node showed a deadlock in the site log, between listing contacts and applying
 entries, which the promise checker had found too and which is fixed. Another 64 runs showed neither `ESTALE` nor an empty directory.

@@ -7,6 +7,7 @@ use hawser_tree::{Call, CallError, Ino, Item};
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
+use crate::lost_locks::Program;
 use crate::progress::Change;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
@@ -130,7 +131,10 @@ impl FileSystem {
         set: SetMetadata,
     ) -> Result<Metadata> {
         match (set.size, handle) {
-            (Some(size), Some(handle)) => self.edit(handle, Edit::Truncate(size), set.drop_set_id).await?,
+            (Some(size), Some(handle)) => {
+                self.write_as(caller, handle);
+                self.edit(handle, Edit::Truncate(size), set.drop_set_id).await?
+            }
             (Some(size), None) => {
                 let handle =
                     self.open(caller, ino, Access { write: true, ..Access::default() }).await?.handle;
@@ -167,7 +171,7 @@ impl FileSystem {
         changes.extend(mtime.map(AttrChange::Mtime));
         if !changes.is_empty() || set.atime.is_some() {
             self.save_before_opening_up(ino, &changes).await?;
-            self.set_attrs(caller.uid, ino, changes, set.atime).await?;
+            self.set_attrs(caller.into(), ino, changes, set.atime).await?;
         }
         let rows = self.0.site.view();
         match &file {
@@ -194,7 +198,7 @@ impl FileSystem {
 
     pub(crate) async fn set_attrs(
         &self,
-        uid: u32,
+        by: Program,
         ino: Ino,
         changes: Vec<AttrChange>,
         atime: Option<Time>,
@@ -205,8 +209,9 @@ impl FileSystem {
             Some(file) => file.state.lock().await.item.ino,
             None => ino,
         };
-        self.admit_attrs(uid, shown_as, &changes).await?;
-        let called = site.call(uid, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await;
+        self.admit_attrs(by.uid, shown_as, &changes).await?;
+        let called =
+            self.call_for(by, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await?;
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
             (Ok(_), None) => {}
@@ -247,9 +252,14 @@ impl FileSystem {
     }
 
     /// A program that is about to change must not keep the rights that were given to the old one.
-    pub(crate) async fn drop_privileges(&self, uid: u32, file: &OpenFile, drop_set_id: bool) -> Result<()> {
+    pub(crate) async fn drop_privileges(
+        &self,
+        by: Program,
+        file: &OpenFile,
+        drop_set_id: bool,
+    ) -> Result<()> {
         let changes = without_privileges(&file.state.lock().await.item.attrs, drop_set_id);
-        if changes.is_empty() { Ok(()) } else { self.set_attrs(uid, file.ino, changes, None).await }
+        if changes.is_empty() { Ok(()) } else { self.set_attrs(by, file.ino, changes, None).await }
     }
 
     /// The value of an extended attribute.
@@ -311,7 +321,7 @@ impl FileSystem {
         let changes = vec![AttrChange::Xattr { name, value }];
         // Samba's access lists are ordinary attributes.
         self.save_before_opening_up(ino, &changes).await?;
-        self.set_attrs(caller.uid, ino, changes, None).await
+        self.set_attrs(caller.into(), ino, changes, None).await
     }
 
     /// Sets or removes an access control list, and the mode with it. The kernel enforces them.
@@ -333,7 +343,7 @@ impl FileSystem {
             _ => vec![AttrChange::Xattr { name, value }],
         };
         self.save_before_opening_up(ino, &changes).await?;
-        self.set_attrs(caller.uid, ino, changes, None).await
+        self.set_attrs(caller.into(), ino, changes, None).await
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::file::{OpenFile, State};
 use crate::file_system::Shared;
 use crate::handles::Handle;
+use crate::lost_locks::Program;
 use crate::progress::{Change, SAVE_AFTER};
 use crate::save::{Occasion, Turn};
 use crate::{Errno, FileSystem, Result};
@@ -55,6 +56,7 @@ impl FileSystem {
     }
 
     async fn autosave_file(&self, file: &OpenFile, now: Instant) {
+        self.discard_unlocked_writes_to(file).await;
         if file.is_kept().await {
             return self.try_kept_writes_again(file).await;
         }
@@ -107,7 +109,7 @@ impl FileSystem {
     async fn mark_unfinished(&self, uid: u32, file: &OpenFile, is_unfinished: bool) {
         let change = AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: is_unfinished.then(Vec::new) };
         // It can fail only if the file is gone, or has all the attributes that it may have.
-        let _ = self.set_attrs(uid, file.ino, vec![change], None).await;
+        let _ = self.set_attrs(Program::node(uid), file.ino, vec![change], None).await;
     }
 
     /// `syncfs`: makes all writes so far durable. Other sites see them no sooner for it.

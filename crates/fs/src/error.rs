@@ -30,6 +30,7 @@ impl Cause for CallError {
             Self::IsDirectory => Errno::ISDIR,
             Self::NotEmpty => Errno::NOTEMPTY,
             Self::Invalid => Errno::INVAL,
+            Self::Sticky => Errno::PERM,
             Self::TooDeep => Errno::NAMETOOLONG,
             Self::AttrsTooLarge => Errno::NOSPC,
             Self::Poison => broken(self),

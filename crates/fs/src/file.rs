@@ -1,6 +1,6 @@
 //! One file that is open on this node. All of its handles share it, so each sees the others' writes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,7 +12,9 @@ use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
 use crate::database::Index;
+use crate::lost_locks::{Maker, Program};
 use crate::open_files::OpenFiles;
+use crate::pages::PageCache;
 use crate::process::Process;
 use crate::progress::{Change, Progress, SAVE_AFTER};
 use crate::stage::Stage;
@@ -30,8 +32,12 @@ pub(crate) struct OpenFile {
     pub state: Mutex<State>,
     /// Who may hold locks on the file, and through which handle they last asked.
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
+    /// If it was created with `O_EXCL`, until its first save.
+    pub maker: parking_lot::Mutex<Option<Maker>>,
     /// Shared by the releases in progress, so that they can be waited for.
     pub releasing: RwLock<()>,
+    /// Held while the kernel is being brought up to date with it.
+    pub refreshing: Mutex<()>,
     pub is_autosaving: AtomicBool,
     unlinked: AtomicBool,
     table: OpenFiles,
@@ -89,6 +95,8 @@ pub(crate) struct Unsaved {
     pub writers: HashMap<HandleId, Option<Process>>,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,
+    /// Those who made them, or may have.
+    pub programs: HashSet<Program>,
     /// Why a close could not save them.
     pub refused: Option<Errno>,
     /// Some are pages of a mapping.
@@ -107,27 +115,10 @@ impl Unsaved {
             by_real_name: false,
             writers: HashMap::new(),
             truncated: None,
+            programs: HashSet::new(),
             refused: None,
             is_mapped: false,
         }
-    }
-}
-
-/// Whether the pages that the kernel has cached can be trusted.
-///
-/// The kernel drops them when told to, but a moment later, and a second open in that moment must
-/// not be told to keep them. So a drop counts only once the caller that asked for it is back.
-#[derive(Clone, Copy)]
-pub(crate) struct PageCache {
-    /// Counts the changes to the bytes that did not pass through the cache.
-    pub changes: u64,
-    /// The cache was dropped after this many of them.
-    pub dropped_after: u64,
-}
-
-impl PageCache {
-    pub fn is_current(self) -> bool {
-        self.changes == self.dropped_after
     }
 }
 
@@ -140,7 +131,7 @@ impl OpenFile {
         cached: Option<Content>,
     ) -> Self {
         let content = content_of(&item);
-        let pages = PageCache { changes: (cached != Some(content)).into(), dropped_after: 0 };
+        let pages = PageCache::new(cached == Some(content));
         let (ino, _pin) = (item.ino, site.content().pin(content));
         let state = State {
             item,
@@ -166,7 +157,9 @@ impl OpenFile {
             turn: Mutex::new(()),
             state: state.into(),
             lock_owners: Default::default(),
+            maker: Default::default(),
             releasing: RwLock::new(()),
+            refreshing: Mutex::new(()),
             is_autosaving: false.into(),
             unlinked: false.into(),
             table,
@@ -252,7 +245,7 @@ impl State {
                 {
                     return self.observe(site, &latest);
                 }
-                self.pages.changes += 1;
+                self.pages.outdate();
                 self._pin = pin;
             }
             self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
@@ -291,7 +284,7 @@ impl State {
             self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
             self.discards += 1;
             self.discarded_for = reason;
-            self.pages.changes += 1;
+            self.pages.outdate();
         }
     }
 

@@ -1,5 +1,6 @@
 //! What all calls share, and how they reach the site.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
@@ -15,8 +16,10 @@ use crate::autosave::autosave;
 use crate::database::{IndexMemory, clear_up_after_dead_nodes};
 use crate::editors::Editors;
 use crate::error::Cause;
+use crate::file::OpenFile;
 use crate::handles::{Handle, Handles};
 use crate::listing::{DirHandle, ListingMemory};
+use crate::lost_locks::Program;
 use crate::mappings::lock_mappings;
 use crate::open_files::OpenFiles;
 use crate::process::Threads;
@@ -66,11 +69,15 @@ pub(crate) struct Shared {
     pub writers: Mutex<Writers>,
     pub documents: Mutex<Documents>,
     pub threads: Threads,
+    /// Who has closed a lock file after losing it, and may yet try to remove it.
+    pub lost_names: Mutex<Recent<At, Program>>,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
-    /// Told of a file whose size and times have changed with no call to say so.
-    pub on_resize: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    /// Brings the kernel up to date with an open file.
+    pub refresh: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
+    pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
     pub device: OnceLock<(u32, u32)>,
     _tasks: JoinSet<()>,
@@ -91,7 +98,8 @@ impl FileSystem {
             site,
             files,
             creating,
-            on_resize: OnceLock::new(),
+            refresh: OnceLock::new(),
+            can_bypass: true.into(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
             writers: Mutex::new(Writers::new()),
@@ -99,6 +107,7 @@ impl FileSystem {
             indexes: IndexMemory::default(),
             documents: Mutex::default(),
             threads: Threads::new(),
+            lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
@@ -118,6 +127,11 @@ impl FileSystem {
     /// Whether any file is open.
     pub fn is_busy(&self) -> bool {
         !self.0.files.is_empty()
+    }
+
+    /// Has the kernel take the file's size anew and drop its pages, in a moment, if they [need that](crate::pages).
+    pub(crate) fn refresh(&self, file: &OpenFile) {
+        self.0.refresh.get().inspect(|refresh| refresh(file.ino));
     }
 
     pub(crate) fn remember(&self, position: Position, item: &Item, at: At) {

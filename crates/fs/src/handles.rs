@@ -16,6 +16,7 @@ use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
+use crate::lost_locks::Program;
 use crate::process::Process;
 use crate::progress::{Change, SAVE_AFTER};
 use crate::save::Occasion;
@@ -45,17 +46,6 @@ pub struct Access {
     pub truncate: bool,
     /// The caller lacks the privilege to truncate a file and leave it set-user-id.
     pub drop_set_id: bool,
-}
-
-impl Access {
-    /// Whether writes go past the kernel's cache of pages.
-    ///
-    /// Appends must: through it, the kernel would put them where it last saw the file end, and would split
-    /// one at a page boundary, where another node's record could then get in. For a handle that only
-    /// writes it saves a copy, which the kernel would drop anyway on seeing that the file has changed.
-    fn bypasses_cache(self) -> bool {
-        self.write && (self.append || !self.read)
-    }
 }
 
 /// A file that has just been opened.
@@ -110,6 +100,8 @@ pub(crate) struct Handle {
     pub uid: u32,
     access: Access,
     pub process: Option<Process>,
+    /// Who last wrote through it. It may have been handed on to any number of processes.
+    writer: Mutex<Program>,
     pub by_real_name: bool,
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Seen>>,
@@ -117,8 +109,8 @@ pub(crate) struct Handle {
     document: Option<(Process, NameKey)>,
     /// It opened a version that is new to it, and has yet to read that.
     unread: AtomicBool,
-    /// The node must hear of its first read, so no read may come from pages that another program has brought in.
-    watches_reads: bool,
+    /// Its reads and writes go past the kernel's cache of pages.
+    bypasses_cache: bool,
     has_written: AtomicBool,
     /// It has read or replaced the file, and so knows what is before the bytes that it appends.
     knows_content: AtomicBool,
@@ -179,9 +171,13 @@ impl FileSystem {
         };
         let process = self.0.threads.process_of(caller.thread);
         file.outwait_refused_writes().await;
+        self.discard_unlocked_writes_to(&file).await;
+        if access.truncate {
+            self.check_locks_of(caller.into(), None)?;
+        }
         let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
         if access.truncate {
-            self.drop_privileges(caller.uid, &file, access.drop_set_id).await?;
+            self.drop_privileges(caller.into(), &file, access.drop_set_id).await?;
         }
         let mut state = file.state.lock().await;
         state.observe(site, &rows);
@@ -245,11 +241,13 @@ impl FileSystem {
             uid: caller.uid,
             access,
             process,
+            writer: Mutex::new(Program { uid: caller.uid, id: process.map_or(0, Process::pid) }),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
             document,
             unread: unread.into(),
-            watches_reads: unread,
+            // The node must hear of the first read, which could be from pages that another program has brought in.
+            bypasses_cache: self.bypasses_cache(access, unread),
             has_written: false.into(),
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),
@@ -262,12 +260,36 @@ impl FileSystem {
         handle
     }
 
+    /// Appends must: through the cache, the kernel would put them where it last saw the file end, and would split
+    /// one at a page boundary, where another node's record could then get in. So must all that another node can
+    /// change: the kernel would put one read together from the size of one version and the pages of another.
+    /// For a handle that only writes it saves a copy, which the kernel would drop on seeing that the file has changed.
+    fn bypasses_cache(&self, access: Access, watches_reads: bool) -> bool {
+        let has_neighbours = || self.0.site.log().group().borrow().nodes.len() > 1;
+        access.write && access.append
+            || self.0.can_bypass.load(Ordering::Relaxed)
+                && (!access.read || watches_reads || has_neighbours())
+    }
+
     /// Up to `len` bytes; fewer only at the end of the file.
     pub async fn read(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
+        self.read_into(false, handle, offset, len).await
+    }
+
+    /// Like [`Self::read`], for the kernel's cache.
+    pub async fn read_pages(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
+        self.read_into(true, handle, offset, len).await
+    }
+
+    async fn read_into(
+        &self,
+        is_for_cache: bool,
+        handle: HandleId,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes> {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
-        // Before a read through its cache the kernel asks for the attributes, which refreshes the view.
-        let rows =
-            if handle.bypasses_cache() || handle.access.append { site.fresh().await } else { site.view() };
+        let rows = site.fresh().await;
         if let Some(document) = handle.document
             && handle.unread.swap(false, Ordering::Relaxed)
             && handle.basis.lock().take().is_some()
@@ -282,6 +304,9 @@ impl FileSystem {
             }
             state.observe(site, &rows);
             self.check_lock_for_reading(&handle, &state.item)?;
+            if is_for_cache {
+                state.pages.read(&(offset..offset.saturating_add(len as u64)));
+            }
             let base = state.base();
             let _pin = site.content().pin(base);
             let read = match &state.unsaved {
@@ -334,16 +359,32 @@ impl FileSystem {
         Ok(Ok(bytes.into()))
     }
 
+    /// Says who makes the next edit through `handle`. The kernel lets a file have one at a time.
+    pub fn write_as(&self, caller: Caller, handle: HandleId) {
+        if let Ok(handle) = self.0.handles.get(handle) {
+            let id = self.0.threads.process_of(caller.thread).map_or(0, Process::pid);
+            *handle.writer.lock() = Program { uid: caller.uid, id };
+        }
+    }
+
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
         self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }).await
     }
 
     /// Like [`Self::edit`], for pages of a mapping. The kernel has kept those for long enough already.
+    ///
+    /// A refusal goes to the handles that may have mapped the file. The kernel would pass it on to any
+    /// program that next reads or closes it.
     pub async fn write_back(&self, id: HandleId, edit: Edit) -> Result<()> {
         let handle = self.0.handles.get(id)?;
         handle.wrote_back.store(true, Ordering::Relaxed);
-        self.write(&handle, edit, Source::Mapping).await?;
+        if let Err(error) = self.write(&handle, edit, Source::Mapping).await {
+            let mut state = handle.file.state.lock().await;
+            state.abandoned.insert(id, error);
+            self.fail_mappings(&handle.file, &mut state, error);
+            return Ok(());
+        }
         let due = Instant::now() + SAVE_AFTER / 20;
         handle.file.update_unsaved(|unsaved| unsaved.due = unsaved.due.min(due)).await;
         Ok(())
@@ -355,7 +396,8 @@ impl FileSystem {
         handle.file.state.lock().await.progress.note_outcome(handle.id, &edit, written);
         if written.is_err() {
             // The kernel puts a write in its cache before it asks, and leaves it there when refused.
-            handle.file.state.lock().await.pages.changes += 1;
+            handle.file.state.lock().await.pages.outdate();
+            self.refresh(&handle.file);
         }
         written
     }
@@ -367,7 +409,8 @@ impl FileSystem {
             self.0.site.fresh().await;
         }
         let turn = file.turn.lock().await;
-        self.drop_privileges(handle.uid, file, source == Source::Call { drop_set_id: true }).await?;
+        self.discard_unlocked_writes(file, &turn).await;
+        self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
         if let Some(index) = &mut state.index {
             return index.apply(&edit);
@@ -378,7 +421,7 @@ impl FileSystem {
         if state.unsaved.is_none() || state.database.is_none() && state.size() == 0 {
             state.database = self.role_of(&state.item).database.or(state.database);
         }
-        self.check_lock_on(state.database)?;
+        self.check_locks_of(handle.writer(), None)?;
         // It may have read writes that were then thrown away, and would be patching bytes that are not there.
         match edit {
             Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),
@@ -433,9 +476,15 @@ impl FileSystem {
             state.as_truncated(&rows)
         });
         let (now, change) = (now(), Change::by(edit, state.size()));
-        let apply = |stage: &mut Stage| match source {
-            Source::Call { .. } => stage.apply(edit).map_err(Cause::errno),
-            Source::Mapping => stage.apply_without_room(edit).map_err(Cause::errno),
+        let changed = edit.range(state.size());
+        let apply = |stage: &mut Stage| match (source, edit) {
+            (Source::Mapping, Edit::Write { offset, data }) => {
+                state.pages.trusted(changed.clone()).into_iter().try_for_each(|part| {
+                    let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
+                    stage.apply_without_room(&Edit::Write { offset: part.start, data }).map_err(Cause::errno)
+                })
+            }
+            _ => stage.apply(edit).map_err(Cause::errno),
         };
         let unsaved = match &mut state.unsaved {
             Some(unsaved) => {
@@ -458,6 +507,10 @@ impl FileSystem {
         unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
+        unsaved.programs.insert(handle.writer());
+        if source == Source::Mapping {
+            unsaved.programs.extend(self.mappers_of(&handle.file).iter().map(|mapper| mapper.opener()));
+        }
         if !handle.has_written.swap(true, Ordering::Relaxed) {
             self.0.writers.lock().began(handle.file.ino);
         }
@@ -469,8 +522,14 @@ impl FileSystem {
         if empties {
             state.progress.note_fresh_start(handle.id);
         }
-        if handle.bypasses_cache() || appends {
-            state.pages.changes += 1;
+        match edit {
+            _ if source == Source::Mapping || changed.is_empty() => {}
+            Edit::Write { .. } | Edit::Append(_) if handle.bypasses_cache => state.pages.bypass(changed),
+            _ => state.pages.renew(&changed),
+        }
+        state.pages.changes += u64::from(appends);
+        if state.pages.needs_refresh {
+            self.refresh(&handle.file);
         }
         Ok(())
     }
@@ -498,6 +557,7 @@ impl FileSystem {
             false if end > size => Edit::Grow(end),
             _ => return Ok(()),
         };
+        self.write_as(caller, id);
         self.edit(id, edit, caller.uid != 0).await
     }
 
@@ -528,7 +588,9 @@ impl FileSystem {
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
         let file = &handle.file;
-        let (turn, state) = (file.turn.lock().await, file.state.lock().await);
+        let turn = file.turn.lock().await;
+        self.discard_unlocked_writes(file, &turn).await;
+        let state = file.state.lock().await;
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
@@ -537,11 +599,12 @@ impl FileSystem {
             drop(state);
             return self.save_if_written(file, &turn).await;
         }
-        let (stays_here, database) = (self.role_of(&state.item).stays_here, state.database);
+        let stays_here = self.role_of(&state.item).stays_here;
         drop(state);
-        self.check_lock_on(database)?;
         self.save(file, &turn, if stays_here { Occasion::Close } else { Occasion::Sync }).await?;
-        self.check_lock_on(database)
+        // Its writes may have been saved before the loss, to a log that others have recovered and removed since.
+        let database = file.state.lock().await.database;
+        database.map_or(Ok(()), |database| self.check_locks_of(handle.writer(), Some(database)))
     }
 
     /// One descriptor of the handle is closed, by the process that locks as `owner`. Saves the file
@@ -577,6 +640,7 @@ impl FileSystem {
             );
         }
         self.close_document(&handle);
+        self.let_go_of_name(&handle).await;
         if handle.may_have_written() {
             let turn = file.turn.lock().await;
             if !self.let_go_with_database(&handle, &turn).await {
@@ -642,12 +706,16 @@ impl FileSystem {
 
 impl Handle {
     pub fn opened(&self, state: &State, unchanged: bool) -> Opened {
-        let (metadata, bypasses_cache) = (state.metadata(self.file.ino), self.bypasses_cache());
+        let (metadata, bypasses_cache) = (state.metadata(self.file.ino), self.bypasses_cache);
         Opened { handle: self.id, metadata, unchanged, bypasses_cache }
     }
 
-    fn bypasses_cache(&self) -> bool {
-        self.access.bypasses_cache() || self.watches_reads
+    pub fn opener(&self) -> Program {
+        Program { uid: self.uid, id: self.process.map_or(0, Process::pid) }
+    }
+
+    fn writer(&self) -> Program {
+        *self.writer.lock()
     }
 
     /// Samba maps no file of its clients.

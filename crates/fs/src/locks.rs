@@ -56,7 +56,7 @@ impl FileSystem {
         }
         // Each transaction begins with a lock on the index, and must not go by one that others have left behind.
         let database = self.database_indexed_by(&file, &request).await;
-        self.check_lock_on(database)?;
+        database.map_or(Ok(()), |database| self.check_index(&handle, database))?;
         handle.locks_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
         let held_before = file.lock_owners.lock().insert(owner, handle.id).is_some();
         // The kernel names a handle by its address, which a new one may have before the old one's release is done.
@@ -87,10 +87,10 @@ impl FileSystem {
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);
 
+        // This node may have learnt of a loss only now. If this call is dropped here, the lock lasts until the close.
+        self.discard_all_unlocked_writes().await;
         if let Some(database) = database {
-            // This node may have learnt of the loss only now.
-            self.check_lock_on(Some(database))?;
-            // If this call is dropped here, SQLite closes the file, and the lock goes with that.
+            self.check_index(&handle, database)?;
             self.use_index(&handle, database, &request).await;
         }
 
@@ -151,6 +151,11 @@ impl FileSystem {
         range: RangeInclusive<u64>,
     ) -> Result<()> {
         let saved = self.save_for_others(&handle.file, Some(handle)).await;
+        // Nothing would stop them once the lock is given up. A node that has a lease has heard of any loss.
+        if self.0.site.is_locking(handle.file.ino, family, owner) {
+            self.0.site.fresh().await;
+            self.discard_all_unlocked_writes().await;
+        }
         if family == Family::Posix {
             self.leave_index(&handle.file, owner, &range).await;
         }

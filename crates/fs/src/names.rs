@@ -9,6 +9,7 @@ use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
+use crate::lost_locks::Maker;
 use crate::process::Process;
 use crate::progress::Change;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
@@ -74,6 +75,20 @@ impl FileSystem {
         mode: u16,
         access: Access,
     ) -> Result<Opened> {
+        let opened = self.create_file(caller, dir, name, mode, access).await?;
+        let (handle, at) = (self.0.handles.get(opened.handle)?, self.at(caller, dir, name)?);
+        *handle.file.maker.lock() = Some(Maker { handle: handle.id, program: handle.opener(), at });
+        Ok(opened)
+    }
+
+    async fn create_file(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
@@ -115,7 +130,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         loop {
-            match self.create(caller, dir, name, mode, access).await {
+            match self.create_file(caller, dir, name, mode, access).await {
                 Err(Errno::EXIST) => {}
                 result => return result,
             }
@@ -161,7 +176,7 @@ impl FileSystem {
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
-        let item = site.call(caller.uid, call).await.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
+        let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
         self.remember(before, &item, at);
         self.0.editors.lock().made(process, name, item.seen);
         Ok(item)
@@ -170,19 +185,18 @@ impl FileSystem {
     /// Removes anything but a directory. Its handles go on working.
     pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
         let at = self.at(caller, dir, name)?;
+        self.check_locks_of(caller.into(), None)?;
         self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
-        self.0.site.call(caller.uid, Call::Unlink(at)).await.map(drop).map_err(Cause::errno)
+        self.call_for(caller.into(), Call::Unlink(at)).await?.map(drop).map_err(Cause::errno)
     }
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
-        self.0
-            .site
-            .call(caller.uid, Call::RemoveDir(self.at(caller, dir, name)?))
-            .await
+        self.call_for(caller.into(), Call::RemoveDir(self.at(caller, dir, name)?))
+            .await?
             .map(drop)
             .map_err(Cause::errno)
     }
@@ -210,10 +224,8 @@ impl FileSystem {
         let just_closed =
             source.is_ok_and(|source| self.0.writers.lock().has_just_closed(source.ino, caller.thread, now));
         let moved = self
-            .0
-            .site
-            .call(caller.uid, Call::Rename { from, to, mode, basis, just_closed })
-            .await
+            .call_for(caller.into(), Call::Rename { from, to, mode, basis, just_closed })
+            .await?
             .map_err(Cause::errno)?;
         if let Some(moved) = moved {
             self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);

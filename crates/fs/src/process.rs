@@ -15,6 +15,8 @@ use crate::recent::Recent;
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
 
+const LONGEST_LINEAGE: usize = 256;
+
 /// One life of one process, whichever of its threads is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Process {
@@ -82,11 +84,7 @@ impl Process {
 
     /// Whether it is seen to have a descriptor for that inode on `device`. This can wait for a process in `exec`.
     pub fn has_open(self, device: (u32, u32), inode: u64) -> bool {
-        let descriptors = std::fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
-        // With these flags the kernel asks no file system, and so not this one.
-        descriptors
-            .filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
-            .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
+        has_open(self.pid, device, inode)
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
@@ -94,6 +92,27 @@ impl Process {
     pub fn may_be_running(self) -> bool {
         Pid::from_raw(self.pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
     }
+}
+
+/// See [`Process::has_open`].
+pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> bool {
+    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    // With these flags the kernel asks no file system, and so not this one.
+    descriptors
+        .filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
+        .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
+}
+
+/// The ids of a thread's process, of that one's parent, and so on as far as they can be seen. Empty if it is hidden.
+pub(crate) fn lineage(thread: u32) -> Vec<u32> {
+    let number = |id, field| {
+        read_proc(id, "status")?.lines().find_map(|line| line.strip_prefix(field))?.trim().parse().ok()
+    };
+    let parent = |pid: &u32| number(*pid, "PPid:").filter(|parent| *parent != 0);
+    let has_ended =
+        || Pid::from_raw(thread as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
+    let process = number(thread, "Tgid:").or_else(|| has_ended().then_some(thread));
+    std::iter::successors(process, parent).take(LONGEST_LINEAGE).collect()
 }
 
 /// The start of the file, which is where the fields that matter are.

@@ -23,8 +23,8 @@ impl FileSystem {
         let file = self.create_for(uid, at, Body::File(Content::EMPTY), lost.attrs.clone()).await?;
         let last_shown = Some(Box::new(LastShown::of(&file)));
         let save = Save { ino: file.ino, built_on: None, basis: None, reclaim: false, last_shown, ..save };
-        let saved = self.0.site.call_under_locks(file.ino, uid, Call::Save(save), cargo).await;
-        saved.expect("nothing has locked a new file")
+        let saved = self.call_unless(|| false, uid, Call::Save(save), cargo).await;
+        saved.expect("nothing stops it")
     }
 
     /// A new directory for one user, in place of those that kept others from reading the file.

@@ -9,6 +9,8 @@
 //! Those are *kept* until there is room. Programs on this node go on seeing them, and those on other nodes
 //! can take no lock on the file or database meanwhile.
 
+use std::sync::Arc;
+
 use hawser_site::{Family, Lock, Mode};
 
 use crate::file::{OpenFile, State};
@@ -58,7 +60,7 @@ impl FileSystem {
                     .await;
                 file.state.lock().await.kept_under = Some(locked);
                 // The new lock must not stand in for one that was lost.
-                self.give_up_if_lock_is_lost(file, turn).await;
+                self.discard_unlocked_writes(file, turn).await;
             }
             Some(_) if !keeps => {
                 if let Err(error) = saved {
@@ -82,20 +84,10 @@ impl FileSystem {
     /// A search for room is for a program that waits, so this saves only once there is some.
     pub(crate) async fn try_kept_writes_again(&self, file: &OpenFile) {
         let turn = file.turn.lock().await;
-        self.give_up_if_lock_is_lost(file, &turn).await;
+        self.discard_unlocked_writes(file, &turn).await;
         if file.is_unlinked(&self.0.site) || self.space().is_ok_and(|space| space.free_bytes > 0) {
             // If it is refused again, they are still kept.
             let _ = self.save_if_written(file, &turn).await;
-        }
-    }
-
-    /// Once this node has been given up for dead, others may have written since.
-    async fn give_up_if_lock_is_lost(&self, file: &OpenFile, _: &Turn<'_>) {
-        let mut state = file.state.lock().await;
-        if state.kept_under.is_some_and(|locked| self.0.site.has_lost_lock(locked)) {
-            self.discard_writes(file, &mut state, Errno::IO);
-            drop(state);
-            self.stop_keeping(file).await;
         }
     }
 
@@ -115,10 +107,7 @@ impl FileSystem {
         }
         if unsaved.is_mapped {
             // The kernel writes pages back through any one handle, whoever else has mapped them.
-            let shares = |other: &Handle| other.file.ino == handle.file.ino && other.could_be_mapped();
-            self.0
-                .handles
-                .those(shares)
+            self.mappers_of(&handle.file)
                 .iter()
                 .for_each(|other| _ = unsaved.writers.entry(other.id).or_default());
         }
@@ -134,12 +123,20 @@ impl FileSystem {
             let (ino, name) = (file.ino.0, &state.item.place.name);
             tracing::error!(ino, ?name, "writes that were waiting for room on the disk are lost: {reason}");
         }
+        if state.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_mapped) {
+            self.fail_mappings(file, state, reason);
+        }
         state.abandon_writes(reason);
-        self.tell_of_new_size(file);
+        self.refresh(file);
     }
 
-    /// For a change that no call has made. A kernel that kept the old size would pad the bytes with zeros.
-    pub(crate) fn tell_of_new_size(&self, file: &OpenFile) {
-        self.0.on_resize.get().inspect(|tell| tell(file.ino));
+    /// Pages of a mapping are lost. The kernel does not say whose they were, so all who may have written them are told.
+    pub(crate) fn fail_mappings(&self, file: &OpenFile, state: &mut State, reason: Errno) {
+        state.abandoned.extend(self.mappers_of(file).iter().map(|handle| (handle.id, reason)));
+    }
+
+    /// The handles through which the file may be mapped for writing.
+    pub(crate) fn mappers_of(&self, file: &OpenFile) -> Vec<Arc<Handle>> {
+        self.0.handles.those(|handle| handle.file.ino == file.ino && handle.could_be_mapped())
     }
 }

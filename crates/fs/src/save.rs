@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use hawser_content::{Purpose, Saved, Store};
 use hawser_model::{Body, Content};
-use hawser_site::{BytesError, Cargo, Family, Lock, LockLost, Mode};
+use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
 use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Save, Writing};
 use tokio::sync::MutexGuard;
 
 use crate::database::Role;
 use crate::editors::NameKey;
-use crate::error::{Cause, broken};
+use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
 use crate::progress::Change;
@@ -156,12 +156,9 @@ impl FileSystem {
         let saved = match file.is_unlinked(site) {
             true => Err(CallError::Unlinked),
             false => self
-                .submit(&mut state, content, cargo.unwrap_or_default(), spared, occasion)
+                .submit(file.ino, &mut state, content, cargo.unwrap_or_default(), spared, occasion)
                 .await
-                .map_err(|LockLost| {
-                    self.discard_writes(file, &mut state, Errno::IO);
-                    broken("this node was taken for dead, and lost the lock under which a file was written")
-                })?,
+                .inspect_err(|lock_is_lost| self.discard_writes(file, &mut state, *lock_is_lost))?,
         };
         let item = match saved {
             Ok(item) => item,
@@ -175,6 +172,7 @@ impl FileSystem {
         // If the site does not show the result, only the handles have it.
         let mtime = state.metadata(file.ino).mtime;
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
+        *file.maker.lock() = None;
         self.finish_save(&mut state, item, occasion);
         drop(state);
         if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
@@ -219,14 +217,16 @@ impl FileSystem {
         built.map(Some).map_err(|error| Unbuilt::Failed(error.errno()))
     }
 
+    /// The outer error says that the writes were made under a lock that is lost.
     async fn submit(
         &self,
+        file: Ino,
         state: &mut State,
         content: Content,
         cargo: Cargo,
         spared: Spared,
         occasion: Occasion,
-    ) -> Result<Result<Option<Item>, CallError>, LockLost> {
+    ) -> Result<Result<Option<Item>, CallError>> {
         let role = self.role_of(&state.item);
         let is_asked = match role.companion {
             Some(kind) => kind == Companion::Wal && content.size > 0,
@@ -261,12 +261,8 @@ impl FileSystem {
             claim: role.claims && content.size > 0,
         };
         let call = Call::Save(save.clone());
-        let saved = match self
-            .0
-            .site
-            .call_under_locks(state.database.unwrap_or(ino), unsaved.uid, call, cargo.clone())
-            .await?
-        {
+        let is_stopped = || self.has_unlocked_writes(file, state);
+        let saved = match self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await? {
             Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
             result => result,
         };
@@ -289,9 +285,7 @@ impl FileSystem {
         state.observe(site, &site.view());
         if state.holders.is_empty() && public.is_some() {
             // A hold needs a release to end it. One that is under way waits for the turn.
-            let writers =
-                self.0.handles.those(|handle| handle.file.ino == file.ino && handle.could_be_mapped());
-            state.holders.extend(writers.iter().map(|handle| handle.id));
+            state.holders.extend(self.mappers_of(file).iter().map(|handle| handle.id));
         }
         if state.holders.is_empty() || !state.shown {
             return Ok(());
@@ -309,19 +303,12 @@ impl FileSystem {
             claim,
             ..Save::new(ino, state.base(), mtime)
         };
-        match site
-            .call_under_locks(
-                state.database.unwrap_or(ino),
-                state.item.attrs.uid,
-                Call::Save(save),
-                Cargo::default(),
-            )
-            .await
-        {
-            Ok(Ok(_)) => state.progress.told = writing,
-            // Another node has saved or removed it since, and has said what became of it.
-            Ok(Err(_)) => {}
-            Err(LockLost) => return Err(Errno::IO),
+        // What is shown of a database comes from its log, which others may have recovered and removed since.
+        let is_stopped = || site.lost_locks().iter().any(|lost| Some(lost.file) == state.database);
+        let call = self.call_unless(is_stopped, state.item.attrs.uid, Call::Save(save), Cargo::default());
+        // If it fails, another node has saved or removed the file since, and has said what became of it.
+        if call.await?.is_ok() {
+            state.progress.told = writing;
         }
         state.observe(site, &site.view());
         Ok(())

@@ -51,12 +51,12 @@ impl State {
             if now.content == then.content {
                 return Spared::Nothing;
             }
-            self.pages.changes += 1;
+            self.pages.outdate();
             Spared::Tail(then.content.size)
         } else if is_rewritten && stage.forget_emptying() {
             // A later truncation has done its work.
             unsaved.truncated = None;
-            self.pages.changes += 1;
+            self.pages.outdate();
             Spared::Nothing
         } else if stage.replaces_all() && now.saves.latest == Some(Manner::Rewrite) || now.content.size == 0 {
             // Of two programs that rewrite a file at once, the last to save wins.

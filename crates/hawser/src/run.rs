@@ -107,8 +107,9 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
         };
         Ok(hawser_node::serve(options, stop).await?)
     });
-    // Everything durable has been synced, so there is no reason to wait for a stray blocking call.
-    runtime.shutdown_background();
+    // Everything durable has been synced. Programs may call on the mount until this process ends, and those
+    // calls must find neither a runtime that is closing nor the remains of a call that it has cancelled.
+    std::mem::forget(runtime);
     outcome
 }
 

@@ -1,5 +1,6 @@
 //! How what the state machine has applied reaches the rest of the node.
 
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -46,12 +47,15 @@ impl Changes {
 }
 
 /// A copy of what the site shows that answers without asking it: the kernel's.
-///
-/// It may keep nothing for longer than [`crate::Site::lease_left`].
 pub trait Cache: Send + Sync {
     /// Drops what `change`, which [`crate::Site::view`] already shows, has made wrong. The site log
     /// waits for this, so it must not wait for any call.
     fn changed(&self, change: &Change);
+
+    /// Ends once it has dropped what [`Self::changed`] could only begin to. Other nodes' calls wait for this.
+    fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(async {})
+    }
 }
 
 /// Written by the state machine, and read by everyone.
@@ -100,12 +104,15 @@ impl Published {
         *self.cache.write() = Some(cache);
     }
 
+    pub fn cache(&self) -> Option<Arc<dyn Cache>> {
+        self.cache.read().as_ref().and_then(Weak::upgrade)
+    }
+
     pub fn publish(&self, view: View, change: Option<Change>) {
         let position = view.position;
         // Dropped outside the lock, since the last view of a replaced store removes its files.
         let previous = std::mem::replace(&mut *self.view.write(), view);
-        let cache = self.cache.read().as_ref().and_then(Weak::upgrade);
-        if let (Some(cache), Some(change)) = (cache, &change) {
+        if let (Some(cache), Some(change)) = (self.cache(), &change) {
             cache.changed(change);
         }
         self.positions.send_replace(position);

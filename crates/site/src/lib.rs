@@ -42,7 +42,7 @@ use tokio::task::JoinSet;
 pub use bytes::{BytesError, Cargo, Damage, RoomSearch, Scrub, blocking};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
-pub use locks::{Family, Holder, Lock, LockLost, Mode};
+pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
 use order::{Answer, Order, Stamped};
 pub use poison::{POISON_DIR, Poison, Sort};
 pub use seed::{disown, found_on_seed};
@@ -89,16 +89,44 @@ impl Site {
 
     /// Makes a change for user `uid`, and returns the item that it made, saved, moved or changed.
     pub async fn call(&self, uid: u32, call: Call) -> Result<Option<Item>, CallError> {
+        self.submit_call(None, uid, call, Cargo::default()).await.expect("it has no fence")
+    }
+
+    /// Like [`Self::call`], unless this node has lost a lock since it took `fence`.
+    /// The bytes that it names are in `cargo`, or else have been secured.
+    pub async fn call_fenced(
+        &self,
+        fence: Fence,
+        uid: u32,
+        call: Call,
+        cargo: Cargo,
+    ) -> Option<Result<Option<Item>, CallError>> {
+        self.submit_call(Some(fence), uid, call, cargo).await
+    }
+
+    async fn submit_call(
+        &self,
+        fence: Option<Fence>,
+        uid: u32,
+        call: Call,
+        cargo: Cargo,
+    ) -> Option<Result<Option<Item>, CallError>> {
+        self.ready().await;
+        let mut answer = Answer::Refused;
         // A file that is only being created need not be durable before its first save.
         if let Call::Create { held_by: Some(_), .. } = call {
-            self.ready().await;
-            let order = Order::Unsynced(Command::Call { uid, call: call.clone() });
-            match self.submit_and_show(order, Cargo::default()).await {
-                Answer::Refused => {}
-                answer => return item_of(answer.into_reply()),
-            }
+            let order = Order::Unsynced(fence, Command::Call { uid, call: call.clone() });
+            answer = self.submit_and_show(order, Cargo::default()).await;
         }
-        item_of(self.execute(Command::Call { uid, call }).await)
+        if let Answer::Refused = answer {
+            let command = Command::Call { uid, call };
+            let order = match fence {
+                Some(fence) => Order::Fenced(fence, command),
+                None => Order::Replica(command),
+            };
+            answer = self.submit_and_show(order, cargo).await;
+        }
+        (!matches!(answer, Answer::Refused)).then(|| item_of(answer.into_reply()))
     }
 
     /// Executes `command`. On return it is durable on a majority, and every node shows it.
@@ -165,7 +193,7 @@ impl Site {
         let _waiting = (self.0.waiting.clone(), self.0.stopwatch.time_request());
         let (began, first_term) = (Instant::now(), term());
         *self.0.published.called_at.lock() = Some(began);
-        let handling = if let Order::Unsynced(_) = order { Handling::Unsynced } else { Handling::Ordinary };
+        let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
         let vacates = matches!(order.call(), Some(Call::Unlink(_) | Call::Rename { .. }));
         let answer = self.submit_as(order, cargo, handling).await;
         if vacates {

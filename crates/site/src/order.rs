@@ -4,12 +4,12 @@ use hawser_model::{Content, NodeId, Place, Time};
 use hawser_replica::{Command, Executed, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
-use hawser_tree::{Call, CallError, Event, Ino, Stopwatch};
+use hawser_tree::{At, Call, CallError, Event, Ino, RenameMode, Stopwatch};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::Cargo;
 use crate::leases;
-use crate::locks::{self, Holding, Lock};
+use crate::locks::{self, Fence, Holding, Lock, losses};
 use crate::poison::{self, StepId};
 use crate::voters;
 
@@ -30,10 +30,10 @@ pub(crate) struct Stamped {
 pub(crate) enum Order {
     /// For the replica.
     Replica(Command),
-    /// For the replica, unless the node has lost the locks that it took in this life.
-    Fenced(Life, Command),
+    /// For the replica, unless the node has lost more than it knew of.
+    Fenced(Fence, Command),
     /// For the replica, unless it would log something: other sites must hear only of what is durable.
-    Unsynced(Command),
+    Unsynced(Option<Fence>, Command),
     /// Replaces what one owner holds of a file, unless another's lock is in the way.
     Hold(Ino, Option<Place>, Holding),
     /// The node has started or is stopping, so nothing is open or locked there.
@@ -58,7 +58,7 @@ impl Order {
     /// What it asks of the replica.
     pub fn command(&self) -> Option<&Command> {
         match self {
-            Self::Replica(command) | Self::Fenced(_, command) | Self::Unsynced(command) => Some(command),
+            Self::Replica(command) | Self::Fenced(_, command) | Self::Unsynced(_, command) => Some(command),
             _ => None,
         }
     }
@@ -155,6 +155,10 @@ pub(crate) enum Row {
     Poison = 6,
     /// The change of voters that is being prepared.
     Proposal = 7,
+    /// Node → what it has [lost](losses).
+    Losses = 8,
+    /// Directory → the new files in it that were dropped with their nodes.
+    Dropped = 9,
 }
 
 impl Row {
@@ -177,6 +181,25 @@ pub(crate) fn era(rows: &dyn Rows) -> u64 {
 /// The node's life, unless it has been given up and has done nothing since.
 pub(crate) fn life(rows: &dyn Rows, node: NodeId) -> Option<Life> {
     load(rows, Table::Host, Row::Life.key().number(node.0))
+}
+
+/// Whether a program's call would take a name from another user's file in a sticky directory. The kernel has
+/// checked that for the file that it found, but another node may have put another there since.
+fn breaks_sticky_rule(rows: &dyn Rows, uid: u32, call: &Call) -> bool {
+    const STICKY: u16 = 0o1000;
+    let is_barred = |at: &At| {
+        let view = hawser_tree::View::new(rows);
+        view.stat(at.dir).is_ok_and(|dir| dir.attrs.mode & STICKY != 0 && dir.attrs.uid != uid)
+            && view.lookup(at.dir, &at.name).is_ok_and(|file| file.attrs.uid != uid)
+    };
+    uid != 0
+        && match call {
+            Call::Unlink(at)
+            | Call::RemoveDir(at)
+            | Call::Rename { from: at, mode: RenameMode::NoReplace, .. } => is_barred(at),
+            Call::Rename { from, to, .. } => is_barred(from) || is_barred(to),
+            _ => false,
+        }
 }
 
 /// What orders have done, beyond changing rows.
@@ -228,11 +251,20 @@ impl Executor<'_> {
     fn execute(&mut self, index: u64, &Stamped { by, at, stopwatch_ms, ref order, .. }: &Stamped) -> Answer {
         let stopwatch = Stopwatch { node: by, ms: stopwatch_ms };
         match *order {
-            Order::Fenced(since, _) if life(&self.txn, by) != Some(since) => Answer::Refused,
+            Order::Fenced(fence, _) | Order::Unsynced(Some(fence), _)
+                if losses::of(&self.txn, by).fence != fence =>
+            {
+                Answer::Refused
+            }
+            Order::Fenced(_, Command::Call { uid, ref call })
+                if !self.skips_replica && breaks_sticky_rule(&self.txn, uid, call) =>
+            {
+                Answer::Replica(Err(Refusal::Call(CallError::Sticky)))
+            }
             Order::Replica(ref command) | Order::Fenced(_, ref command) => {
                 self.carry_out(index, stopwatch, at, command, true)
             }
-            Order::Unsynced(ref command) => self.carry_out(index, stopwatch, at, command, false),
+            Order::Unsynced(_, ref command) => self.carry_out(index, stopwatch, at, command, false),
             Order::Hold(file, ref place, ref holding) => {
                 match locks::replace(&mut self.txn, file, place.as_ref(), holding.clone()) {
                     Ok(files) => {
@@ -242,7 +274,11 @@ impl Executor<'_> {
                     Err(lock) => Answer::InTheWay(lock),
                 }
             }
-            Order::LetGo => self.release(by, at),
+            Order::LetGo => {
+                self.release(by, at);
+                losses::forget_names(&mut self.txn, by);
+                Answer::Done
+            }
             Order::GiveUp { node, era: seen } if seen == era(&self.txn) => self.release(node, at),
             Order::Lease(ref step) => {
                 leases::apply(&mut self.txn, index, by, step.clone());
@@ -295,7 +331,13 @@ impl Executor<'_> {
             self.effects.called = true;
         }
         self.txn.put(Table::Host, Row::Clock.key(), &at);
-        Answer::Replica(self.absorb(caller, executed))
+        let reply = self.absorb(caller, executed);
+        if let Command::Call { call: Call::Create { at, .. } | Call::Rename { to: at, .. }, .. } = command
+            && reply.is_ok()
+        {
+            losses::note_taken(&mut self.txn, at);
+        }
+        Answer::Replica(reply)
     }
 
     fn run(&mut self, at: Time, command: &Command) -> Result<Reply, Refusal> {
@@ -326,11 +368,26 @@ impl Executor<'_> {
         }
     }
 
+    fn held_by(&self, node: NodeId) -> Vec<(Ino, At)> {
+        if self.skips_replica || !hawser_replica::is_started(&self.txn) {
+            return Vec::new();
+        }
+        let view = hawser_tree::View::new(&self.txn);
+        view.held_by(node).into_iter().filter_map(|file| Some((file, view.locate(file)?))).collect()
+    }
+
     fn release(&mut self, node: NodeId, at: Time) -> Answer {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
             voters::release(&mut self.txn, node);
+            losses::note(&mut self.txn, node, |_| {});
+            let held = self.held_by(node);
             let _ = self.run(at, &Command::NodeGone(node));
+            for (file, place) in held {
+                if hawser_tree::View::new(&self.txn).stat(file).is_err() {
+                    losses::note_dropped(&mut self.txn, node, file, place);
+                }
+            }
             let files = locks::release_all(&mut self.txn, node);
             self.note_locks(at, files);
         }

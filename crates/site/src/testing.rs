@@ -9,6 +9,7 @@ use hawser_net::{Net, NodeAddr, Service};
 use hawser_trust::Credentials;
 use tempfile::TempDir;
 
+use crate::order::{self, Order};
 use crate::{Config, Site};
 
 /// Long enough for a busy machine. Reaching it means that something is stuck.
@@ -133,6 +134,16 @@ impl Group {
         match deaf {
             true => self.net(node).serve(Service::Raft, |_, _| async { Default::default() }),
             false => self.site(node).serve_log(),
+        }
+    }
+
+    /// Gives a node up for dead at once, as the leader does when it has been silent for long enough.
+    pub async fn give_up(&self, node: usize) {
+        let site = self.site(node);
+        let before = site.fence();
+        while site.fence() == before {
+            let era = order::era(&site.view());
+            site.submit_and_show(Order::GiveUp { node: site.node(), era }, Default::default()).await;
         }
     }
 

@@ -265,6 +265,9 @@ pub enum CallError {
     /// `ENOSPC`, as on ext4: one file's extended attributes would pass their bound.
     #[error("the file has too many extended attributes")]
     AttrsTooLarge,
+    /// `EPERM`: whoever runs the tree has found that the name is another user's, in a sticky directory.
+    #[error("the file is another user's, in a sticky directory")]
+    Sticky,
     /// `ENAMETOOLONG`: see [`crate::MAX_DEPTH`].
     #[error("directories may be nested at most {} deep", crate::MAX_DEPTH)]
     TooDeep,

@@ -31,7 +31,6 @@ impl FileSystem {
         let Some(database) = database.and_then(|database| self.0.files.get(database.ino)) else {
             return Ok(());
         };
-        self.check_lock_on(Some(database.ino))?;
         let turn = database.turn.lock().await;
         self.save(&database, &turn, Occasion::Close).await?;
         self.call_whole(&database, &turn).await;

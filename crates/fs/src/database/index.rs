@@ -126,7 +126,7 @@ impl FileSystem {
 
     fn replace_index(&self, file: &OpenFile, state: &mut State, index: Option<Index>) {
         state.index = index;
-        state.pages.changes += 1;
-        self.tell_of_new_size(file);
+        state.pages.outdate();
+        self.refresh(file);
     }
 }

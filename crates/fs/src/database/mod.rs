@@ -23,9 +23,10 @@ use hawser_tree::{Companion, Ino, Item};
 
 pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
-use crate::error::{Cause, broken};
+use crate::error::Cause;
 use crate::file::OpenFile;
 use crate::handles::Handle;
+use crate::lost_locks::lock_is_lost;
 use crate::{Errno, FileSystem, LockRequest, Result};
 
 /// They are at the same offsets in every database, as part of its documented format.
@@ -79,29 +80,29 @@ impl FileSystem {
         }
     }
 
-    /// A program whose node was given up for dead must not go on with a companion: others may have recovered
-    /// the database since, and its commits would go to a file that has been removed.
-    pub(crate) fn check_lock_on(&self, database: Option<Ino>) -> Result<()> {
-        match database.is_some_and(|database| self.0.site.has_lost_lock(database)) {
-            true => Err(broken("this node was taken for dead, and lost its lock on a database")),
-            false => Ok(()),
+    /// An index is shared by all who use it, so it is out of date if any of them has lost its lock.
+    pub(crate) fn check_index(&self, index: &Handle, database: Ino) -> Result<()> {
+        if self.0.site.lost_locks().iter().any(|lost| lost.file == index.file.ino) {
+            return Err(lock_is_lost());
         }
+        self.check_locks_of(index.opener(), Some(database))
     }
 
-    /// Nor may it finish a query, whose later pages could be those of another node's transaction.
+    /// A program that has lost its lock may not finish a query, whose later pages could be another transaction's.
     pub(crate) fn check_lock_for_reading(&self, handle: &Handle, file: &Item) -> Result<()> {
-        let is_sqlites = |handle: &Handle| handle.locks_database.load(Ordering::Relaxed);
-        let of_companion = || {
-            let database = Companion::of(&file.place.name).and_then(|_| self.role_of(file).database)?;
-            let locks_it = |other: &Handle| {
-                (other.file.ino, other.process) == (database, handle.process) && is_sqlites(other)
-            };
-            (self.0.site.has_lost_lock(database) && !self.0.handles.those(locks_it).is_empty())
-                .then_some(database)
+        let database = match handle.locks_database.load(Ordering::Relaxed) {
+            true => Some(handle.file.ino),
+            false => Companion::of(&file.place.name).and_then(|_| self.role_of(file).database),
         };
-        let database = if is_sqlites(handle) { Some(handle.file.ino) } else { of_companion() };
+        let Some(database) = database else { return Ok(()) };
+        let locks_it = |other: &Handle| {
+            (other.file.ino, other.process) == (database, handle.process)
+                && other.locks_database.load(Ordering::Relaxed)
+        };
+        let is_stopped =
+            self.is_stopped([handle.opener()], Some(database)) && !self.0.handles.those(locks_it).is_empty();
         // SQLite would report `EIO` as a corrupt database.
-        self.check_lock_on(database).map_err(|_| Errno::NOLCK)
+        if is_stopped { Err(Errno::NOLCK) } else { Ok(()) }
     }
 
     pub(crate) async fn is_wal_in_use(&self, file: &OpenFile) -> bool {

@@ -5,7 +5,8 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
@@ -14,9 +15,9 @@ use fuser::{
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
     ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
-use hawser_model::{Body, Kind, MAX_NAME_BYTES};
+use hawser_model::{Body, Kind, MAX_NAME_BYTES, Time};
 use hawser_site::Family;
-use hawser_tree::RenameMode;
+use hawser_tree::{Ino, RenameMode};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -24,11 +25,12 @@ use super::cache::KernelCache;
 use super::calls::Nature::{Change, Irrevocable, LockWait, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
-use super::node_ids::{Directories, Place, ino, is_second};
-use crate::{Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
+use super::node_ids::{BY_NUMBER, Directories, Place, ino};
+use crate::{Caller, Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
-/// The timeout of every name, and of attributes that the [`KernelCache`] has not lent.
+/// The timeout of every name and attribute in the tree: see [`KernelCache`].
 const TTL: Duration = Duration::ZERO;
+const FOR_EVER: Duration = Duration::from_secs(1 << 24);
 /// A site never reuses an inode number.
 const GENERATION: Generation = Generation(0);
 const BLOCK_BYTES: u32 = 4096;
@@ -50,8 +52,6 @@ const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 pub(super) struct Adapter {
     pub fs: FileSystem,
     pub calls: Calls,
-    /// The kernel drops its pages under a write that bypasses them. Before Linux 6.6 a mapping would miss it.
-    pub bypass_is_coherent: bool,
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub ended: watch::Sender<bool>,
@@ -106,7 +106,7 @@ impl Adapter {
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
         let work = async move { fs.make(caller, ino(parent), &name, body?, mode).await };
         self.run(req, Change, work, reply, move |reply, made| {
-            reply.entry(&TTL, &entry(&directories, place, &made), GENERATION)
+            reply.entry(&TTL, &entry(&directories, caller, place, &made), GENERATION)
         })
     }
 
@@ -133,7 +133,7 @@ impl Adapter {
         let cache = self.cache.clone();
         let drop_cache_and_answer = move |reply: ReplyEmpty| {
             // It waits for reads and write-backs in progress, so not on a thread that serves those.
-            drop(tokio::task::spawn_blocking(move || match cache.take_back_all(id) {
+            drop(tokio::task::spawn_blocking(move || match cache.drop_pages(id) {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(error.into()),
             }))
@@ -151,14 +151,23 @@ fn done(reply: ReplyEmpty, (): ()) {
 }
 
 /// What introduces an inode to the kernel. Here, and only here, the inode number is the node id.
-fn entry(directories: &Mutex<Directories>, place: Place, metadata: &Metadata) -> FileAttr {
+fn entry(directories: &Mutex<Directories>, by: Caller, place: Place, metadata: &Metadata) -> FileAttr {
     match metadata.kind {
-        Kind::Directory => FileAttr { ino: directories.lock().id_for(metadata.ino, place), ..attr(metadata) },
+        Kind::Directory => {
+            FileAttr { ino: directories.lock().id_found_by(by.thread, metadata.ino, place), ..attr(metadata) }
+        }
         _ => {
             directories.lock().none_at(&place);
             attr(metadata)
         }
     }
+}
+
+/// The directory in which the [`KernelCache`] looks inodes up.
+fn by_number() -> FileAttr {
+    let (uid, time) = (rustix::process::geteuid().as_raw(), Time::default());
+    let (ino, kind, [atime, mtime, ctime]) = (Ino(BY_NUMBER.0), Kind::Directory, [time; 3]);
+    attr(&Metadata { ino, kind, size: 0, mode: 0o100, uid, gid: 0, atime, mtime, ctime, linked: true })
 }
 
 fn attributes(reply: ReplyAttr, metadata: Metadata) {
@@ -178,7 +187,8 @@ impl fuser::Filesystem for Adapter {
         let too_old =
             |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
         config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
-        self.bypass_is_coherent = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        let can_bypass = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        self.fs.0.can_bypass.store(can_bypass, Ordering::Relaxed);
         if !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
             tracing::info!("this kernel does not pass syncfs on to the mount, so only fsync hastens a save");
         }
@@ -196,16 +206,21 @@ impl fuser::Filesystem for Adapter {
 
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        if parent == INodeNo::ROOT && self.cache.is_secret(&name) {
+            return reply.entry(&FOR_EVER, &by_number(), GENERATION);
+        }
+        if parent == BY_NUMBER {
+            let number = str::from_utf8(&name).ok().and_then(|name| name.parse().ok());
+            let work = async move { fs.metadata(Ino(number.ok_or(Errno::NOENT)?)).await };
+            // The kernel drops the pages on seeing a new time, and asks again before it shows that to anybody.
+            return self.run(req, Query, work, reply, |reply, file| {
+                reply.entry(&TTL, &FileAttr { mtime: SystemTime::now(), ..attr(&file) }, GENERATION)
+            });
+        }
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
         let work = async move { fs.lookup_for(Some(caller), ino(parent), &name).await };
-        let (cache, reading) = (self.cache.clone(), self.cache.begin());
         self.calls.run(req, Query, work, drop, move |found| match found {
-            Ok(metadata) => {
-                let entry = entry(&directories, place, &metadata);
-                // Under a second id nothing is lent, so `stat` asks again and gets the true inode number.
-                let ttl = if is_second(entry.ino) { TTL } else { cache.lend_with_name(&metadata, reading) };
-                reply.entry_with_ttls(&ttl, &TTL, &entry, GENERATION)
-            }
+            Ok(metadata) => reply.entry(&TTL, &entry(&directories, caller, place, &metadata), GENERATION),
             Err(error) => {
                 if error != Errno::INTR {
                     directories.lock().none_at(&place);
@@ -217,19 +232,19 @@ impl fuser::Filesystem for Adapter {
 
     fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
         self.directories.lock().forget(id, lookups);
-        if !is_second(id) {
-            self.cache.forget(ino(id))
-        }
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if id == BY_NUMBER {
+            return reply.attr(&FOR_EVER, &by_number());
+        }
+        // The kernel asks this before each step from a directory, and a step to `..` would go astray.
+        if self.directories.lock().is_stranded(id) {
+            return reply.fail(Errno::STALE);
+        }
         let fs = self.fs.clone();
         let work = async move { fs.metadata(ino(id)).await };
-        let (cache, reading) = (self.cache.clone(), self.cache.begin());
-        self.run(req, Query, work, reply, move |reply, metadata| {
-            let ttl = if is_second(id) { TTL } else { cache.lend(metadata.ino, reading) };
-            reply.attr(&ttl, &attr(&metadata))
-        })
+        self.run(req, Query, work, reply, attributes)
     }
 
     fn setattr(
@@ -372,7 +387,6 @@ impl fuser::Filesystem for Adapter {
     ) {
         let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
         let access = convert::access(flags, drop_set_id);
-        let coherent = self.bypass_is_coherent;
         let work = async move {
             match flags.0 & libc::O_EXCL {
                 0 => fs.create_or_open(caller, ino(parent), &name, mode.bits(), access).await,
@@ -381,8 +395,7 @@ impl fuser::Filesystem for Adapter {
         };
         let answer = move |result: Result<Opened>| match result {
             Ok(opened) => {
-                let (handle, flags) =
-                    (FileHandle(opened.handle.0), convert::open_flags(&opened, access, coherent));
+                let (handle, flags) = (FileHandle(opened.handle.0), convert::open_flags(&opened, access));
                 reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags)
             }
             Err(error) => reply.error(errno(error)),
@@ -392,13 +405,10 @@ impl fuser::Filesystem for Adapter {
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
-        let coherent = self.bypass_is_coherent;
         let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
-        let cache = self.cache.clone();
         self.run(req, Query, work, reply, move |reply, opened| {
-            cache.opened(ino(id));
-            reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access, coherent))
+            reply.opened(FileHandle(opened.handle.0), convert::open_flags(&opened, access))
         })
     }
 
@@ -410,11 +420,17 @@ impl fuser::Filesystem for Adapter {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let fs = self.fs.clone();
-        let work = async move { fs.read(HandleId(fh.0), offset, size as usize).await };
+        let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
+        // The kernel names an owner only for a read or write that bypasses its cache.
+        let work = async move {
+            match owner {
+                Some(_) => fs.read(handle, offset, size as usize).await,
+                None => fs.read_pages(handle, offset, size as usize).await,
+            }
+        };
         self.run(req, Query, work, reply, move |reply, data| reply.data(&data))
     }
 
@@ -427,7 +443,7 @@ impl fuser::Filesystem for Adapter {
         data: &[u8],
         how: WriteFlags,
         flags: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
@@ -435,13 +451,15 @@ impl fuser::Filesystem for Adapter {
         let edit = if append { Edit::Append(data) } else { Edit::Write { offset, data } };
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         // For `O_SYNC` the kernel follows a write with an `fsync`, but only one that it has cached.
-        let is_uncached = append || flags.0 & libc::O_ACCMODE == libc::O_WRONLY;
-        let sync = is_uncached && flags.0 & libc::O_DSYNC != 0;
-        let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
+        let sync = owner.is_some() && flags.0 & libc::O_DSYNC != 0;
+        let (fs, caller, handle) = (self.fs.clone(), caller(req), HandleId(fh.0));
         let work = async move {
             match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => fs.write_back(handle, edit).await?,
-                false => fs.edit(handle, edit, drop_set_id).await?,
+                false => {
+                    fs.write_as(caller, handle);
+                    fs.edit(handle, edit, drop_set_id).await?
+                }
             }
             if sync { fs.sync(handle).await } else { Ok(()) }
         };

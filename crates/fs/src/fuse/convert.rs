@@ -41,10 +41,9 @@ pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
     }
 }
 
-/// Unless `bypass_is_coherent`, only appends bypass the cache, since they must.
-pub(super) fn open_flags(opened: &Opened, access: Access, bypass_is_coherent: bool) -> FopenFlags {
+pub(super) fn open_flags(opened: &Opened, access: Access) -> FopenFlags {
     let mut flags = FopenFlags::empty();
-    flags.set(FopenFlags::FOPEN_DIRECT_IO, opened.bypasses_cache && (access.append || bypass_is_coherent));
+    flags.set(FopenFlags::FOPEN_DIRECT_IO, opened.bypasses_cache);
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.unchanged && !(access.append && access.write));
     flags
 }

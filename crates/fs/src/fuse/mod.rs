@@ -87,17 +87,18 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let MountOptions { mountpoint, data_dir, early } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
-    let (cache, (ended_sender, ended)) = (Arc::new(KernelCache::new(site.clone())), watch::channel(false));
+    let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
+    let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
-    let lender = Arc::downgrade(&cache);
-    fs.0.on_resize
-        .get_or_init(|| Box::new(move |ino| lender.upgrade().iter().for_each(|cache| cache.take_back(ino))));
+    let (kernel, files) = (Arc::downgrade(&cache), fs.0.files.clone());
+    fs.0.refresh.get_or_init(|| {
+        Box::new(move |ino| _ = kernel.upgrade().zip(files.get(ino)).map(|(cache, file)| cache.refresh(file)))
+    });
     let adapter = Adapter {
         fs: fs.clone(),
         calls: Calls::new(fs.clone()),
-        bypass_is_coherent: false,
         cache: cache.clone(),
-        directories: Arc::default(),
+        directories: cache.directories.clone(),
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {
@@ -148,7 +149,7 @@ impl Mount {
             // This process could not end while the kernel waited for it, as it would without a majority.
             fs.0.site.confirmed().await;
             // It fails only if the mount is gone.
-            drop(spawn_blocking(move || cache.take_back_all(id)).await);
+            drop(spawn_blocking(move || cache.drop_pages(id)).await);
         }
         std::mem::forget(fs.pause_writes().await);
         fs.save_all().await

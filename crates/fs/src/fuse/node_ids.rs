@@ -8,6 +8,9 @@
 //! So does a directory that the kernel takes for removed: it was the target of an `rmdir` or `rename`,
 //! and another node or site moved or revived it. The kernel would show it as empty for as long as it
 //! kept it.
+//!
+//! A process may stand in the first, and the kernel answers `..` by itself. So the node has that one
+//! [moved](super::cache) by a lookup of its own, which it can try again.
 
 use std::collections::HashMap;
 
@@ -17,13 +20,12 @@ use hawser_tree::Ino;
 /// Inode numbers count up from 1 and stay far below this. The bits above tell ids of one inode apart.
 const INO_BITS: u32 = 48;
 
+/// The id of the directory in which the node itself [looks inodes up](super::cache).
+pub(super) const BY_NUMBER: INodeNo = INodeNo((1 << INO_BITS) - 1);
+
 /// The inode that the kernel means.
 pub(super) fn ino(id: INodeNo) -> Ino {
     Ino(id.0 & ((1 << INO_BITS) - 1))
-}
-
-pub(super) fn is_second(id: INodeNo) -> bool {
-    id.0 != ino(id).0
 }
 
 /// A name in a directory, as the kernel knows them.
@@ -35,6 +37,8 @@ pub(super) struct Directories {
     ids: HashMap<Ino, Vec<Known>>,
     /// The directory that was the last answer for each name.
     named: HashMap<Place, INodeNo>,
+    /// This node's threads that are having the kernel move a directory, with its id and the place that was found.
+    pub movers: HashMap<u32, (INodeNo, Option<Place>)>,
 }
 
 struct Known {
@@ -43,6 +47,8 @@ struct Known {
     place: Option<Place>,
     /// Answers with this id that the kernel has not yet forgotten.
     lookups: u64,
+    /// The kernel has it under the wrong parent, and cannot be made to move it.
+    is_stranded: bool,
 }
 
 impl Directories {
@@ -61,10 +67,39 @@ impl Directories {
         let id = beside.map(|known| known.id).or_else(unused).unwrap_or(INodeNo(dir.0));
         match ids.iter_mut().find(|known| known.id == id) {
             Some(known) => known.lookups += 1,
-            None => ids.push(Known { id, place: None, lookups: 1 }),
+            None => ids.push(Known { id, place: None, lookups: 1, is_stranded: false }),
         }
         self.put(Some(id), Some(place));
         id
+    }
+
+    /// Like [`Self::id_for`], for a lookup by `thread`.
+    pub fn id_found_by(&mut self, thread: u32, dir: Ino, place: Place) -> INodeNo {
+        let moving = self.movers.get(&thread).map(|(id, _)| *id).filter(|id| ino(*id) == dir);
+        let Some(known) = moving.and_then(|id| self.known(id)) else { return self.id_for(dir, place) };
+        known.lookups += 1;
+        let id = known.id;
+        self.movers.insert(thread, (id, Some(place)));
+        id
+    }
+
+    /// The directories that the kernel has.
+    pub fn all(&self) -> Vec<Ino> {
+        self.ids.keys().copied().collect()
+    }
+
+    /// The ids of `dir`, each with the parent that the kernel has it under.
+    pub fn parents(&self, dir: Ino) -> Vec<(INodeNo, Ino)> {
+        let known = self.ids.get(&dir).into_iter().flatten();
+        known.filter_map(|known| Some((known.id, ino(known.place.as_ref()?.0)))).collect()
+    }
+
+    pub fn strand(&mut self, id: INodeNo) {
+        self.known(id).into_iter().for_each(|known| known.is_stranded = true);
+    }
+
+    pub fn is_stranded(&mut self, id: INodeNo) -> bool {
+        self.known(id).is_some_and(|known| known.is_stranded)
     }
 
     /// The kernel is being told that no directory is at `place`.
@@ -81,6 +116,7 @@ impl Directories {
     /// The kernel moves the directory, if it is one, to `place`, or removes it.
     pub fn put(&mut self, id: Option<INodeNo>, place: Option<Place>) {
         let Some(known) = id.and_then(|id| self.known(id)) else { return };
+        known.is_stranded = false;
         let (id, left) = (known.id, std::mem::replace(&mut known.place, place.clone()));
         if let Some(left) = left.filter(|left| self.at(left) == Some(id)) {
             self.named.remove(&left);
@@ -120,7 +156,7 @@ mod tests {
         assert_eq!(directories.id_for(dir, place(2, "c")), first);
 
         let second = directories.id_for(dir, place(4, "d"));
-        assert!(is_second(second) && ino(second) == dir);
+        assert!(second != first && ino(second) == dir);
         assert_eq!(directories.id_for(dir, place(4, "d")), second);
         directories.put(Some(second), None);
         let third = directories.id_for(dir, place(4, "d"));

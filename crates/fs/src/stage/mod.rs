@@ -60,6 +60,15 @@ impl Edit {
             Self::Zero(Range { end, .. }) | Self::Grow(end) | Self::Truncate(end) => *end,
         }
     }
+
+    /// The bytes that it replaces or removes, in a file of `size` bytes.
+    pub(crate) fn range(&self, size: u64) -> Range<u64> {
+        match self {
+            Self::Write { offset: start, .. } | Self::Zero(Range { start, .. }) => *start..self.reach(size),
+            Self::Append(_) | Self::Grow(_) => size..self.reach(size),
+            Self::Truncate(start) => *start..u64::MAX,
+        }
+    }
 }
 
 /// Where a run of a file's bytes comes from.

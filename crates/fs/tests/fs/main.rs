@@ -3,6 +3,8 @@
 mod attributes;
 mod files;
 mod listing;
+mod lost_locks;
+mod mappings;
 mod nodes;
 mod reclaiming;
 mod sites;

@@ -6,7 +6,7 @@ use hawser_fs::{Caller, Edit, Errno, FileSystem, HandleId, LockRequest};
 use hawser_model::Body;
 use hawser_site::testing::{Group, PATIENCE, until};
 use hawser_site::{Family, Mode};
-use hawser_tree::Ino;
+use hawser_tree::{Ino, RenameMode};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -242,4 +242,20 @@ async fn a_save_that_was_held_up_replaces_the_bytes_that_neighbours_have_dropped
     }
     saving.await.unwrap().unwrap();
     assert!(holders(&group) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sticky_bit_protects_a_file_that_the_callers_kernel_did_not_see() {
+    let (_group, [node]) = site().await;
+    let [root, bob] = [0, 1001].map(|uid| Caller { uid, ..USER });
+    let dir = node.make(root, Ino::ROOT, b"drop", Body::Directory, 0o1777).await.unwrap().ino;
+    for (owner, name) in [(USER, b"hers"), (bob, b"bobs")] {
+        node.finish(node.create(owner, dir, name, 0o666, REWRITE).await.unwrap().handle).await;
+    }
+    for (from, to) in [(b"bobs", b"hers"), (b"hers", b"free")] {
+        assert_eq!(node.rename(bob, (dir, from), (dir, to), RenameMode::Replace).await, Err(Errno::PERM));
+    }
+    assert_eq!(node.unlink(bob, dir, b"hers").await, Err(Errno::PERM));
+    node.rename(bob, (dir, b"bobs"), (dir, b"free"), RenameMode::Replace).await.unwrap();
+    node.unlink(root, dir, b"hers").await.unwrap();
 }

@@ -1,7 +1,7 @@
 //! Fresh reads without asking: a reader holds a lease, and a writer waits for every reader.
 //!
 //! A node that begins a read barrier at time `t`, and afterwards finds itself a renewable *tenant*,
-//! may answer from its own rows and let its kernel cache until `t + LEASE`. In return, a call that has
+//! may answer from its own rows until `t + LEASE`. In return, a call that has
 //! been applied does not return until each tenant has applied it too, or `LEASE` has passed: any lease
 //! that is still running by then came from a barrier that included the call.
 //!
@@ -98,7 +98,7 @@ impl Site {
         self.view()
     }
 
-    /// How long from now an [attached](Self::attach) cache may keep what [`Self::view`] says.
+    /// For how long from now [`Self::view`] includes every call that has returned.
     pub fn lease_left(&self) -> Duration {
         self.0.leases.expiry.lock().saturating_sub(now())
     }
@@ -113,7 +113,10 @@ impl Site {
 
     /// Waits until this node's views and its cache have both come to `position`.
     async fn reach(&self, position: Position) {
-        or_wait(self.positions().wait_for(|&reached| reached >= position).await.map(drop)).await
+        or_wait(self.positions().wait_for(|&reached| reached >= position).await.map(drop)).await;
+        if let Some(caught_up) = self.0.published.cache().map(|cache| cache.caught_up()) {
+            caught_up.await;
+        }
     }
 
     /// Waits until every tenant shows what this node does, after a call that took `call_time` so far.

@@ -5,6 +5,7 @@
 //! lock are all that one order, and waiting is only trying again, so the log keeps no queue.
 
 mod limits;
+pub(crate) mod losses;
 mod table;
 
 use std::collections::BTreeMap;
@@ -13,14 +14,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use hawser_model::{NodeId, Place};
-use hawser_replica::Command;
-use hawser_tree::{Call, CallError, Ino, Item};
+use hawser_tree::Ino;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
 
 use crate::order::{Answer, Life, Order, life};
-use crate::{Cargo, Site, item_of, or_wait};
+use crate::{Site, or_wait};
+pub use losses::Fence;
 pub(crate) use table::{Holding, release_all, replace};
 
 /// The kinds of lock. As on Linux, none sees another.
@@ -80,11 +81,21 @@ pub struct Holder {
     pub pid: u32,
 }
 
-/// This node was given up for dead while a program on it held a lock on the file. Another may have
-/// taken the lock since, so the program must not write as if it still had it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a lock on the file was lost while this node was out of touch with its site")]
-pub struct LockLost;
+/// A lock that was released when this node was given up for dead, and that its owner has yet to give up.
+/// Taking more does not make up for it: the program still trusts what it read under the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LostLock {
+    /// On what.
+    pub file: Ino,
+    /// Which kind.
+    pub family: Family,
+    /// See [`Lock::owner`].
+    pub owner: u64,
+    /// The process that took it.
+    pub pid: u32,
+    /// Its user.
+    pub uid: u32,
+}
 
 type Owner = (Ino, Family, u64);
 
@@ -95,8 +106,15 @@ pub(crate) struct Holdings(Mutex<BTreeMap<Owner, Belief>>, Mutex<limits::Counts>
 struct Belief {
     /// Locked while a change is in the log, so that one owner's changes never overlap.
     holding: Arc<Turn<Holding>>,
-    /// The life in which the owner last went from holding nothing to holding something.
-    since: Option<Life>,
+    since: Option<Since>,
+}
+
+/// When, and as whom, an owner last went from holding nothing to holding something.
+#[derive(Clone, Copy)]
+struct Since {
+    life: Life,
+    pid: u32,
+    uid: u32,
 }
 
 /// The sole right to change what one owner holds.
@@ -205,35 +223,26 @@ impl Site {
         or_wait(answered.await).await
     }
 
-    /// Like [`Self::call`], but only if all locks taken on `file` through this node are still held.
-    /// The bytes that it names are in `cargo`, or else have been secured.
-    pub async fn call_under_locks(
-        &self,
-        file: Ino,
-        uid: u32,
-        call: Call,
-        cargo: Cargo,
-    ) -> Result<Result<Option<Item>, CallError>, LockLost> {
-        let command = Command::Call { uid, call };
-        let order = match self.locked_since(file) {
-            Some(since) => Order::Fenced(since, command),
-            None => Order::Replica(command),
+    /// Take it before asking what this node has lost, and give it to [`Self::call_fenced`].
+    pub fn fence(&self) -> Fence {
+        losses::of(&self.view(), self.node()).fence
+    }
+
+    /// The locks that this node knows it has lost. A mapping keeps nobody out, and so is not among them.
+    pub fn lost_locks(&self) -> Vec<LostLock> {
+        let holdings = self.0.holdings.0.lock();
+        let mut beliefs = holdings.iter().filter(|((_, family, _), _)| *family <= Family::Unsaved).peekable();
+        let life = beliefs.peek().and_then(|_| life(&self.view(), self.node()));
+        let lost = |(&(file, family, owner), belief): (_, &Belief)| {
+            let Since { pid, uid, .. } = belief.since.filter(|since| Some(since.life) != life)?;
+            Some(LostLock { file, family, owner, pid, uid })
         };
-        self.ready().await;
-        match self.submit_and_show(order, cargo).await {
-            Answer::Refused => Err(LockLost),
-            answer => Ok(item_of(answer.into_reply())),
-        }
+        beliefs.filter_map(lost).collect()
     }
 
-    /// Whether this node knows that a lock which was taken on `file` through it has been lost.
-    pub fn has_lost_lock(&self, file: Ino) -> bool {
-        self.locked_since(file).is_some_and(|since| life(&self.view(), self.node()) != Some(since))
-    }
-
-    fn locked_since(&self, file: Ino) -> Option<Life> {
-        let owners = (file, Family::Posix, 0)..=(file, Family::Unsaved, u64::MAX);
-        self.0.holdings.0.lock().range(owners).filter_map(|(_, belief)| belief.since).min()
+    /// The files that this node had created and not saved when it was given up, and whose names have been taken since.
+    pub fn lost_names(&self) -> Vec<Ino> {
+        losses::of(&self.view(), self.node()).names
     }
 
     fn only(&self, &Lock { family, owner, pid, uid, ref range, mode, .. }: &Lock) -> Holding {
@@ -288,7 +297,8 @@ impl OwnersTurn {
 
     fn believe(&mut self, holding: Holding, life: Option<Life>) {
         if let Some(belief) = self.site.0.holdings.0.lock().get_mut(&self.owner) {
-            belief.since = belief.since.or(life).filter(|_| !holding.ranges.is_empty());
+            let since = life.map(|life| Since { life, pid: holding.pid, uid: holding.uid });
+            belief.since = belief.since.or(since).filter(|_| !holding.ranges.is_empty());
         }
         let count = |holding: &Holding| (holding.uid, holding.ranges.len());
         self.site.0.holdings.1.lock().exchange(self.owner.0, count(&self.holding), count(&holding));

@@ -15,7 +15,7 @@ async fn save(site: &Site, name: &str) -> (Content, Vec<u8>) {
         cargo.is_some()
     })
     .await;
-    let call = site.call_under_locks(Ino::ROOT, 0, creation(name, saved.content), cargo.unwrap());
+    let call = site.call_fenced(site.fence(), 0, creation(name, saved.content), cargo.unwrap());
     soon(call).await.unwrap().unwrap();
     (saved.content, bytes)
 }

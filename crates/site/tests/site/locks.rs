@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use futures_util::FutureExt;
 use hawser_site::testing::{Group, until};
-use hawser_site::{Family, Lock, LockLost, Mode};
+use hawser_site::{Family, Lock, Mode};
 
 use super::*;
 
@@ -99,7 +99,12 @@ async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
     let (node, other) = ((leader + 1) % 3, group.site(leader));
     let site = group.site(node);
     site.lock(posix(0..=0, Mode::Shared)).await;
-    site.call_under_locks(FILE, 0, creation("a", Content::EMPTY), Default::default()).await.unwrap().unwrap();
+    let fence = site.fence();
+    let create = async |fence, name| {
+        site.call_fenced(fence, 0, creation(name, Content::EMPTY), Default::default()).await
+    };
+    create(fence, "a").await.unwrap().unwrap();
+    assert_eq!(site.lost_locks(), []);
 
     group.deafen(node, true);
     soon(other.lock(posix(ALL, Mode::Exclusive))).await;
@@ -108,13 +113,12 @@ async fn a_node_that_was_given_up_cannot_write_under_the_lock_that_it_lost() {
 
     // Taking more does not make up for it: the program still trusts what it read under the first.
     soon(site.lock(posix(ALL, Mode::Exclusive))).await;
-    assert_eq!(
-        site.call_under_locks(FILE, 0, creation("b", Content::EMPTY), Default::default()).await,
-        Err(LockLost)
-    );
+    assert_eq!(create(fence, "b").await, None);
+    assert!(site.lost_locks().iter().map(|lost| (lost.file, lost.owner)).eq([(FILE, 1)]));
     site.unlock(FILE, Family::Posix, 1, ALL).await;
     site.lock(posix(ALL, Mode::Exclusive)).await;
-    site.call_under_locks(FILE, 0, creation("b", Content::EMPTY), Default::default()).await.unwrap().unwrap();
+    assert_eq!(site.lost_locks(), []);
+    create(site.fence(), "b").await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,41 @@
+//! Pages that the kernel reads for a mapping, and writes back.
+
+use hawser_fs::{Access, Edit, Errno};
+
+use crate::support::*;
+
+fn page(text: &str) -> Edit {
+    Edit::Write { offset: 0, data: text.to_owned().into() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_was_read_before_a_write_past_the_cache_does_not_undo_it() {
+    let (_group, [node]) = site().await;
+    node.put("f", "......").await;
+    let mapped = node.open_name("f", UPDATE).await;
+    let (writer, appender) =
+        (node.open_name("f", Access { read: false, ..UPDATE }).await, node.open_name("f", APPEND).await);
+    node.read_pages(mapped, 0, 4096).await.unwrap();
+    node.write(writer, 2, "ww").await;
+    node.sync(writer).await.unwrap();
+    node.append(appender, "aa").await;
+    node.write_back(mapped, page("m....m\0\0")).await.unwrap();
+    assert_eq!(node.text(mapped).await, "m.ww.maa");
+
+    node.read_pages(mapped, 0, 4096).await.unwrap();
+    node.write_back(mapped, page("m.nw.mna")).await.unwrap();
+    assert_eq!(node.text(mapped).await, "m.nw.mna");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_is_refused_fails_all_who_may_have_mapped_it_and_no_reader() {
+    let (_group, [node]) = site().await;
+    node.put("f", "old").await;
+    let (first, second) = (node.open_name("f", UPDATE).await, node.open_name("f", UPDATE).await);
+    let reader = node.open_name("f", READ).await;
+    let too_far = Edit::Write { offset: 1 << 50, data: "new".into() };
+    assert_eq!(node.write_back(second, too_far).await, Ok(()), "the kernel would tell the next reader");
+    assert_eq!([node.sync(first).await, node.close(second, NOBODY).await], [Err(Errno::FBIG); 2]);
+    assert_eq!(node.text(reader).await, "old");
+    node.finish(reader).await;
+}
