@@ -31,6 +31,8 @@ struct Handle {
     path: String,
     opened: Micros,
     writes: bool,
+    /// It has taken a lock, or has made its file with `O_EXCL`.
+    locks: bool,
 }
 
 /// The files that one process has open.
@@ -45,6 +47,8 @@ impl Fuzzer {
         let mut calls = || {
             let directory = wander(session, rng);
             for _ in 0..rng.random_range(1..6) {
+                let locks = self.0.iter().filter(|handle| handle.locks).map(|handle| handle.opened);
+                session.locked_since = locks.chain(session.lost_lock_of).min();
                 if !self.0.is_empty() && rng.random_ratio(2, 5) {
                     self.on_handle(session, rng);
                 } else {
@@ -84,7 +88,13 @@ impl Fuzzer {
                 let flags = extras.fold(access | OFlags::CLOEXEC, |flags, (flag, _)| flags | flag);
                 call(session, Open, path, format!("{flags:?}"), |full| {
                     let file = rustix::fs::open(full, flags, 0o666.into())?.into();
-                    self.0.push(Handle { file, path: path.clone(), opened: now, writes });
+                    self.0.push(Handle {
+                        file,
+                        path: path.clone(),
+                        opened: now,
+                        writes,
+                        locks: flags.contains(OFlags::EXCL),
+                    });
                     Ok(())
                 });
             }
@@ -159,7 +169,7 @@ impl Fuzzer {
     fn on_handle(&mut self, session: &mut Session, rng: &mut ChaCha8Rng) {
         let now = session.now();
         let old = self.0.iter().position(|handle| now > handle.opened + LONGEST_OPEN);
-        let handle = self.0.swap_remove(old.unwrap_or_else(|| rng.random_range(0..self.0.len())));
+        let mut handle = self.0.swap_remove(old.unwrap_or_else(|| rng.random_range(0..self.0.len())));
         if old.is_some() || rng.random_ratio(1, 5) {
             return handle.close(session);
         }
@@ -177,7 +187,8 @@ impl Fuzzer {
                 |_| work(&handle.file).map_err(|error| Error::from(error).since(handle.opened)),
             )
         };
-        let worked = match rng.random_range(if handle.writes { 0..20 } else { 12..20 }) {
+        let kind = rng.random_range(if handle.writes { 0..20 } else { 12..20 });
+        let worked = match kind {
             0..4 => on(Write, "write", &|mut file| file.write_all(&bytes)),
             4..7 => on(Write, "pwrite", &|file| file.write_all_at(&bytes, offset)),
             7 => on(Write, "ftruncate", &|file| file.set_len(offset % 2 * offset)),
@@ -192,6 +203,7 @@ impl Fuzzer {
             17 => on(Lock, &format!("fcntl {lock:?}"), &|file| Ok(rustix::fs::fcntl_lock(file, lock)?)),
             _ => on(Lock, &format!("flock {lock:?}"), &|file| Ok(rustix::fs::flock(file, lock)?)),
         };
+        handle.locks |= worked && kind >= 17;
         if worked || rng.random() { self.0.push(handle) } else { handle.close(session) }
     }
 }
@@ -199,7 +211,10 @@ impl Fuzzer {
 impl Handle {
     fn close(self, session: &mut Session) {
         let how = format!("close (open since {})", self.opened);
-        call(session, Write, &self.path, how, |_| close(self.file).map_err(|error| error.since(self.opened)));
+        let close = |_: &Path| close(self.file).map_err(|error| error.since(self.opened));
+        if !session.change(Op::Fuzz(self.path, Write, how), close) && self.locks {
+            session.lost_lock_of.get_or_insert(self.opened);
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use super::Post;
 use super::content::{Content, recognise};
 use super::patterns::Saving;
-use crate::history::{Error, Micros, Op, Outcome, Pattern, Recorder, Save, Seen, Version};
+use crate::history::{Error, Micros, Op, Outcome, Pattern, Recorder, Save, Seen, UNDER_A_LOCK, Version};
 use crate::layout::{FLEET_FILE, Fleet, ROOT, index_of, site_of};
 
 pub const STATE_ATTRIBUTE: &str = "user.hawser.state";
@@ -27,6 +27,10 @@ pub struct Session {
     pub fleet: Fleet,
     pub rng: ChaCha8Rng,
     pub recorder: Recorder,
+    /// When the oldest file was opened that this process has a lock on. Losing that stops it in every file.
+    pub locked_since: Option<Micros>,
+    /// The same for the first such file whose close failed: the process may not remove that name.
+    pub lost_lock_of: Option<Micros>,
     /// While a node is down its mount point is a plain directory, which paths must never reach.
     top: Option<File>,
 }
@@ -52,7 +56,15 @@ impl Session {
         let recorder = Recorder::create(&post.record, &post.node, role, post.clock, post.durable)?;
         let rng =
             ChaCha8Rng::from_seed(blake3::hash(format!("{seed} {} {role}", post.node).as_bytes()).into());
-        Ok(Self { post: post.clone(), fleet: Fleet::default(), rng, recorder, top: None })
+        Ok(Self {
+            post: post.clone(),
+            fleet: Fleet::default(),
+            rng,
+            recorder,
+            locked_since: None,
+            lost_lock_of: None,
+            top: None,
+        })
     }
 
     pub fn now(&self) -> Micros {
@@ -99,6 +111,12 @@ impl Session {
         if result.as_ref().is_err_and(|error| error.is(&[Errno::NOTCONN, Errno::CONNABORTED])) {
             self.top = None;
         }
+        let result = result.map_err(|error| match self.locked_since.filter(|_| error.is(&[Errno::IO])) {
+            Some(since) => {
+                Error { opened: error.opened.into_iter().chain([since]).min(), ..error }.during(UNDER_A_LOCK)
+            }
+            None => error,
+        });
         let outcome = result.unwrap_or_else(Outcome::Failed);
         self.recorder.end(outcome.clone(), gap);
         outcome

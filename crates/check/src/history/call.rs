@@ -54,6 +54,9 @@ impl Call {
     }
 }
 
+/// Begins the text of an `EIO` that a process got while it had a lock on any file.
+pub const UNDER_A_LOCK: &str = "under a lock";
+
 /// Names one save's content. It is random, and is written into that content.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);

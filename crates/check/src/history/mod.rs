@@ -5,7 +5,8 @@ mod fault;
 mod file;
 
 pub use self::call::{
-    Alarm, Call, Conflict, Entry, Error, Held, Op, Outcome, Pattern, Save, Seen, Status, Syscall, Version,
+    Alarm, Call, Conflict, Entry, Error, Held, Op, Outcome, Pattern, Save, Seen, Status, Syscall,
+    UNDER_A_LOCK, Version,
 };
 pub use self::fault::{Fault, FaultKind};
 pub use self::file::{Clock, Recorder};

@@ -7,7 +7,7 @@ use rustix::io::Errno;
 use super::evidence::{Evidence, LOST_RACE};
 use super::outages::{Condition, ever, holds, longest_without};
 use super::{Promise, Verdict, Violation, seconds};
-use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Pattern, SECOND, Syscall};
+use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Pattern, SECOND, Syscall, UNDER_A_LOCK};
 use crate::layout::{Area, Collection, Dial, site_of};
 
 /// Far longer than an election on a busy machine, and shorter than most wide-area cuts.
@@ -241,9 +241,12 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
 
 fn may_hold_lock(call: &Call) -> bool {
     match &call.op {
-        Op::Add(path, _) => Collection::at(path) == Some(Collection::Ledger),
+        // A file that is made with `O_EXCL` is a lock until it is saved.
+        Op::Add(path, _) => matches!(Collection::at(path), Some(Collection::Ledger | Collection::Claims)),
         Op::Save(save) => Area::of(&save.path) == Area::Disputed && save.pattern == Pattern::Patch,
-        op => matches!(op, Op::Fuzz(_, Syscall::Write | Syscall::Lock, _)),
+        Op::Fuzz(_, Syscall::Write | Syscall::Lock, _) => true,
+        Op::Fuzz(_, Syscall::Look | Syscall::Read, _) => false,
+        _ => matches!(&call.outcome, Outcome::Failed(error) if error.text.starts_with(UNDER_A_LOCK)),
     }
 }
 
