@@ -128,6 +128,16 @@ fn a_finished_save_is_in_the_log_after_any_stall() {
 }
 
 #[test]
+fn so_is_the_first_save_under_a_name_although_its_temporary_file_has_reached_the_log() {
+    let mut desk = Desk::with(&[]);
+    desk.create("new");
+    desk.work_on(500);
+    desk.rename("new", "plan", true);
+    desk.pause(STALL_MS);
+    assert!(desk.is_logged());
+}
+
+#[test]
 fn a_temporary_file_is_still_new_though_its_node_was_given_up_while_writing_it() {
     let mut desk = Desk::with(&["plan"]);
     let (drawing, node, body) = (desk.object("plan"), desk.stopwatch.node, Body::File(Content::EMPTY));

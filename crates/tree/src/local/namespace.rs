@@ -141,11 +141,12 @@ impl Edit<'_, '_> {
         } else {
             (is_save && !left.is_empty()).then(|| self.recall(&to_dir, &left))
         };
+        // A file that becomes its own backup is about to be saved, however new it is.
+        let is_finished = (is_save || replaced.is_some()) && !is_backup_of(&from.name, &to.name);
+        self.saved = is_finished.then_some(source.ino());
         if let Some(replaced) = replaced {
             let inode = self.take(&moving);
             self.replace(&to_dir, &to.name, &replaced, inode, basis);
-            // A file that becomes its own backup is about to be saved, however new it is.
-            self.saved = Some(source.ino()).filter(|_| !is_backup_of(&from.name, &to.name));
         } else {
             self.move_to(&moving, &to_dir, &to.name);
         }
