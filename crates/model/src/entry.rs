@@ -74,7 +74,9 @@ impl Entry {
     }
 
     fn check_op(&self, op @ Op { seen, action }: &Op) -> Result<(), EntryError> {
-        require(seen.object != ObjectId::ROOT || matches!(action, Action::SetAttrs(_)), EntryError::Root)?;
+        let suits_root =
+            matches!(action, Action::SetAttrs(_) | Action::NoteLoss { .. } | Action::Close { .. });
+        require(seen.object != ObjectId::ROOT || suits_root, EntryError::Root)?;
         require(op.made().is_none_or(|made| made.version.serial > 0), EntryError::Counter)?;
         match action {
             Action::Create { body, attrs, .. } => {
@@ -101,6 +103,7 @@ impl Entry {
             | Action::Keep
             | Action::Overrule(_)
             | Action::Reinstate
+            | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped
             | Action::Missing

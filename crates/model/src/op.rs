@@ -125,6 +125,17 @@ pub enum Action {
     /// The version is being saved over behind these barriers. A site that goes on showing it, for want of the new
     /// bytes, must not open it to more people when the barriers go.
     Conceal(Barriers),
+    /// Leaves a record with a directory of a file in it that has been lost, with nothing to put in its place.
+    NoteLoss {
+        /// The file's name.
+        name: Name,
+        /// The site that saved it.
+        site: SiteId,
+        /// The user who did.
+        uid: u32,
+        /// When, by that site's clock.
+        seconds: i64,
+    },
 }
 
 /// Names one [`Action::Keep`] of a file.

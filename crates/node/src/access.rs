@@ -96,6 +96,9 @@ impl Caller {
             }
             Call::Save(save) => may(save.ino, WRITE),
             // Whoever could remove the thing could make its record go too.
+            Call::Dismiss { ino, lost: Some(name), .. } => {
+                self.may_take(view, &At { dir: *ino, name: name.clone() })
+            }
             Call::Dismiss { ino, .. } => view.locate(*ino).is_some_and(|at| self.may_take(view, &at)),
             _ => self.is_administrator(),
         }

@@ -129,7 +129,8 @@ const SEE_LIST: &str = "hint: `hawser conflicts` shows what can be done";
 fn id(view: &View, conflict: &Conflict) -> String {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
     let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
-    short_id(&(conflict.kind, conflict.site, versions))
+    let lost = conflict.path.last().filter(|_| conflict.is_of_lost_file());
+    short_id(&(conflict.kind, conflict.site, versions, lost))
 }
 
 fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
@@ -194,6 +195,9 @@ fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
         ),
         ConflictKind::Recovered => format!(
             "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."
+        ),
+        ConflictKind::LostSave if conflict.is_of_lost_file() => format!(
+            "{person} saved it, and the bytes were lost with that site's disks. Nothing is left of that save."
         ),
         ConflictKind::LostSave => format!(
             "{person} saved it, and the bytes were lost with that site's disks. An earlier version is back."

@@ -246,6 +246,7 @@ impl Intake<'_, '_> {
             Action::Absorb | Action::SetAside { .. } | Action::Keep | Action::Reinstate => {
                 return check(op.seen, earlier(Some(false)));
             }
+            Action::NoteLoss { .. } => return check(op.seen, earlier(Some(true))),
             _ => return check(op.seen, earlier(None)),
         };
         check(made, Expect::New)?;

@@ -10,9 +10,9 @@
 //!
 //! Time plays no part. While one vessel is away it may hold the bytes, so the file stays incoming.
 
-use hawser_model::{Action, Content, Lamport, Name, ObjectId, Op, Seen};
+use hawser_model::{Action, Content, Lamport, Name, ObjectId, Op, Place, Seen};
 
-use crate::object::{Branch, Doubt, NoteKind, OldVersion};
+use crate::object::{Branch, Doubt, NoteKind, OldVersion, Stamp};
 use crate::record::Record;
 use crate::storage::{Key, Table};
 use crate::{Remains, Tree, View};
@@ -133,6 +133,12 @@ impl Tree<'_> {
         };
         let displaced = view.displaced_by(seen.object, branch, earlier.as_ref());
         let mut ops = vec![op(Action::Abandon)];
+        if earlier.is_none() && displaced.is_empty() {
+            let (Place { parent, name }, Stamp { site, uid, seconds }) =
+                (branch.place.clone(), branch.head.by);
+            let directory = Seen { object: parent, version: parent.0 };
+            ops.push(Op { seen: directory, action: Action::NoteLoss { name, site, uid, seconds } });
+        }
         match earlier {
             Some(earlier) => {
                 ops.extend(self.put_back(record.object.as_ref().expect("it has a branch"), seen, earlier))

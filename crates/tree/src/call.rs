@@ -101,6 +101,8 @@ pub enum Call {
         kind: ConflictKind,
         /// The site whose change gave way.
         site: SiteId,
+        /// If the record is of a file that has been lost from the directory `ino`, that file's name.
+        lost: Option<Name>,
     },
 }
 

@@ -10,6 +10,7 @@
 //! - a companion whose database is incoming, locked or not. Removing `db-wal` needs no bytes, so it
 //!   would otherwise show before the `db` into which its commits were copied;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
+//! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
 //!   of a site that is restored from an old backup.
 //!
@@ -38,7 +39,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this database.
+    /// The bytes of this database, or of this file that was moved over them.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -51,8 +52,8 @@ pub struct Frozen {
     pub object: ObjectId,
     /// The locked file that it waits for, which may be itself.
     pub lock: Option<Ino>,
-    /// Or else the database whose bytes it waits for.
-    pub database: Option<ObjectId>,
+    /// Or else the file whose bytes it waits for: its database, or what was moved over it.
+    pub awaited: Option<ObjectId>,
     /// The size of the versions that would be shown instead.
     pub bytes: u64,
 }
@@ -151,11 +152,35 @@ impl Tree<'_> {
             frozen.extend(cause.filter(|cause| self.freeze(*id, was, *cause)).map(|_| *id));
         }
         frozen.iter().for_each(|id| drop(changed.remove(id)));
+        self.freeze_files_moved_over(&mut changed);
         self.freeze_files_renamed_over_frozen(&mut changed);
         changed.retain(|id, was| {
             !(self.view().awaits_successor(*id, was) && self.freeze(*id, was, Cause::Forgotten(*id)))
         });
         changed
+    }
+
+    /// Keeps the files that were deleted by the entry that moved another to their name, if that shows nothing yet.
+    fn freeze_files_moved_over(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+        let mut taken = HashMap::new();
+        for id in self.touched.moved_ahead.iter().copied().filter(|_| !changed.is_empty()) {
+            let record = self.view().record(id);
+            let shown = record.sealed_faces(id);
+            let blank =
+                record.incoming().filter(|branch| shown.iter().all(|face| face.place != branch.place));
+            taken.extend(blank.map(|it| ((self.name_row(&it.place).1, it.arrival.lamport), id)));
+        }
+        if taken.is_empty() {
+            return;
+        }
+        changed.retain(|id, was| {
+            let newcomer = was.iter().find_map(|old| {
+                let deletion = self.view().branch_of(old.seen)?.deletion()?;
+                let is_vacant = self.view().tenants_at(&old.place).is_empty();
+                taken.get(&(self.name_row(&old.place).1, deletion.lamport)).filter(|_| is_vacant)
+            });
+            !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
+        });
     }
 
     /// One that is frozen for this may in turn hide bytes that came to it from a third.
@@ -345,9 +370,9 @@ impl View<'_> {
     pub fn frozen(&self) -> Vec<Frozen> {
         let mut frozen = BTreeMap::new();
         for (cause, objects) in self.frozen_by_cause() {
-            let (lock, database) = match cause {
+            let (lock, awaited) = match cause {
                 Cause::Lock(ino) => (Some(ino), None),
-                Cause::Incoming(database) | Cause::Forgotten(database) => (None, Some(database)),
+                Cause::Incoming(file) | Cause::Forgotten(file) => (None, Some(file)),
             };
             for object in objects {
                 let record = self.record(object);
@@ -360,7 +385,7 @@ impl View<'_> {
                 let sizes = waiting.filter_map(|face| face.body.bytes_apart()).map(|content| content.size);
                 frozen.insert(
                     object,
-                    Frozen { object, lock, database, bytes: sizes.fold(0, u64::saturating_add) },
+                    Frozen { object, lock, awaited, bytes: sizes.fold(0, u64::saturating_add) },
                 );
             }
         }

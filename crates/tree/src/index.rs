@@ -1,7 +1,7 @@
 //! The tables that are derived from records. They change only here, by the difference between a
 //! record's old and new state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashSet, HashSetExt};
 use hawser_model::{Kind, Name, ObjectId, Place};
@@ -101,6 +101,9 @@ impl Tree<'_> {
             self.touched.add(Event::Wants(id));
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));
+        }
+        if new.incoming().any(|branch| !branch.former_places.is_empty()) {
+            self.touched.moved_ahead.insert(id);
         }
         if new.draft().is_some() {
             self.touched.files.remove(&id);
@@ -250,6 +253,8 @@ pub(crate) struct Touched {
     pub has_local_change: bool,
     /// Files that the log has changed, with the faces that they had.
     pub files: BTreeMap<ObjectId, Vec<Face>>,
+    /// Files that it has changed which have been moved, and whose bytes are still on their way.
+    pub moved_ahead: BTreeSet<ObjectId>,
 }
 
 #[derive(Default)]
@@ -285,6 +290,7 @@ impl Touched {
     pub fn absorb(&mut self, part: Self) {
         debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
         self.events.extend(part.events);
+        self.moved_ahead.extend(part.moved_ahead);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
     }

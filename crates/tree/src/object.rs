@@ -226,6 +226,8 @@ pub enum NoteKind {
     ChangeMetReplace(Place),
     /// A delete lost to a site that settled a conflict by keeping this side.
     DeleteMetKeep,
+    /// A file of this name in this directory was lost with its site's disks, and had no earlier version.
+    LostFile(Name),
 }
 
 impl Object {

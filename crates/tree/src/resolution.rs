@@ -72,9 +72,14 @@ impl View<'_> {
         let name_of = |path: &[Name]| path.last().cloned().ok_or(Unfit::Kind);
         let at =
             At { dir: conflict.dir, name: name_of(conflict.copy_path.as_ref().unwrap_or(&conflict.path))? };
+        let lost = conflict.is_of_lost_file().then(|| at.name.clone());
+        let dismiss = Call::Dismiss { ino: conflict.ino, kind: conflict.kind, site: conflict.site, lost };
+        if conflict.is_of_lost_file() {
+            let plan = Plan { calls: vec![dismiss], ..Plan::default() };
+            return if *how == Resolution::Dismiss { Ok(plan) } else { Err(Unfit::Kind) };
+        }
         let item = self.lookup(at.dir, &at.name)?;
         let mut premises = vec![(at.clone(), item.clone())];
-        let dismiss = Call::Dismiss { ino: item.ino, kind: conflict.kind, site: conflict.site };
         let rename =
             |to: At, mode| Call::Rename { from: at.clone(), to, mode, basis: None, just_closed: false };
         let rename_to_free = |to: At| match self.lookup(to.dir, &to.name) {

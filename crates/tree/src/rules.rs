@@ -13,10 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::local::is_backup_of;
 use crate::object::{
-    Arrival, Aside, Branch, Dismissal, Doubt, LateChange, NoteKind, Object, OldVersion, Position, Stamp,
-    Version,
+    Arrival, Aside, Branch, Dismissal, Doubt, LateChange, Note, NoteKind, Object, OldVersion, Position,
+    Stamp, Version,
 };
 use crate::{Ascent, forget};
+
+/// The most lost files that one directory has records of, since all of those are read with it.
+const MAX_LOSSES: usize = 256;
 
 /// What the rules need from outside the object that they change.
 pub trait Surroundings {
@@ -254,6 +257,14 @@ pub fn apply(
         }
         Action::Abandon => {
             branch.note(NoteKind::Lost, seen.version.by);
+            Ok(Outcome::Applied)
+        }
+        Action::NoteLoss { name, site, uid, seconds } => {
+            let by = Stamp { site: *site, uid: *uid, seconds: *seconds };
+            let note = Note { kind: NoteKind::LostFile(name.clone()), by };
+            if branch.notes.len() < MAX_LOSSES && !branch.notes.contains(&note) {
+                branch.notes.push(note);
+            }
             Ok(Outcome::Applied)
         }
         Action::Close { site, seconds } => {

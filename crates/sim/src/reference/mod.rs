@@ -50,6 +50,8 @@ struct Line {
     aside: Option<(VersionId, Deed)>,
     /// When each site last kept it in settling a conflict, unless a deleter has seen that.
     kept: BTreeMap<SiteId, Lamport>,
+    /// Who saved the files that have been lost from this directory, and when.
+    losses: Vec<(SiteId, i64)>,
     /// The latest of each kind from each site.
     records: BTreeMap<(ConflictKind, SiteId), Time>,
 }
@@ -177,6 +179,7 @@ impl Reference {
             late_touch: None,
             aside: None,
             kept: BTreeMap::new(),
+            losses: Vec::new(),
             records,
         });
         self.lines.len() - 1

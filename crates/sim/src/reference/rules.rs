@@ -195,7 +195,12 @@ impl Reference {
                     .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });
                 Rule::Abandon
             }
+            Action::NoteLoss { site, seconds, .. } => {
+                self.lines[index].losses.push((*site, *seconds));
+                Rule::Abandon
+            }
             Action::Close { site, seconds } => {
+                self.lines[index].losses.retain(|loss| *loss != (*site, *seconds));
                 self.lines[index].records.retain(|(_, by), time| (by, time.parts().0) != (site, *seconds));
                 Rule::Close
             }

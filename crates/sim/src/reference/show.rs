@@ -113,6 +113,7 @@ impl Reference {
             let kept = self.deleter(line).map(|deleter| (DirectoryKept, deleter.site));
             let is_news = |(kind, _): &_| *kind != DirectoryKept || !line.object.is_shown_on_demand();
             records.extend(line.records.keys().copied().chain(kept).filter(is_news));
+            records.extend(line.losses.iter().map(|(site, _)| (LostSave, *site)));
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
         let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());

@@ -175,7 +175,7 @@ impl Site {
 
 /// The incoming versions of objects that are shown as they were, or whose companions are.
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
-    let companions = view.frozen().into_iter().filter_map(|frozen| frozen.database);
+    let companions = view.frozen().into_iter().filter_map(|frozen| frozen.awaited);
     let databases: Vec<_> = companions.collect();
     let is_awaited = |seen: &Seen| {
         view.is_held_back(seen.object)

@@ -121,3 +121,15 @@ fn a_stale_editor_that_dawdles_before_its_renames_keeps_the_version_that_it_had_
         story.shows(BERGEN, &["s1=hull", "s2=mine", "s2 (conflict from Terne)=engine 2"]);
     }
 }
+
+#[test]
+fn a_name_shows_what_it_did_until_the_file_that_was_moved_over_it_has_landed() {
+    let story = Story::after(&[write("hull", "built")]).at(BERGEN, &[write("next", "revised")]);
+    let story =
+        story.at(BERGEN, &[mv("next", "hull")]).step(Step::Talk(BERGEN, SKARV)).shows(SKARV, &["hull=built"]);
+    let story = story
+        .at(BERGEN, &[write("hull", "again")])
+        .step(Step::Talk(BERGEN, SKARV))
+        .shows(SKARV, &["hull=built"]);
+    story.settle().shows(SKARV, &["hull=again"]).ends_with(&["hull=again"], &[]);
+}

@@ -198,5 +198,15 @@ fn so_does_a_copy_whose_lost_edit_was_put_in_its_originals_place() {
 #[test]
 fn what_was_deleted_before_the_lost_file_was_made_stays_deleted() {
     let story = Story::after(&[write("f", "first")]).at(SKARV, &[rm("f")]).at(SKARV, &[write("f", "lost")]);
-    skarv_is_lost(story).ends_with(&[], &[]);
+    skarv_is_lost(story).ends_with(&[], &["lost-save f: Skarv"]);
+}
+
+#[test]
+fn each_lost_new_file_has_a_record_of_its_own() {
+    let story =
+        Story::after(&[mkdir("d")]).at(SKARV, &[write("d/f", "one")]).at(SKARV, &[write("d/g", "two")]);
+    let story = skarv_is_lost(story.at(SKARV, &[write("h", "three")]))
+        .ends_with(&["d/"], &["lost-save d/f: Skarv", "lost-save d/g: Skarv", "lost-save h: Skarv"]);
+    let story = story.at(TERNE, &[resolve("d", Dismiss), resolve("", Dismiss)]).settle();
+    story.ends_with(&["d/"], &["lost-save d/g: Skarv"]);
 }

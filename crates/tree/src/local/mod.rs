@@ -83,8 +83,8 @@ impl Edit<'_, '_> {
                 self.release(*ino, *node, matches!(call, Call::Break { .. }));
                 return Ok(None);
             }
-            Call::Dismiss { ino, kind, site } => {
-                self.dismiss(*ino, *kind, *site);
+            Call::Dismiss { ino, kind, site, lost } => {
+                self.dismiss(*ino, *kind, *site, lost.as_ref());
                 return Ok(None);
             }
         };

@@ -1,6 +1,6 @@
 //! The calls that change a file's content or attributes.
 
-use hawser_model::{AttrChange, Attrs, Body, ObjectId, Place, Seen, SiteId, Time};
+use hawser_model::{AttrChange, Attrs, Body, Name, ObjectId, Place, Seen, SiteId, Time};
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
@@ -9,7 +9,8 @@ use crate::sketch::Hold;
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
-    Ascent, Branch, CallError, ConflictKind, Event, Ino, LastSaves, LastShown, Manner, Note, Save, View,
+    Ascent, Branch, CallError, ConflictKind, Event, Ino, LastSaves, LastShown, Manner, Note, NoteKind, Save,
+    View,
 };
 
 /// The most bytes of extended attributes that a call may give one file.
@@ -226,8 +227,11 @@ impl Edit<'_, '_> {
     }
 
     /// Closes a conflict record.
-    pub fn dismiss(&mut self, ino: Ino, kind: ConflictKind, site: SiteId) {
-        let is_meant = |note: &&Note| note.by.site == site && ConflictKind::from(&note.kind) == kind;
+    pub fn dismiss(&mut self, ino: Ino, kind: ConflictKind, site: SiteId, lost: Option<&Name>) {
+        let is_meant = |note: &&Note| {
+            let name = if let NoteKind::LostFile(name) = &note.kind { Some(name) } else { None };
+            (note.by.site, ConflictKind::from(&note.kind), name) == (site, kind, lost)
+        };
         for face in self.tree.view().thing(ino).map_or(Vec::new(), |thing| thing.faces) {
             let Some(meant) = face.notes.iter().find(is_meant) else { continue };
             let slot = self.slot_of(&face);

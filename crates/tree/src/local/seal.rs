@@ -47,6 +47,7 @@ impl Tree<'_> {
         let draft = self.take_draft(id);
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         let mut kept = Vec::new();
+        ops.extend(self.conceal_moved_over(&draft));
         for object in draft.objects {
             let mut slots = self.view().record(object).sketch.expect("a draft's objects have sketches").slots;
             // A fork begins at its sibling's place, so it must come before any move of that sibling.
@@ -69,6 +70,20 @@ impl Tree<'_> {
         if !objects.is_empty() {
             self.put_draft(id, &Draft { objects, uid: draft.uid, timer: None, is_stuck: false });
         }
+    }
+
+    /// Other sites may go on showing a file that another is moved over, just as if it had been saved over.
+    fn conceal_moved_over(&self, draft: &Draft) -> Vec<Op> {
+        let view = self.view();
+        let sketches = draft.objects.iter().flat_map(|object| view.record(*object).sketch);
+        let slots: Vec<Slot> = sketches.flat_map(|sketch| sketch.slots).collect();
+        let is_taken =
+            |old: &&Face| slots.iter().flat_map(|slot| &slot.now).any(|now| now.place == old.place);
+        let removed = slots.iter().filter(|slot| slot.now.is_none()).filter_map(Slot::shown_before);
+        removed
+            .filter(is_taken)
+            .filter_map(|old| Some(Op { seen: old.seen, action: view.concealment(old)? }))
+            .collect()
     }
 
     /// Adds the operations for one slot, and returns it with the face that they give it.

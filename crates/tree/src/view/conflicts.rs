@@ -15,7 +15,7 @@ use crate::{Ino, NoteKind};
 pub struct Conflict {
     /// What happened.
     pub kind: ConflictKind,
-    /// The conflict copy if there is one, or else the thing concerned.
+    /// The conflict copy if there is one, or else the thing concerned. For a file that is lost altogether, its directory.
     pub ino: Ino,
     /// The directory that it is in.
     pub dir: Ino,
@@ -50,7 +50,7 @@ pub enum ConflictKind {
     MoveMove,
     /// A move would have put a directory inside itself, and was skipped.
     MoveCycle,
-    /// A save was lost with its site's disks before it reached another. An earlier version is back.
+    /// A save was lost with its site's disks before it reached another. An earlier version is back, if there was one.
     LostSave,
     /// A site that was restored from an old backup saved a file which had been deleted and forgotten.
     Recovered,
@@ -59,6 +59,13 @@ pub enum ConflictKind {
     ChangeReplace,
     /// One site settled a conflict by keeping this file, and another deleted it. It is kept.
     KeepDelete,
+}
+
+impl Conflict {
+    /// Whether it is the record of a file of which nothing is left.
+    pub fn is_of_lost_file(&self) -> bool {
+        self.ino == self.dir
+    }
 }
 
 impl ConflictKind {
@@ -87,7 +94,7 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetMove => Self::MoveDelete,
             NoteKind::DeleteMetKeep => Self::KeepDelete,
             NoteKind::DeleteMetContents => Self::DirectoryKept,
-            NoteKind::Lost => Self::LostSave,
+            NoteKind::Lost | NoteKind::LostFile(_) => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,
             NoteKind::ChangeMetReplace(_) => Self::ChangeReplace,
             NoteKind::MoveMetMove(_) => Self::MoveMove,

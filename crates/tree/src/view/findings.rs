@@ -6,7 +6,7 @@ use hawser_model::{Name, ObjectId, Place};
 
 use super::{ConflictKind, Directory, Thing, View};
 use crate::face::Face;
-use crate::object::{NoteKind, Stamp};
+use crate::object::{Note, NoteKind, Stamp};
 use crate::storage::{Key, Table};
 use crate::{At, Ino};
 
@@ -38,8 +38,7 @@ impl View<'_> {
             self.record(id).faces(id).into_iter().filter(Face::is_noted).for_each(|face| search.notes(face));
         }
         // Merged members have the same history, and are one conflict.
-        let identity =
-            |finding: &Finding| (finding.ino, finding.original.clone(), finding.kind, finding.by.site);
+        let identity = |it: &Finding| (it.ino, it.at.name.clone(), it.original.clone(), it.kind, it.by.site);
         search.found.sort_by_cached_key(|finding| {
             let wanted = finding.wanted.clone().map(|place| (place.parent, place.name));
             (identity(finding), finding.by.seconds, finding.by.uid, wanted)
@@ -83,6 +82,22 @@ impl Search<'_> {
     }
 
     fn notes(&mut self, mut face: Face) {
+        for Note { kind, by } in &face.notes {
+            if let NoteKind::LostFile(name) = kind {
+                let at = At { dir: self.directory(face.seen.object).ino, name: name.clone() };
+                self.found.push(Finding {
+                    ino: at.dir,
+                    at,
+                    original: None,
+                    kind: kind.into(),
+                    wanted: None,
+                    by: *by,
+                });
+            }
+        }
+        if face.seen.object == ObjectId::ROOT {
+            return;
+        }
         let dir = self.directory(face.place.parent);
         let thing = self.view.thing_in(&dir, face.clone());
         if let Some(original) = &face.pinned_from {
@@ -101,6 +116,7 @@ impl Search<'_> {
                 NoteKind::MoveMetMove(place)
                 | NoteKind::MoveMetCycle(place)
                 | NoteKind::ChangeMetReplace(place) => Some(place),
+                NoteKind::LostFile(_) => continue,
                 _ => None,
             };
             self.found.push(Finding { wanted, ..finding(&dir, &thing, kind, note.by) });

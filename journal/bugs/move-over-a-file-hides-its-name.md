@@ -1,0 +1,9 @@
+# After `mv new old`, a site that lacked the new bytes showed neither
+Status: fixed
+
+**How it showed.** A vessel had no `hull.dwg` for as long as the revision that was moved over it was on its way.
+**Cause.** The move deletes what it replaces, and a delete needs no bytes.
+**Fix.** The deleted file is frozen until the newcomer lands, as a database's companions are (`freeze_files_moved_over` in `tree/src/frozen.rs`).
+**Test.** `tests/defects/admitted/move-over-a-file-hides-its-name.sh` failed before and passes now. Also
+`a_name_shows_what_it_did_until_the_file_that_was_moved_over_it_has_landed`.
+**Cost.** `hawser wait --site` also waits for such a newcomer, whichever site saved it.
