@@ -256,7 +256,7 @@ fn a_save_whose_bytes_are_lost_gives_way_to_the_newest_version_that_any_site_has
     skarv_is_about_to_lose_its_disks()
         .step(Step::Lose(SKARV))
         .settle()
-        .ends_with(&["f=first"], &["lost-save f: Skarv"]);
+        .ends_with(&["f=first"], &["lost-save f: Skarv", "lost-save g: Skarv"]);
 }
 
 #[test]
