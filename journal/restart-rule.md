@@ -87,10 +87,10 @@ their only holder was out of reach. An administrator who trusted that could have
 
 - A node of three that restarts while another is down waits for it, or for `hawser recover`. Plain Raft would carry on.
 - A disk copied when the site had a single node believes that it is alone. Nothing that it holds can tell it otherwise.
-  It listens for 0.4 s before it starts, which is enough if the others are running. If it does run apart, it stops for
+  It listens for 2.5 s before it starts, which is enough if the others are running. If it does run apart, it stops for
   good on first contact and keeps its files. Saves made on it meanwhile must be copied by hand.
-- If all voters are restored from old disks while a node is still joining, that node may be ahead of them. It is not
-  handled: wipe it and join again.
+- If all voters are restored from old disks while a node is still joining, that node may be ahead of them. It then
+  [gives way](foundings.md#inside-a-site-marks).
 
 ## How it was checked
 

@@ -33,6 +33,7 @@ impl Cause for CallError {
             Self::Sticky => Errno::PERM,
             Self::TooDeep => Errno::NAMETOOLONG,
             Self::AttrsTooLarge => Errno::NOSPC,
+            Self::Superseded => Errno::ROFS,
             Self::Poison => broken(self),
             // Only saves meet these, and they deal with them.
             Self::Changed | Self::Unlinked | Self::Forgotten => broken(self),

@@ -79,6 +79,7 @@ pub(crate) enum Command {
     Node(Node),
     /// Carry on with the nodes that are left, after a site has lost its majority for good
     ///
+    /// It also starts a site whose every node was reset, and reinstates one that has the `superseded` alarm.
     /// Run it on a surviving node while that is serving. It says what may be missing before it acts.
     Recover(Recover),
     /// Set a stopped node's damaged state aside, so that it refills itself from others
@@ -205,6 +206,12 @@ pub(crate) struct Serve {
     /// Where the tree appears
     #[arg(long, value_name = "DIR")]
     pub(crate) mount: PathBuf,
+    /// Move the node to this address, for good. Its site and the fleet are told
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) listen: Option<String>,
+    /// Where other nodes reach the new port, if not at the --listen address
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "listen")]
+    pub(crate) advertise: Option<String>,
     /// Start as root, mount, and then run as this user, who must own the data directory
     #[arg(long, value_name = "NAME")]
     pub(crate) user: Option<String>,

@@ -153,6 +153,7 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
 }
 
 pub(crate) fn rekey(Rekey { node, token }: Rekey) -> Result<()> {
+    crate::privileges::become_owner_of(&node.data)?;
     let site = tokio::runtime::Runtime::new()?.block_on(hawser_node::rekey(&node.data, &token))?;
     say!(
         "This node has the new keys of {site}. Start it again; it works only with nodes that have them too."

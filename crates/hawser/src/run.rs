@@ -1,6 +1,5 @@
 //! The commands that own a data directory.
 
-use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -12,12 +11,12 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::{self, Port};
 use crate::escape::say;
-use crate::privileges::mount_and_become;
+use crate::privileges::{become_owner_of, mount_and_become};
 
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
     let names = if args.case_insensitive { NameRules::Folded } else { NameRules::Exact };
-    let Prepared { site, .. } = hawser_node::init(&args.node.data, args.site, addresses(args.port), names)?;
+    let Prepared { site, .. } = hawser_node::init(&args.node.data, args.site, dialable(args.port), names)?;
     say!("Made a new fleet, with {site} as its primary site.");
     suggest_serving(&args.node.data);
     Ok(())
@@ -51,12 +50,15 @@ pub(crate) fn seed(args: args::Seed) -> Result<()> {
 }
 
 pub(crate) fn reset(args: args::Reset) -> Result<()> {
+    become_owner_of(&args.node.data)?;
     keep_files_private(&args.node.data)?;
     let (Prepared { site, neighbours }, aside) = hawser_node::reset(&args.node.data)?;
     say!("The old state is now in {}. Delete it once you are satisfied.", aside.display());
     match neighbours.join(", ").as_str() {
         "" => say!("The node will refill from other sites. Saves that had not left {site} will be missing."),
-        neighbours => say!("The node will refill from {neighbours}."),
+        neighbours => say!(
+            "The node will refill from {neighbours}. If those are reset too, start them all and run `hawser recover`."
+        ),
     }
     suggest_serving(&args.node.data);
     Ok(())
@@ -100,6 +102,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
         let options = ServeOptions {
             data: args.node.data,
             mount: args.mount,
+            addresses: args.listen.map(|listen| dialable(Port { listen, advertise: args.advertise })),
             early_mount,
             console,
             max_rate: args.max_rate,
@@ -124,11 +127,19 @@ fn keep_files_private(data: &Path) -> Result<()> {
 }
 
 fn addresses(Port { listen, advertise }: Port) -> Addresses {
-    let advertise = advertise.unwrap_or_else(|| listen.clone());
-    if advertise.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
-        say!("warning: other machines cannot dial {advertise}; give --advertise HOST:PORT if they need to");
+    Addresses { advertise: advertise.unwrap_or_else(|| listen.clone()), listen }
+}
+
+/// Warns if they are not.
+fn dialable(port: Port) -> Addresses {
+    let addresses = addresses(port);
+    if addresses.is_wildcard() {
+        say!(
+            "warning: other machines cannot dial {}; give --advertise HOST:PORT if they need to",
+            addresses.advertise
+        );
     }
-    Addresses { listen, advertise }
+    addresses
 }
 
 fn suggest_serving(data: &Path) {

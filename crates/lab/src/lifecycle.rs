@@ -69,6 +69,8 @@ impl Lab {
         })?;
         let (data, listen) = (node.disk.data(), node.address.to_string());
         let mut join = vec!["join", "--data", path_str(&data)?, "--listen", &listen, "--token", token.trim()];
+        let is_lost = self.nodes.iter().filter(|other| other.site == node.site).all(|it| it.disk.is_blank());
+        join.extend(is_lost.then_some("--rebuild"));
         join.extend(seed.into_iter().flat_map(|seed| ["--seed", seed]));
         if let Err(error) = self.ask(node, &join, if seed.is_some() { 30 * PATIENCE } else { PATIENCE }) {
             node.disk.wipe()?;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Csn, NameRules, SiteId, Succession, Tenure};
+use crate::{Csn, NameRules, SignedFounding, SiteId, Succession, Tenure};
 
 const MAX_ADDRESSES: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -125,14 +125,24 @@ pub enum FleetChange {
         /// The commit chain after it.
         chain: [u8; 32],
     },
+    /// A site has begun a new life, by its own word or by the primary's. Its earlier ones are refused from now on.
+    Found {
+        /// The site.
+        site: SiteId,
+        /// The new life.
+        founding: SignedFounding,
+        /// Where its first node is, if the primary says so.
+        addresses: Vec<String>,
+    },
 }
 
 impl FleetChange {
-    /// Whether its addresses are within bounds.
+    /// Whether its addresses and numbers are within bounds.
     pub fn is_valid(&self) -> bool {
         let addresses = match self {
             Self::Admit(member) => member.addresses.as_slice(),
-            Self::Addresses(addresses) => addresses,
+            Self::Found { founding, .. } if !founding.founding.is_valid() => return false,
+            Self::Addresses(addresses) | Self::Found { addresses, .. } => addresses,
             _ => &[],
         };
         addresses.len() <= MAX_ADDRESSES && addresses.iter().all(|address| address.len() <= MAX_ADDRESS_BYTES)

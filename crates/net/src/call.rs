@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
@@ -24,6 +24,8 @@ pub const MAX_CALL_BYTES: usize = 64 << 20;
 const QUEUED_REQUESTS: usize = 64;
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
+/// Longer than any pause between a caller's attempts.
+const STRAY_FOR: Duration = Duration::from_secs(5);
 
 /// What a call is about. Each service has its own connection, so that bulk never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,8 +89,18 @@ impl Future for Reply {
 type ReplyTo = oneshot::Sender<Result<Bytes, CallError>>;
 type Request = (Bytes, ReplyTo);
 pub(crate) type Callers = Mutex<HashMap<(NodeAddr, Service), mpsc::Sender<Request>>>;
+/// See [`Net::strays`]. Each with its address, and the time of its last attempt.
+pub(crate) type Strays = Mutex<HashMap<NodeId, (String, Instant)>>;
 
 impl Net {
+    /// The nodes of this site that have lately called at this address, and asked for another node.
+    /// Either they or this one are out of date.
+    pub fn strays(&self) -> Vec<NodeAddr> {
+        let mut strays = self.shared.strays.lock();
+        strays.retain(|_, (_, at)| at.elapsed() < STRAY_FOR);
+        strays.iter().map(|(&id, (address, _))| NodeAddr { id, address: address.clone() }).collect()
+    }
+
     /// Sends `request` and waits for the reply. It does not retry, and it waits for as long as the other
     /// machine acknowledges packets, even if the process there is paused.
     pub async fn call(&self, to: &NodeAddr, service: Service, request: Bytes) -> Result<Bytes, CallError> {
@@ -118,15 +130,22 @@ impl Net {
         callers.retain(|_, queue| !queue.is_closed());
         let open = || {
             let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
-            self.shared.spawn(connection(self.shared.identity.clone(), to.clone(), service, requests));
+            let (me, from) = (self.shared.identity.clone(), self.shared.advertised.lock().clone());
+            self.shared.spawn(connection(me, from, to.clone(), service, requests));
             queue
         };
         callers.entry((to.clone(), service)).or_insert_with(open).clone()
     }
 }
 
-async fn connection(me: Identity, to: NodeAddr, service: Service, mut requests: mpsc::Receiver<Request>) {
-    let error = match connect(me, &to, service).await {
+async fn connection(
+    me: Identity,
+    from: String,
+    to: NodeAddr,
+    service: Service,
+    mut requests: mpsc::Receiver<Request>,
+) {
+    let error = match connect(me, from, &to, service).await {
         Ok(stream) => exchange(stream, &mut requests).await,
         Err(error) => error,
     };
@@ -137,7 +156,7 @@ async fn connection(me: Identity, to: NodeAddr, service: Service, mut requests: 
     }
 }
 
-async fn connect(identity: Identity, to: &NodeAddr, service: Service) -> io::Result<Stream> {
+async fn connect(identity: Identity, from: String, to: &NodeAddr, service: Service) -> io::Result<Stream> {
     let tcp = socket::connect(&to.address, CONNECT_LIMIT).await?;
     socket::tune_for_site(&tcp)?;
     within(GREETING_LIMIT, async {
@@ -145,7 +164,7 @@ async fn connect(identity: Identity, to: &NodeAddr, service: Service) -> io::Res
         if Peer::of(stream.get_ref().1).is_none_or(|peer| peer.generation != identity.me.generation) {
             return Err(violation("one of the two has yet to be given the site's new keys"));
         }
-        greeting::greet(&mut stream, Purpose::Calls { node: to.id, service }).await?;
+        greeting::greet(&mut stream, Purpose::Calls { node: to.id, service, from }).await?;
         greeting::welcome(&mut stream).await.map(|()| stream)
     })
     .await

@@ -13,12 +13,17 @@ use tokio_rustls::rustls::{self, ClientConfig};
 
 use crate::{Service, Stream, frame, violation};
 
-const MAX_GREETING_BYTES: usize = 256;
+const MAX_GREETING_BYTES: usize = 512;
 
 /// What a connection is for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    Calls { node: NodeId, service: Service },
+    /// `from` is where the caller listens.
+    Calls {
+        node: NodeId,
+        service: Service,
+        from: String,
+    },
     Link,
     Join,
 }

@@ -46,7 +46,9 @@ struct Shared {
     local_addr: SocketAddr,
     udp: Option<Arc<link::Port>>,
     stopped: CancellationToken,
+    advertised: Mutex<String>,
     callers: call::Callers,
+    strays: call::Strays,
     handlers: serve::Handlers,
     doorman: Mutex<Option<join::Doorman>>,
     gateway: Mutex<Weak<link::Keeper>>,
@@ -66,7 +68,9 @@ impl Net {
             local_addr,
             udp: udp.ok().map(Arc::new),
             stopped: CancellationToken::new(),
+            advertised: local_addr.to_string().into(),
             callers: call::Callers::default(),
+            strays: call::Strays::default(),
             handlers: serve::Handlers::default(),
             doorman: Mutex::default(),
             gateway: Mutex::default(),
@@ -79,6 +83,11 @@ impl Net {
     /// Where it listens.
     pub fn local_addr(&self) -> SocketAddr {
         self.shared.local_addr
+    }
+
+    /// Says where other nodes reach this one, if that is not where it listens.
+    pub fn advertise(&self, address: &str) {
+        address.clone_into(&mut self.shared.advertised.lock());
     }
 
     /// This node.

@@ -92,10 +92,11 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
-        (Purpose::Calls { node, service }, Some(peer))
+        (Purpose::Calls { node, service, from }, Some(peer))
             if (peer.site, peer.generation) == (me.site, me.generation) =>
         {
             if node != me.node {
+                shared.strays.lock().insert(peer.node, (from, std::time::Instant::now()));
                 Refusal::OtherNode
             } else if shared.handlers.lock().contains_key(&service) {
                 greeting::answer(&mut stream, Ok(())).await?;

@@ -3,10 +3,11 @@
 //! The site log records which have been used. A site without a majority can record nothing, and may be waiting for
 //! the very node that is to join, with a new disk. So a token that it issues is *confined* to one node's memory.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use hawser_model::{FleetChange, Genesis, SiteName, Tenure, Time, codec};
-use hawser_replica::Command;
+use hawser_model::{FleetChange, Founding, Genesis, Member, SiteName, Tenure, Time, codec};
+use hawser_replica::{Command, FleetError, Refusal};
 use hawser_site::Role;
 use hawser_trust::{Credentials, Token, TrustError};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub(crate) struct Grant {
     pub(crate) primary_addresses: Vec<String>,
     /// Empty if it is to start its site.
     pub(crate) neighbour_addresses: Vec<String>,
+    /// What it is to start it as.
+    pub(crate) founding: Founding,
 }
 
 impl Node {
@@ -131,14 +134,35 @@ impl Node {
         if address == self.identity.addresses.advertise {
             return Err(format!("{address} is the inviting node's own address: give the new node another"));
         }
+        // Before the token is spent too, so that it is still good for the command that is advised.
+        let is_foreign = site != ours.site();
+        if is_foreign && rebuild && self.wan.is_running(site).await != Some(false) {
+            return Err(format!(
+                "site `{name}` is running, so it needs no rebuilding: join without --rebuild, at an address of its own"
+            ));
+        } else if is_foreign && !rebuild {
+            published_nodes(&self.site.view(), &credentials, &address)?;
+        }
         let rows = self.spend(&token).await?;
         self.credentials_to_invite(name)?;
+        // A node at the same address is this one's predecessor.
+        let own_nodes = || {
+            let all =
+                self.members().map(|node| node.address).chain([self.identity.addresses.advertise.clone()]);
+            Vec::from_iter(BTreeSet::from_iter(all.filter(|other| *other != address)))
+        };
         // A node that has restarted has no rows to show until its site has a majority again.
         if !hawser_replica::is_started(&rows) {
             let Identity { tenure, primary_addresses, .. } = self.identity.clone();
-            let neighbour_addresses =
-                self.members().map(|node| node.address).filter(|it| *it != address).collect();
-            return Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses });
+            let (neighbour_addresses, founding) = (own_nodes(), Founding::default());
+            return Ok(Grant {
+                credentials,
+                genesis,
+                tenure,
+                primary_addresses,
+                neighbour_addresses,
+                founding,
+            });
         }
         let (tenure, generation) = (rows.tree().regime().tenure, rows.tree().key_generation(site));
         if token.generation() < generation {
@@ -147,34 +171,64 @@ impl Node {
             ));
         }
         let credentials = ours.for_generation(name, generation).map_err(|error| error.to_string())?;
-        let addresses_of = |site| {
-            if site == ours.site() {
-                Some(self.members().map(|node| node.address).collect())
-            } else {
-                rows.tree().member(site).filter(|_| !rebuild).map(|member| member.addresses)
-            }
+        let (neighbour_addresses, founding) = match is_foreign {
+            true => self.place(&rows, &credentials, &address, rebuild).await?,
+            false => (own_nodes(), Founding::default()),
         };
-        let primary_addresses = rows.tree().member(tenure.site).map(|member| member.addresses);
-        // A node at the same address is this one's predecessor. If it was the only one, so is this.
-        let mut neighbour_addresses: Vec<String> = addresses_of(site).unwrap_or_default();
-        neighbour_addresses.retain(|other| *other != address);
-        if rows.tree().member(site).is_none_or(|member| member.name != *name) {
-            let admit = Command::Fleet(FleetChange::Admit(credentials.member(vec![address.clone()])));
-            self.site
-                .execute(admit)
-                .await
-                .map_err(|refusal| format!("site `{name}` cannot join: {refusal}"))?;
-        }
         tracing::info!(site = %name, address, "admitted a node");
         let primary_addresses = if ours.site() == tenure.site {
             token.addresses().to_vec()
         } else {
             let told =
                 self.identity.primary_addresses.iter().filter(|_| self.identity.tenure.site == tenure.site);
-            told.cloned().chain(primary_addresses.unwrap_or_default()).collect()
+            let published = rows.tree().member(tenure.site).map(|member| member.addresses);
+            told.cloned().chain(published.unwrap_or_default()).collect()
         };
-        Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses })
+        Ok(Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses, founding })
     }
+
+    /// Gives a node of another site its neighbours, or lets it found that site. Of two that apply at once,
+    /// the log lets only one do that.
+    async fn place(
+        &self,
+        rows: &hawser_site::View,
+        theirs: &Credentials,
+        address: &str,
+        rebuild: bool,
+    ) -> Result<(Vec<String>, Founding), String> {
+        let (site, name, addresses) = (theirs.site(), theirs.site_name(), vec![address.to_owned()]);
+        let (change, founding) = if rows.tree().member(site).is_none_or(|member| member.name != *name) {
+            (FleetChange::Admit(theirs.member(addresses)), Founding::default())
+        } else if rebuild {
+            let last = rows.tree().founding_of(site).map(|last| last.founding);
+            let next = last.unwrap_or_default().next(rand::random());
+            let founding = hawser_replica::sign_founding(theirs.fleet(), next, &theirs.signing_key());
+            (FleetChange::Found { site, founding, addresses }, next)
+        } else {
+            return Ok((published_nodes(rows, theirs, address)?, Founding::default()));
+        };
+        match self.site.execute(Command::Fleet(change)).await {
+            Ok(_) => Ok((Vec::new(), founding)),
+            Err(Refusal::Fleet(FleetError::AlreadyFounded)) => {
+                Ok((published_nodes(&self.site.view(), theirs, address)?, Founding::default()))
+            }
+            Err(refusal) => Err(format!("site `{name}` cannot join: {refusal}")),
+        }
+    }
+}
+
+/// The nodes that one at `address` is to join. Empty only if the fleet has no such site.
+fn published_nodes(rows: &hawser_site::View, of: &Credentials, address: &str) -> Result<Vec<String>, String> {
+    let member = hawser_replica::is_started(rows).then(|| rows.tree().member(of.site())).flatten();
+    let Some(Member { name, mut addresses, .. }) = member else { return Ok(Vec::new()) };
+    addresses.retain(|other| other != address);
+    if addresses.is_empty() {
+        return Err(format!(
+            "site `{name}` has one node, and that has this address, {address}\nhint: if this is a further node, give it \
+             an address of its own. If that node is lost, with any saves that had not left it, add --rebuild"
+        ));
+    }
+    Ok(addresses)
 }
 
 /// The oldest generation of a site's keys that is not known to have been revoked.

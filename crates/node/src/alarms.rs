@@ -55,6 +55,8 @@ pub enum AlarmKind {
     Refused,
     /// The other sites take this one for the primary, and it has lost the fleet's authority.
     NoAuthority,
+    /// The fleet has gone on with other nodes as this site.
+    Superseded,
     /// Another site shows another tree after the same commits.
     TreesDiffer,
 }

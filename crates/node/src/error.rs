@@ -24,7 +24,8 @@ pub enum Error {
     /// It was never prepared, or has been wiped.
     #[error(
         "{0} is not a Hawser data directory\nhint: make one with `hawser init` or `hawser join`. If it has been \
-         wiped, get a token for its site with `hawser invite`, and join again at the same address"
+         wiped, get a token for its site with `hawser invite`, and join again at the same address, with --rebuild \
+         if the site has no other node"
     )]
     NotPrepared(PathBuf),
     /// There is no conversion from earlier formats.
@@ -57,7 +58,8 @@ pub enum Error {
     /// The node's own record of who it is cannot be trusted.
     #[error(
         "{path} is damaged: {reason}\nhint: restore that file from a backup. Or move the data directory aside, \
-         get a token for its site with `hawser invite`, and join again at the same address"
+         get a token for its site with `hawser invite`, and join again at the same address, with --rebuild if the \
+         site has no other node"
     )]
     Damaged {
         /// The file.
@@ -83,6 +85,14 @@ pub enum Error {
          If another site is the primary now, ask that for a token, and use `hawser join --rebuild`"
     )]
     OnlyPrimaryNode,
+    /// A reset would have to guess whether to found the site.
+    #[error(
+        "this node does not know whether its site has other nodes, or is the primary, so nothing was changed\nhint: move \
+         the data directory aside, get a token for its site with `hawser invite`, and join again at the same address. \
+         Add --rebuild if the site has no other node. If it is the primary's only one, restore the data directory \
+         from a backup instead"
+    )]
+    SurroundingsUnknown,
     /// A node that joins a site must take that site's state, and no other.
     #[error(
         "that site has nodes already ({0}), and a seed only starts a site\nhint: get a new token and join without \
@@ -94,7 +104,8 @@ pub enum Error {
     Seed(#[from] hawser_seed::Error),
     /// The port is taken, or the address is not this machine's.
     #[error(
-        "cannot listen on {0}: {1}\nhint: check that the address is this machine's, and that nothing else uses the port"
+        "cannot listen on {0}: {1}\nhint: check that the address is this machine's, and that nothing else uses the port. \
+         If the machine has a new address, give `hawser serve` --listen HOST:PORT"
     )]
     Listen(String, io::Error),
     /// The tree cannot be mounted.
@@ -114,7 +125,10 @@ pub enum Error {
     /// The node went away in mid-answer.
     #[error("the node did not answer: {0}\nhint: see whether it is still running, and look at its log")]
     NoAnswer(io::Error),
-    /// A running node said no, or stopped, and gave this reason.
+    /// The node's part in its site has ended.
+    #[error(transparent)]
+    Stopped(hawser_sitelog::Stopped),
+    /// A running node said no, and gave this reason.
     #[error("{0}")]
     Refused(String),
 }

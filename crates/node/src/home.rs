@@ -9,14 +9,14 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hawser_model::{Genesis, NodeId, Tenure, codec};
-use hawser_net::NodeAddr;
+use hawser_model::{Founding, Genesis, NodeId, SiteId, Tenure, codec};
 use hawser_trust::Credentials;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{Error, at};
 use crate::format;
+use crate::neighbours::Surroundings;
 use crate::setup::Addresses;
 
 const IDENTITY: &str = "identity";
@@ -25,7 +25,7 @@ const DAMAGED: &str = "damaged";
 const NEIGHBOURS: &str = "neighbours";
 const SET_ASIDE: &str = "set-aside-";
 
-/// What a node is told when it is made. It changes at a reset, and when the node gets new keys.
+/// What a node is told when it is made. It changes at a reset, and when the node gets new keys or another address.
 #[derive(Clone, Serialize, serde::Deserialize)]
 pub(crate) struct Identity {
     pub(crate) node: NodeId,
@@ -38,6 +38,10 @@ pub(crate) struct Identity {
     pub(crate) primary_addresses: Vec<String>,
     /// Where this site's other nodes were. Empty if this node started the site.
     pub(crate) neighbour_addresses: Vec<String>,
+    /// Where the other sites were, if the node has been reset.
+    pub(crate) other_sites: Vec<(SiteId, Vec<String>)>,
+    /// Set from a reset of the site's only node until its next start, which founds the site again as this.
+    pub(crate) to_found: Option<Founding>,
 }
 
 /// A data directory that this process has to itself.
@@ -102,13 +106,18 @@ impl Home {
         self.write(IDENTITY, identity)
     }
 
-    /// The site's other nodes when this one last ran. Only a hint, so damage to it is no error.
-    pub(crate) fn neighbours(&self) -> Option<Vec<NodeAddr>> {
+    /// `None` if they are not known, or the file is damaged. The node can run without.
+    pub(crate) fn surroundings(&self) -> Option<Surroundings> {
         read(self.dir.join(NEIGHBOURS)).inspect_err(|error| tracing::warn!(%error)).ok().flatten()
     }
 
-    pub(crate) fn set_neighbours(&self, neighbours: &[NodeAddr]) -> Result<(), Error> {
-        self.write(NEIGHBOURS, neighbours)
+    pub(crate) fn set_surroundings(&self, surroundings: &Surroundings) -> Result<(), Error> {
+        self.write(NEIGHBOURS, surroundings)
+    }
+
+    /// For when they are known to be out of date. That takes no room on the disk.
+    pub(crate) fn forget_surroundings(&self) {
+        let _ = fs::remove_file(self.dir.join(NEIGHBOURS)).and_then(|()| self.handle.sync_all());
     }
 
     /// Only for reports, so damage to it is no error.

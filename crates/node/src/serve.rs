@@ -10,6 +10,7 @@ use hawser_content::{Bucket, RemoteOptions};
 use hawser_fs::{EarlyMount, FileSystem, Mount, MountOptions};
 use hawser_net::Net;
 use hawser_site::Site;
+use hawser_sitelog::Stopped;
 use hawser_wan::Wan;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -30,6 +31,8 @@ pub struct ServeOptions {
     pub data: PathBuf,
     /// Where the tree appears.
     pub mount: PathBuf,
+    /// The node's new address, which it keeps from now on.
+    pub addresses: Option<crate::Addresses>,
     /// That mount, if it was made before root was given up.
     pub early_mount: Option<Arc<EarlyMount>>,
     /// The console, health checks and metrics.
@@ -51,6 +54,8 @@ pub(crate) struct Node {
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
+    /// What is on the disk of them.
+    pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
@@ -64,10 +69,14 @@ pub(crate) type Starting = Arc<OnceLock<Arc<Node>>>;
 /// Runs the node until `stop` resolves, or something stops it.
 pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let home = Arc::new(Home::open(&options.data)?);
-    let identity = home.identity()?;
-    let listen = &identity.addresses.listen;
+    let mut identity = home.identity()?;
+    let listen = &options.addresses.as_ref().unwrap_or(&identity.addresses).listen.clone();
     let net = Net::bind(listen, identity.credentials.identity(identity.node)).await;
     let net = net.map_err(|error| Error::Listen(listen.clone(), error))?;
+    if let Some(addresses) = options.addresses.clone().filter(|new| *new != identity.addresses) {
+        identity.addresses = addresses;
+        home.set_identity(&identity)?;
+    }
 
     let (starting, mut tasks) = (Starting::default(), JoinSet::new());
     if let Some(console) = options.console.clone() {
@@ -79,7 +88,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
 
     let mut stop = std::pin::pin!(stop);
     let seeds = tokio::select! {
-        seeds = neighbours::find(&home, &identity, &net) => seeds,
+        seeds = neighbours::find(&home, &mut identity, &net) => seeds?,
         () = &mut stop => return Ok(()),
     };
     let mut has_complained = false;
@@ -112,11 +121,17 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     let mut mount = None;
     let outcome = tokio::select! {
         error = node.run(&home, options.mount, options.early_mount, &mut mount, &mut tasks) => Err(error),
-        stopped = node.site.log().stopped() => Err(Error::Refused(stopped.to_string())),
+        stopped = node.site.log().stopped() => Err(Error::Stopped(stopped)),
         () = stop => Ok(()),
     };
     tracing::info!("stopping");
     tasks.shutdown().await;
+    if let Err(Error::Stopped(Stopped::Removed | Stopped::Outdated)) = outcome {
+        // It has no place in the site that a reset could give back to it.
+        home.forget_surroundings();
+    } else if node.is_serving() {
+        node.record_surroundings(&home);
+    }
     node.close(mount).await;
     net.shutdown();
     outcome
@@ -130,7 +145,8 @@ impl Node {
         seeds: Vec<hawser_net::NodeAddr>,
         options: &ServeOptions,
     ) -> Result<Self, hawser_site::StartError> {
-        let Identity { credentials, addresses, genesis, tenure, primary_addresses, .. } = identity.clone();
+        let Identity { credentials, addresses, genesis, tenure, primary_addresses, other_sites, .. } =
+            identity.clone();
         let (max_rate, prefix) = (options.max_rate, format!("{}/{}", credentials.site_name(), identity.node));
         let config = hawser_site::Config {
             remote: options.bucket.clone().map(|(bucket, linger)| RemoteOptions { bucket, prefix, linger }),
@@ -142,7 +158,13 @@ impl Node {
             seeds,
         };
         let site = Site::start(config, net.clone()).await?;
-        let config = hawser_wan::Config { credentials, primary: tenure.site, primary_addresses, max_rate };
+        let config = hawser_wan::Config {
+            credentials,
+            primary: tenure.site,
+            primary_addresses,
+            other_sites,
+            max_rate,
+        };
         Ok(Self {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),
@@ -153,6 +175,7 @@ impl Node {
             data: home.dir().into(),
             console: options.console.clone(),
             conflicts: ConflictCount::default(),
+            surroundings: home.surroundings().into(),
             last_contacts: Default::default(),
             serving: false.into(),
         })
@@ -178,11 +201,12 @@ impl Node {
             Err(error) => return error.into(),
         };
         self.site.ready().await;
+        self.record_surroundings(home);
         self.answer_neighbours(mount.file_system());
         let (node, home) = (self.clone(), home.clone());
         tasks.spawn(async move {
             tokio::join!(
-                node.remember_neighbours(&home),
+                node.remember_surroundings(&home),
                 node.remember_contacts(&home),
                 node.remember_damage(&home),
                 node.keep_authority(&home)

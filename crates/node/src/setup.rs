@@ -1,9 +1,10 @@
 //! Prepares a data directory: for a new fleet, from a token, or afresh after damage. Also makes seeds.
 
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use hawser_model::{Genesis, NameRules, NodeId, SiteName, Tenure, Time, codec};
+use hawser_model::{Founding, Genesis, NameRules, NodeId, SiteName, Tenure, Time, codec};
 use hawser_net::NodeAddr;
 use hawser_seed::Seed;
 use hawser_trust::{Credentials, Token};
@@ -14,12 +15,34 @@ use crate::home::{Home, Identity};
 use crate::{Error, format};
 
 /// A node's one port, as `HOST:PORT`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
     /// What it binds.
     pub listen: String,
     /// What other nodes dial.
     pub advertise: String,
+}
+
+impl Addresses {
+    /// Whether what it advertises is `0.0.0.0` or the like, which no other machine can dial.
+    pub fn is_wildcard(&self) -> bool {
+        self.advertise.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
+    }
+
+    /// Advertises, in place of a wildcard, the address from which this machine reaches one of `peers`.
+    fn reachable_from(mut self, peers: &[String]) -> Self {
+        if let Some(own) = self.advertise.parse::<SocketAddr>().ok().filter(|_| self.is_wildcard()) {
+            // Connecting sends nothing, and only chooses a route.
+            let route = |peer: &String| {
+                let socket = UdpSocket::bind((own.ip(), 0))?;
+                socket.connect(peer).and_then(|()| socket.local_addr())
+            };
+            if let Some(from) = peers.iter().find_map(|peer| route(peer).ok()) {
+                self.advertise = SocketAddr::new(from.ip().to_canonical(), own.port()).to_string();
+            }
+        }
+        self
+    }
 }
 
 /// What a data directory has become.
@@ -48,6 +71,7 @@ pub fn init(dir: &Path, site: SiteName, addresses: Addresses, names: NameRules) 
         tenure,
         primary_addresses: Vec::new(),
         neighbour_addresses: Vec::new(),
+        founding: Founding::default(),
     };
     settle(&home, addresses, grant, None)
 }
@@ -62,7 +86,7 @@ pub async fn join(
     seed: Option<&Path>,
 ) -> Result<Prepared, Error> {
     let token: Token = token.parse()?;
-    let existed = dir.exists();
+    let (existed, addresses) = (dir.exists(), addresses.reachable_from(token.addresses()));
     // Before the token is spent.
     let (seed, home) = (seed.map(open_seed).transpose()?, Home::create(dir)?);
     let application = Application { token, address: addresses.advertise.clone(), rebuild };
@@ -89,16 +113,28 @@ pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed:
 /// Also returns where the old state has gone.
 pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
     let home = Home::open(dir)?;
-    let Identity { addresses, credentials, genesis, tenure, primary_addresses, neighbour_addresses, .. } =
-        home.identity()?;
-    let latest = home.neighbours().map(|nodes| nodes.into_iter().map(|node| node.address).collect());
-    let neighbour_addresses = latest.unwrap_or(neighbour_addresses);
-    if neighbour_addresses.is_empty() && credentials.site() == tenure.site {
+    let (old, known) = (home.identity()?, home.surroundings().ok_or(Error::SurroundingsUnknown)?);
+    let is_alone = known.voters.is_empty();
+    if is_alone && known.may_be_primary {
         return Err(Error::OnlyPrimaryNode);
     }
     let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
-    let grant = Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses };
-    Ok((settle(&home, addresses, grant, None)?, aside))
+    let mut primary_addresses = known.sites.get(&known.tenure.site).cloned().unwrap_or_default();
+    primary_addresses
+        .extend(old.primary_addresses.iter().filter(|_| old.tenure.site == known.tenure.site).cloned());
+    primary_addresses.sort();
+    primary_addresses.dedup();
+    let prepared = Prepared { site: old.credentials.site_name().clone(), neighbours: known.voters.clone() };
+    home.set_identity(&Identity {
+        node: NodeId(rand::random()),
+        tenure: known.tenure,
+        primary_addresses,
+        neighbour_addresses: known.voters,
+        other_sites: known.sites.into_iter().collect(),
+        to_found: is_alone.then(|| known.founding.after_reset()),
+        ..old
+    })?;
+    Ok((prepared, aside))
 }
 
 /// Redeems `token` for the site's newest keys, and gives them to the stopped node in `dir`.
@@ -112,7 +148,8 @@ pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
             token.site()
         )));
     }
-    let application = Application { token, address: identity.addresses.advertise.clone(), rebuild: false };
+    // With no address, it takes no node's place and founds nothing.
+    let application = Application { token, address: String::new(), rebuild: false };
     let Grant { credentials, .. } = apply(&application).await?;
     if credentials.site_key() != old.site_key() || credentials.generation() <= old.generation() {
         return Err(Error::Refused(format!(
@@ -142,16 +179,21 @@ async fn apply(application: &Application) -> Result<Grant, Error> {
 
 /// The identity is written last, so that a directory which has one is complete.
 fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) -> Result<Prepared, Error> {
-    let Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses } = grant;
+    let Grant { credentials, genesis, tenure, primary_addresses, neighbour_addresses, founding } = grant;
     let node = NodeId(rand::random());
     if neighbour_addresses.is_empty() {
         let me = NodeAddr { id: node, address: addresses.advertise.clone() };
         let founded = match seed {
             Some(seed) => {
                 seed.plant(home.dir(), &genesis)?;
-                hawser_site::found_on_seed(home.dir(), &me, &credentials.member(vec![me.address.clone()]))
+                hawser_site::found_on_seed(
+                    home.dir(),
+                    &me,
+                    &credentials.member(vec![me.address.clone()]),
+                    founding,
+                )
             }
-            None => hawser_site::found(home.dir(), &me),
+            None => hawser_site::found_as(home.dir(), &me, founding),
         };
         founded.map_err(|error| crate::error::at(home.dir())(std::io::Error::other(error)))?;
     } else if seed.is_some() {
@@ -167,6 +209,8 @@ fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) 
         tenure,
         primary_addresses,
         neighbour_addresses,
+        other_sites: Vec::new(),
+        to_found: None,
     })?;
     Ok(prepared)
 }

@@ -24,6 +24,7 @@ impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
         let fresh = async { (self.unsaved().await, self.fresh().await) };
         let ((unsaved, fresh), contact) = tokio::join!(fresh, self.wan.contact());
+        let is_superseded = self.site.superseded_by().await.is_some();
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (view, log) = (rows.tree(), rows.log());
         let (totals, frozen) = (view.totals(), block_in_place(|| view.frozen()));
@@ -52,6 +53,11 @@ impl Node {
             let message = "the other sites take this one for the primary, but it has been restored from a backup that lacks the \
                fleet's authority; run `hawser primary take-over --authority FILE` here";
             report.alarms.push(AlarmKind::NoAuthority.because(message));
+        }
+        if is_superseded {
+            let message = "the fleet has gone on with other nodes as this site, so these take no changes and trade nothing. \
+                Get their unsent saves out with `hawser site rescue`. If the others are gone, then run `hawser recover` here";
+            report.alarms.push(AlarmKind::Superseded.because(message));
         }
         self.report_peers(caller, &view, contact, &mut report);
         let alarms = block_in_place(|| self.alarms(caller, &view, &report));

@@ -102,6 +102,8 @@ pub(crate) enum Statement {
     Commits(Point, Option<StateHash>, Term),
     /// "This site is now the primary."
     TakeOver(Tenure),
+    /// "I have begun this life."
+    Founded(hawser_model::Founding),
 }
 
 impl Statement {

@@ -35,7 +35,8 @@ impl Charter {
     /// Adds the next commit, if it is one of those.
     pub fn note_commit(txn: &mut Txn, sum: &mut Sum, entry: &Entry) {
         use FleetChange::*;
-        let Some(change @ (Admit(_) | Succession(_) | Retire(_) | Rekey(..) | Retain { .. })) = &entry.fleet
+        let Some(change @ (Admit(_) | Succession(_) | Retire(_) | Rekey(..) | Retain { .. } | Found { .. })) =
+            &entry.fleet
         else {
             return;
         };

@@ -156,6 +156,9 @@ pub enum FleetError {
     #[error("the fleet already has a site called {0}")]
     NameTaken(SiteName),
     /// See the message.
+    #[error("another node has just founded that site")]
+    AlreadyFounded,
+    /// See the message.
     #[error("that takes another site which is a member of the fleet")]
     NotAnotherMember,
     /// See the message.
@@ -324,7 +327,8 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
         FleetChange::Admit(new) if !may_admit(&view, new) => {
             return Err(FleetError::NameTaken(new.name.clone()));
         }
-        FleetChange::Admit(new) => view.member(new.id).is_some(),
+        FleetChange::Admit(new) if view.member(new.id).is_some() => return Err(FleetError::AlreadyFounded),
+        FleetChange::Admit(_) => false,
         FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
         _ => office::check_request(&view, change).map(|()| office::is_under_way(&view, change))?,
     };

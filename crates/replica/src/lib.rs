@@ -31,7 +31,7 @@ pub use exchange::{
     Arrears, Exchange, ExchangeError, Impasse, Keys, Lacking, MAX_MESSAGE_BYTES, Message, Stance, Status,
 };
 pub use log::Log;
-pub use office::take_over;
+pub use office::{is_founding_of, sign_founding, take_over};
 pub use reclaim::Now;
 pub use sum::{StateHash, Sum};
 pub use vector::Vector;

@@ -5,7 +5,10 @@
 //! The primary then *hands over* in its last commit, and the heir opens an epoch on the same chain.
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{FleetChange, Lamport, Member, SealedAuthority, SiteId, Succession, Tenure};
+use hawser_model::{
+    FleetChange, FleetId, Founding, Lamport, Member, SealedAuthority, SignedFounding, SiteId, Succession,
+    Tenure,
+};
 use hawser_tree::storage::{Table, load};
 use hawser_tree::{Tree, View};
 
@@ -25,6 +28,17 @@ pub fn take_over(log: &Log, authority: &SigningKey, sealed: SealedAuthority) -> 
     FleetChange::Succession(Succession::TakeOver { tenure, authority: sealed, signature })
 }
 
+/// `key` is that of the site whose life it is.
+pub fn sign_founding(fleet: FleetId, founding: Founding, key: &SigningKey) -> SignedFounding {
+    SignedFounding { founding, signature: Statement::Founded(founding).sign(fleet, key).0 }
+}
+
+/// Whether `site` has signed this.
+pub fn is_founding_of(view: &View, site: SiteId, signed: &SignedFounding) -> bool {
+    let (statement, signature) = (Statement::Founded(signed.founding), Signature(signed.signature));
+    view.member(site).is_some_and(|member| statement.is_signed(view.genesis().fleet, &member.key, signature))
+}
+
 /// Whether `author` may log `change`. That depends on nothing that two sites could hear in different orders.
 pub(crate) fn is_entitled(view: &View, author: SiteId, change: &FleetChange) -> bool {
     match change {
@@ -40,6 +54,9 @@ pub(crate) fn is_entitled(view: &View, author: SiteId, change: &FleetChange) -> 
                     Signature(*signature),
                 )
         }
+        FleetChange::Found { site, founding, .. } => {
+            (*site == author || view.has_authority(author)) && is_founding_of(view, *site, founding)
+        }
         _ => view.has_authority(author),
     }
 }
@@ -53,7 +70,15 @@ pub(crate) fn check_request(view: &View, change: &FleetChange) -> Result<(), Fle
             require(is_entitled(view, view.site(), change), FleetError::NoAuthority)?;
             return require(*tenure > view.regime().tenure, FleetError::Overtaken);
         }
+        FleetChange::Found { site, .. } if *site == view.site() => {
+            return require(is_entitled(view, *site, change), FleetError::Invalid);
+        }
         _ if !view.is_primary() => return Err(FleetError::NotPrimary),
+        FleetChange::Found { site, founding, .. } => {
+            require(is_entitled(view, view.site(), change), FleetError::Invalid)?;
+            let known = view.founding_of(*site).map_or(0, |known| known.founding.number());
+            require(founding.founding.number() > known, FleetError::AlreadyFounded).map(|()| site)?
+        }
         FleetChange::Succession(Succession::Nominate { during, heir: None }) => return is_current(*during),
         FleetChange::Succession(Succession::Nominate { during, heir: Some((site, _)) }) => {
             is_current(*during).map(|()| site)?
@@ -79,6 +104,12 @@ pub(crate) fn note(tree: &mut Tree, author: SiteId, lamport: Lamport, change: &F
         FleetChange::Addresses(addresses) => {
             let member = tree.view().member(author).map(|old| Member { addresses: addresses.clone(), ..old });
             member.iter().for_each(|member| tree.put_member(member));
+        }
+        FleetChange::Found { site, founding, addresses } => {
+            let is_news = tree.note_founding(*site, *founding);
+            if is_news && !addresses.is_empty() {
+                note(tree, *site, lamport, &FleetChange::Addresses(addresses.clone()));
+            }
         }
         FleetChange::Succession(step) => tree.follow_succession(author, lamport, step),
         FleetChange::Retire(site) => tree.retire(*site),

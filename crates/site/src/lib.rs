@@ -10,6 +10,7 @@
 mod bytes;
 mod changes;
 mod duties;
+mod founding;
 mod leases;
 mod locks;
 mod machine;
@@ -46,7 +47,7 @@ pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
 use order::{Answer, Order, Stamped};
 pub use poison::{POISON_DIR, Poison, Sort};
 pub use seed::{disown, found_on_seed};
-pub use start::{CONTENT_DIR, Config, ROWS_DIR, StartError, found};
+pub use start::{CONTENT_DIR, Config, LOG_DIR, ROWS_DIR, StartError, found, found_as};
 pub use view::View;
 pub use voters::RemoveError;
 
@@ -189,6 +190,9 @@ impl Site {
     }
 
     async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
+        if order.changes_the_tree() && self.superseded_by().await.is_some() {
+            return Answer::Replica(Err(CallError::Superseded.into()));
+        }
         let term = || self.0.log.group().borrow().term;
         let _waiting = (self.0.waiting.clone(), self.0.stopwatch.time_request());
         let (began, first_term) = (Instant::now(), term());

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Member, Time};
+use hawser_model::{Founding, Member, Time};
 use hawser_net::NodeAddr;
 use hawser_replica::seed;
 use hawser_store::{OpenError, Store};
@@ -26,13 +26,18 @@ pub fn disown(store: &mut Store, key: &SigningKey) -> io::Result<()> {
 }
 
 /// Like [`crate::found`], where `dir` has stores that were [`disown`]ed.
-pub fn found_on_seed(dir: &Path, node: &NodeAddr, site: &Member) -> Result<(), StartError> {
+pub fn found_on_seed(
+    dir: &Path,
+    node: &NodeAddr,
+    site: &Member,
+    founding: Founding,
+) -> Result<(), StartError> {
     let mut store = Store::open(&dir.join(ROWS_DIR))?;
     let (rows, now): (_, Time) = (store.snapshot().clone(), SystemTime::now().into());
     let mut txn = Txn::resume(&rows, seed::hand_over(&rows, now, site));
     // With a clock, the first era draws an origin as any later one does.
     txn.put(Table::Host, Row::Clock.key(), &now);
-    let notes = hawser_sitelog::found_on_state(&dir.join(LOG_DIR), &member(node.clone()))?;
+    let notes = hawser_sitelog::found_on_state(&dir.join(LOG_DIR), &member(node.clone()), founding)?;
     let notes: Vec<_> = notes.into_iter().map(|(key, note)| (key, Some(note))).collect();
     let written = store.commit(txn.into_changes(), &notes).and_then(|()| store.sync());
     Ok(written.map_err(|error| OpenError::Io(dir.join(ROWS_DIR), error))?)

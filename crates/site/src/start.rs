@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{Genesis, Member, Tenure};
+use hawser_model::{Founding, Genesis, Member, Tenure};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::Command;
 use hawser_sitelog::{self as sitelog, SiteLog, Transport};
@@ -23,7 +23,8 @@ use crate::{Shared, Site, or_wait};
 
 /// Where a data directory has the metadata.
 pub const ROWS_DIR: &str = "rows";
-pub(crate) const LOG_DIR: &str = "log";
+/// Where it has the site log.
+pub const LOG_DIR: &str = "log";
 /// Where it has the bytes of files.
 pub const CONTENT_DIR: &str = "content";
 
@@ -81,7 +82,12 @@ impl StartError {
 
 /// Prepares `dir` for the first node of a new site. A node that joins a site needs no preparing.
 pub fn found(dir: &Path, node: &NodeAddr) -> Result<(), StartError> {
-    Ok(sitelog::found(&dir.join(LOG_DIR), &member(node.clone()))?)
+    found_as(dir, node, Founding::default())
+}
+
+/// Like [`found`], for a site that has had earlier lives.
+pub fn found_as(dir: &Path, node: &NodeAddr, founding: Founding) -> Result<(), StartError> {
+    Ok(sitelog::found_as(&dir.join(LOG_DIR), &member(node.clone()), founding)?)
 }
 
 impl Site {
@@ -92,6 +98,7 @@ impl Site {
 
         let published = Arc::new(Published::new());
         let jury = Arc::new(Jury::new(config.dir.clone()));
+        net.advertise(&config.address);
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.into_iter().map(member).collect();
         let ballast = content.ballast().clone();
@@ -221,5 +228,9 @@ impl Transport for Calls {
     ) -> Pin<Box<dyn Future<Output = io::Result<Bytes>> + Send>> {
         let (net, to) = (self.0.clone(), NodeAddr { id: to.id, address: to.address.clone() });
         Box::pin(async move { net.call(&to, Service::Raft, request).await.map_err(io::Error::other) })
+    }
+
+    fn strays(&self) -> Vec<sitelog::Member> {
+        self.0.strays().into_iter().map(member).collect()
     }
 }

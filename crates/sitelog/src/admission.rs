@@ -7,10 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_model::Founding;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 use crate::group::is_majority;
+use crate::history::Point;
 use crate::types::{LeaderId, LogId, Roster, Vote};
 
 /// How far a node has come since it started.
@@ -54,11 +56,16 @@ pub(crate) struct Report {
     pub applied_roster: Roster,
     /// The site may have forgotten entries from this index on.
     pub cold_from: Option<u64>,
+    /// By what it has applied.
+    pub founding: Founding,
+    pub point: Option<Point>,
+    /// The nodes that it hears, and that have applied nothing else than it has.
+    pub kin: BTreeSet<u64>,
 }
 
 impl Report {
     /// What a node with an empty disk would say.
-    fn blank(run: u64) -> Self {
+    pub fn blank(run: u64) -> Self {
         Self {
             run,
             standing: Standing::Asking,
@@ -71,6 +78,9 @@ impl Report {
             roster: Roster::default(),
             applied_roster: Roster::default(),
             cold_from: None,
+            founding: Founding::default(),
+            point: None,
+            kin: BTreeSet::new(),
         }
     }
 
@@ -174,7 +184,7 @@ mod tests {
             last: if id == 1 { at(1, 10) } else { at(5, 90) },
             roster: roster(3, nodes.len() as u64),
             applied_roster: roster(3, nodes.len() as u64),
-            cold_from: None,
+            ..Report::blank(0)
         };
         (1..)
             .zip(nodes.chars())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use hawser_model::codec;
+use hawser_model::{Founding, codec};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta, alias};
 use parking_lot::Mutex;
@@ -15,13 +15,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::history::{History, Point};
 use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
 use crate::submit::{Handling, LANES};
-use crate::types::{Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes, handling};
+use crate::types::{
+    Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes, founding_of, handling,
+};
 
-/// The keys of two notes. Every other holds sessions, under its node's id.
+/// The keys of three notes. Every other holds sessions, under its node's id.
 const POSITION: u64 = u64::MAX;
 const MEMBERS: u64 = u64::MAX - 1;
+const HISTORY: u64 = u64::MAX - 2;
 
 /// A commit takes no more entries once it is this large, so that a backlog is shown as it is applied.
 const COMMIT_BYTES: usize = 256 << 10;
@@ -64,6 +68,24 @@ pub(crate) struct Progress {
     pub members: Arc<Members>,
     /// This node's own.
     pub sessions: Sessions,
+    history: Arc<History>,
+}
+
+impl Progress {
+    pub fn point(&self) -> Option<Point> {
+        self.history.at(self.applied?.index)
+    }
+
+    /// Whether a node that has come to `point` has applied something else. It cannot tell if that is further on.
+    pub fn contradicts(&self, point: Option<Point>) -> bool {
+        self.applied.zip(point).is_some_and(|(applied, point)| self.history.contradicts(applied.index, point))
+    }
+
+    pub fn founding(&self) -> Founding {
+        let founding = self.applied.map(|applied| founding_of(applied.leader_id)).unwrap_or_default();
+        let has_grown = self.members.roster.voter_ids().count() > 1 || !self.members.removed.is_empty();
+        if has_grown { founding.grown() } else { founding }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,6 +93,7 @@ struct State {
     position: Position,
     members: Arc<Members>,
     sessions: BTreeMap<u64, Sessions>,
+    history: Arc<History>,
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
@@ -84,6 +107,7 @@ impl State {
             match key {
                 POSITION => state.position = decode(&note)?,
                 MEMBERS => state.members = decode(&note)?,
+                HISTORY => state.history = decode(&note)?,
                 node => drop(state.sessions.insert(node, decode(&note)?)),
             }
         }
@@ -91,13 +115,14 @@ impl State {
     }
 
     fn keys(&self) -> BTreeSet<u64> {
-        self.sessions.keys().copied().chain([POSITION, MEMBERS]).collect()
+        self.sessions.keys().copied().chain([POSITION, MEMBERS, HISTORY]).collect()
     }
 
     fn note(&self, key: u64) -> Option<Bytes> {
         Some(Bytes::from(match key {
             POSITION => codec::encode(&self.position),
             MEMBERS => codec::encode(&self.members),
+            HISTORY => codec::encode(&self.history),
             node => codec::encode(self.sessions.get(&node)?),
         }))
     }
@@ -129,7 +154,12 @@ struct Applier {
 impl Applier {
     fn apply(&mut self, entries: Vec<Entry>) -> io::Result<()> {
         let mut changed = BTreeSet::from([POSITION]);
+        let (history, cold_at) = (self.state.history.clone(), self.state.position.cold_at);
         for Entry { log_id, payload } in entries {
+            let leader = log_id.leader_id;
+            if self.state.position.applied.is_none_or(|applied| applied.leader_id != leader) {
+                Arc::make_mut(&mut self.state.history).mix(log_id.index, &[leader.term, leader.node_id]);
+            }
             match payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(batch) => {
@@ -143,11 +173,14 @@ impl Applier {
             }
             self.state.position.applied = Some(log_id);
         }
-        self.commit(&changed)
+        changed.extend((!Arc::ptr_eq(&history, &self.state.history)).then_some(HISTORY));
+        self.commit(&changed)?;
+        // After a power cut too, a site that was restored must know a disk from its abandoned history for a rival.
+        if self.state.position.cold_at != cold_at { self.machine.sync() } else { Ok(()) }
     }
 
     fn execute(&mut self, log_id: LogId, batch: Batch) -> io::Result<()> {
-        let State { position, members, sessions } = &mut self.state;
+        let State { position, members, sessions, history } = &mut self.state;
         if members.roster.get_node(&batch.node).is_none() {
             return Ok(());
         }
@@ -159,6 +192,7 @@ impl Applier {
         let cold = batch.cold_from > position.cold_at;
         if cold || position.leader != Some(log_id.leader_id) {
             self.machine.begin(index, Era { nonce: batch.nonce, cold })?;
+            Arc::make_mut(history).mix(log_id.index, &[batch.nonce]);
             position.leader = Some(log_id.leader_id);
             position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
         }
@@ -195,13 +229,14 @@ impl Applier {
 
     fn publish(&mut self) {
         self.reached = self.reached.max(self.index());
-        self.index.send_replace(self.index());
         self.progress.send_replace(Progress {
             applied: self.state.position.applied,
             behind: self.index() < self.reached,
             members: self.state.members.clone(),
             sessions: self.state.sessions.get(&self.me).cloned().unwrap_or_default(),
+            history: self.state.history.clone(),
         });
+        self.index.send_replace(self.index());
     }
 
     /// A snapshot is no file, but a view of the live rows. Its first piece is the notes.
@@ -292,6 +327,15 @@ impl Machine {
         self.with(
             |applier| if applier.state.position.applied.is_none() { applier.machine.clear() } else { Ok(()) },
         )
+        .await
+    }
+
+    /// Drops all that has been applied. [`Self::open`] must follow.
+    pub async fn clear(&self) -> io::Result<()> {
+        self.with(|applier| {
+            applier.reached = Index(0);
+            applier.machine.clear()
+        })
         .await
     }
 

@@ -48,6 +48,12 @@ pub enum Stopped {
          keep it aside, and join the site again with an empty one"
     )]
     Outdated,
+    /// It had served, when it found that the site has gone on with another history.
+    #[error(
+        "the site's other nodes have gone on from a backup, without entries that this node has applied; \
+         if it is started again, it drops what it has and catches up from them"
+    )]
+    Forked,
 }
 
 /// Why a command got no reply.

@@ -2,18 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
+use hawser_model::Founding;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
 use tokio::time::timeout;
 
-use crate::admission::Standing;
-use crate::error::Stopped;
+use crate::admission::{Report, Standing};
 use crate::link::SLOW;
 use crate::machine::Index;
 use crate::node::Node;
-use crate::outdated;
 use crate::snapshot::Spool;
 use crate::submit::Handling;
 use crate::types::Types;
@@ -37,35 +35,33 @@ impl Ticket {
 
 impl Node {
     pub async fn handle(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
-        if self.machine.members().removed.contains(&from) {
-            return Some(Response::Removed);
-        }
-        let from_voter = match &request {
-            Request::Probe(probe) => probe.voter,
-            Request::Append(_) | Request::PreVote(_) | Request::Vote { .. } | Request::Snapshot { .. } => {
-                true
-            }
-            _ => false,
-        };
-        if from_voter && self.has_run_apart() {
-            if let Err(error) = outdated::mark(&self.config.dir) {
-                tracing::error!("cannot mark the site log as outdated: {error}");
-            }
-            self.stop(Stopped::Outdated);
+        if let Request::Probe(probe) = request {
+            return self.answer_probe(from, probe).await;
+        } else if self.link.peers.lock().is_rival(from) && !matches!(request, Request::Recover(_)) {
             return None;
+        } else if self.machine.members().removed.contains(&from) {
+            return Some(Response::Removed);
         }
 
         match request {
-            Request::Probe(probe) => Some(self.answer_probe(from, probe).await),
-            // Otherwise each of the leader's retries would wait here, for as long as the disk is full.
-            Request::Append(request) if !request.entries.is_empty() && self.store.writer().is_stalled() => {
+            Request::Append { run, .. } | Request::Snapshot { run, .. }
+                if !self.link.peers.lock().is_kin(from, run) =>
+            {
                 None
             }
-            Request::Append(request) => Some(match self.raft()?.append_entries(request).await.ok()? {
-                Ok(last) => Response::Appended(last),
-                Err(AppendError::Conflict { log_id, .. }) => Response::Conflict(log_id),
-                Err(AppendError::HigherVote(vote)) => Response::Follows(vote),
-            }),
+            // Otherwise each of the leader's retries would wait here, for as long as the disk is full.
+            Request::Append { request, .. }
+                if !request.entries.is_empty() && self.store.writer().is_stalled() =>
+            {
+                None
+            }
+            Request::Append { request, .. } => {
+                Some(match self.raft()?.append_entries(request).await.ok()? {
+                    Ok(last) => Response::Appended(last),
+                    Err(AppendError::Conflict { log_id, .. }) => Response::Conflict(log_id),
+                    Err(AppendError::HigherVote(vote)) => Response::Follows(vote),
+                })
+            }
             Request::PreVote(request) => self.vote(request, None).await,
             // On its own task, so that a caller who hangs up cannot release the ticket early.
             Request::Vote { request, ticket } => {
@@ -77,7 +73,7 @@ impl Node {
                 let raft = self.raft().filter(|_| self.standing() == Standing::Trusted)?;
                 raft.handle_transfer_leader(request).await.ok().map(Response::Transferred)
             }
-            Request::Snapshot { transfer, part } => {
+            Request::Snapshot { transfer, part, .. } => {
                 tokio::spawn(self.clone().receive_snapshot(transfer, part)).await.ok()?
             }
             Request::Recover(plan) => Some(match self.carry_on(plan).await {
@@ -88,11 +84,6 @@ impl Node {
         }
     }
 
-    /// Whether this node has acted as its site's only one.
-    fn has_run_apart(&self) -> bool {
-        self.is_alone() && self.admitted_alone.load(Ordering::Relaxed)
-    }
-
     /// Answers what only the leader can.
     pub async fn lead(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
         let raft = self.raft()?;
@@ -100,6 +91,12 @@ impl Node {
             Request::Propose(mut batch) if batch.node == from => {
                 batch.nonce = rand::random();
                 batch.cold_from = batch.cold_from.max(self.link.peers.lock().cold_from);
+                // A power cut must not leave a node that has no vote, and so is not asked, ahead of those that have.
+                if batch.handling == Handling::Unsynced
+                    && self.roster().membership().non_write_voter_ids().next().is_some()
+                {
+                    batch.handling = Handling::Ordinary;
+                }
                 // What falls due may be sent to other sites, so it must not be forgotten.
                 let is_synced = batch.handling != Handling::Unsynced;
                 batch.elapsed_ms = if is_synced { self.clock.lock().take_elapsed_ms() } else { 0 };
@@ -115,15 +112,31 @@ impl Node {
         }
     }
 
-    async fn answer_probe(&self, from: u64, probe: Probe) -> Response {
-        self.link.peers.lock().introduce(from, probe.address);
+    async fn answer_probe(&self, from: u64, probe: Probe) -> Option<Response> {
+        let progress = self.machine.progress.borrow().clone();
+        let (ours, theirs) = (progress.founding().number(), probe.founding.map(Founding::number));
+        // The site has been founded again without this node. Which of the two counts is for the fleet to say.
+        if progress.applied.is_some() && theirs > Some(ours) && !probe.knows_you {
+            return None;
+        }
+        // A recovery removes all but the survivors, also those that it had never heard of.
+        let was_left_out = theirs.is_some_and(|theirs| theirs < ours)
+            && *self.ready.borrow()
+            && self.roster().get_node(&from).is_none();
+        let removed = was_left_out || progress.members.removed.contains(&from);
+        if !removed {
+            self.link.peers.lock().introduce(from, probe.address);
+        }
         if self.ticket.read().await.runs.get(&from) != Some(&probe.run) {
             let mut ticket = self.ticket.write().await;
             ticket.number = rand::random();
             ticket.runs.insert(from, probe.run);
         }
         let ticket = self.ticket.read().await.number;
-        Response::Report { report: Box::new(self.report()), ticket }
+        // From one moment, or each might find the other further on, and neither compare.
+        let contradicts = progress.contradicts(probe.point);
+        let report = Box::new(Report { point: progress.point(), ..self.report() });
+        Some(Response::Report { report, ticket, contradicts, removed })
     }
 
     /// Without a ticket it is a pre-vote, which binds nobody.

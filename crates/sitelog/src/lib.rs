@@ -6,6 +6,7 @@
 //! - calls that take effect once (`submit`, `applier`) and reads that are never stale (`barrier`),
 //!   from any node, both of which wait rather than fail;
 //! - the restart rule (`admission`), because Raft assumes that a disk never forgets;
+//! - a check that all nodes have applied the same (`history`), because a backup can bring old terms back;
 //! - changes of membership (`membership`), and a way out when a majority is gone (`recovery`).
 
 mod admission;
@@ -15,6 +16,7 @@ mod clock;
 mod error;
 mod group;
 mod handler;
+mod history;
 mod link;
 mod machine;
 mod membership;
@@ -37,8 +39,9 @@ pub use group::{Group, Member, NodeStatus, Role};
 pub use link::{Reply, Transport};
 pub use machine::{Chore, Era, Index, Notes, Pieces, StateMachine};
 pub use recovery::{RecoveryPlan, Survivor};
-pub use sitelog::{Config, SiteLog, found, found_on_state};
+pub use sitelog::{Config, SiteLog, found, found_as, found_on_state};
 pub use submit::{Applied, Handling};
+pub use supervisor::LISTEN_ALONE;
 
 /// The longest command, and the longest piece of a snapshot.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;

@@ -38,10 +38,17 @@ pub type Reply = Pin<Box<dyn Future<Output = io::Result<Bytes>> + Send>>;
 pub trait Transport: Send + Sync + 'static {
     /// Sends `request`, without retries.
     fn call(&self, to: &Member, request: Bytes) -> Reply;
+
+    /// The nodes of the site that have lately tried to call another node at this one's address.
+    fn strays(&self) -> Vec<Member> {
+        Vec::new()
+    }
 }
 
 pub(crate) struct Link {
-    transport: Box<dyn Transport>,
+    pub transport: Box<dyn Transport>,
+    /// Random, and new at each start.
+    pub run: u64,
     pub peers: Mutex<Peers>,
     /// Set on a leader that no majority answers. Its requests may still be arriving, and would keep
     /// the others from electing a leader that can hear them.
@@ -49,8 +56,8 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(transport: Box<dyn Transport>) -> Self {
-        Self { transport, peers: Mutex::default(), deaf: false.into() }
+    pub fn new(transport: Box<dyn Transport>, run: u64) -> Self {
+        Self { transport, run, peers: Mutex::default(), deaf: false.into() }
     }
 
     /// Every failure is the same to the caller, who tries again later.
@@ -111,7 +118,7 @@ impl RaftNetworkV2<Types> for Client {
             return Err(unreachable().into());
         }
         let patience = if request.entries.is_empty() { QUICK } else { SLOW };
-        match self.link.call(&self.to, &Request::Append(request), patience).await {
+        match self.link.call(&self.to, &Request::Append { run: self.link.run, request }, patience).await {
             Some(Response::Appended(last)) => Ok(Ok(last)),
             Some(Response::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
             Some(Response::Follows(vote)) => Ok(Err(AppendError::HigherVote(vote))),

@@ -36,8 +36,8 @@ pub(crate) struct Node {
     pub link: Arc<Link>,
 
     pub standing: Mutex<Standing>,
-    /// Whether this run began without having heard of any other voter.
-    pub admitted_alone: AtomicBool,
+    /// Tells the supervisor to drop this node's history.
+    pub give_way: tokio::sync::Notify,
     /// `None` until the node is admitted, and while its state machine is failing.
     pub raft: Mutex<Option<Raft>>,
     /// The leader that the running Raft follows, or is.
@@ -100,8 +100,12 @@ impl Node {
     pub fn report(&self) -> Report {
         // First, because what follows is only as good as the standing that the node already had.
         let (standing, leader, ready) = (self.standing(), *self.leader.borrow(), *self.ready.borrow());
-        let cold_from = self.link.peers.lock().cold_from;
-        let members = self.machine.members();
+        let (cold_from, kin) = {
+            let peers = self.link.peers.lock();
+            (peers.cold_from, peers.kin())
+        };
+        let progress = self.machine.progress.borrow().clone();
+        let members = &progress.members;
         let log = self.store.log();
         Report {
             run: self.run,
@@ -117,13 +121,19 @@ impl Node {
             roster: log.roster(&members.roster).clone(),
             applied_roster: members.roster.clone(),
             cold_from,
+            founding: progress.founding(),
+            point: progress.point(),
+            kin,
         }
     }
 
     /// The address of every other node that this one knows of, or has been told of.
     pub fn contacts(&self) -> BTreeMap<u64, Member> {
         let (members, roster) = (self.machine.members(), self.roster());
-        let mut contacts = self.config.seeds.clone();
+        let mut contacts = self.link.transport.strays();
+        if !self.was_ready.load(Ordering::Relaxed) {
+            contacts.extend(self.config.seeds.iter().cloned());
+        }
         let peers = self.link.peers.lock();
         for report in peers.reports().values() {
             contacts.extend(report.applied_roster.nodes().chain(report.roster.nodes()).map(member));

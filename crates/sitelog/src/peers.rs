@@ -1,6 +1,6 @@
 //! What this node has heard from the others. All times are monotonic, and none is needed for safety.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::admission::Report;
@@ -16,6 +16,8 @@ struct Peer {
     answered: Option<Instant>,
     /// Its last report, and when that was asked for.
     report: Option<(Report, Instant)>,
+    /// What it really said, if it has applied another history. `report` is then blank.
+    rival: Option<Report>,
     ticket: u64,
 }
 
@@ -25,6 +27,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<u64, Peer>,
     /// When a node was last found to have restarted.
     restart_seen: Option<Instant>,
+    /// When this node last dropped its history.
+    gave_way: Option<Instant>,
     /// The tickets that were known when this node's latest campaign began.
     campaign: Option<(Vote, BTreeMap<u64, u64>)>,
     /// When this node last worked on sending a snapshot.
@@ -58,13 +62,45 @@ impl Peers {
         self.cold_from = self.cold_from.max(cold_from);
     }
 
-    pub fn note_report(&mut self, id: u64, report: Report, asked: Instant) {
+    pub fn note_report(&mut self, id: u64, report: Report, is_rival: bool, asked: Instant) {
+        if Some(asked) < self.gave_way {
+            return;
+        }
+        let (report, rival) =
+            if is_rival { (Report::blank(report.run), Some(report)) } else { (report, None) };
         self.note_cold(report.cold_from);
         let peer = self.peers.entry(id).or_default();
         if peer.report.as_ref().is_none_or(|(last, _)| last.run != report.run) {
             self.restart_seen = Some(Instant::now());
         }
-        peer.report = Some((report, asked));
+        (peer.report, peer.rival) = (Some((report, asked)), rival);
+    }
+
+    /// What was compared with this node's history no longer holds.
+    pub fn forget_reports(&mut self) {
+        self.peers.values_mut().for_each(|peer| (peer.report, peer.rival) = (None, None));
+        (self.gave_way, self.cold_from) = (Some(Instant::now()), None);
+    }
+
+    pub fn is_rival(&self, id: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.rival.is_some())
+    }
+
+    /// Whether that run of a node has been found to share this one's history.
+    pub fn is_kin(&self, id: u64, run: u64) -> bool {
+        let report = self.peers.get(&id).and_then(|peer| peer.report.as_ref());
+        !self.is_rival(id) && report.is_some_and(|(report, _)| report.run == run)
+    }
+
+    /// The nodes that are not down, and share this one's history.
+    pub fn kin(&self) -> BTreeSet<u64> {
+        self.peers.keys().copied().filter(|&id| self.report(id).is_some() && !self.is_rival(id)).collect()
+    }
+
+    /// The reports of the rest that are not down.
+    pub fn rivals(&self) -> BTreeMap<u64, Report> {
+        let up = self.peers.iter().filter(|(id, _)| self.report(**id).is_some());
+        up.filter_map(|(&id, peer)| Some((id, peer.rival.clone()?))).collect()
     }
 
     /// The last report of a node that is not down.

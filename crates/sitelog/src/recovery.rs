@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{fmt, io};
 
-use hawser_model::NodeId;
+use hawser_model::{Founding, NodeId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -17,7 +17,7 @@ use crate::error::RecoverError;
 use crate::group::{Member, is_majority};
 use crate::machine::Index;
 use crate::node::{Node, member};
-use crate::types::{LeaderId, Membership, Vote, membership_entry};
+use crate::types::{LeaderId, Membership, Vote, first_term, founding_of, membership_entry};
 use crate::wal::Record;
 use crate::wire::{Request, Response};
 
@@ -44,6 +44,8 @@ pub struct RecoveryPlan {
     /// Whether the lost and the incomplete nodes were a majority, and so may have acknowledged
     /// commands that no survivor has. If not, only an old copy of a disk can have hidden any.
     pub may_lose: bool,
+    /// The life of the site that this is to replace, if that is why it is done.
+    pub after: Option<Founding>,
 }
 
 impl RecoveryPlan {
@@ -69,7 +71,14 @@ impl fmt::Display for RecoveryPlan {
                 writeln!(f, "  {} ({})", member.address, member.id)?;
             }
         }
-        f.write_str(if self.may_lose {
+        f.write_str(if self.survivors.iter().all(|survivor| survivor.last.is_none()) {
+            "No node above has any data, so the site would refill from other sites.\n\
+             SAVES WILL BE MISSING if they had not reached another site."
+        } else if self.after.is_some() {
+            "The fleet has gone on with other nodes as this site. These would take their place, and those be refused.\n\
+             SAVES MAY BE MISSING: those that only the others hold, and those here that the fleet has given up on.\n\
+             First run `hawser site rescue` here, and at the others if they still exist."
+        } else if self.may_lose {
             "SAVES MAY BE MISSING. A majority has lost its data, and may have acknowledged saves that no node\n\
              above has, or whose bytes none has. Those that had reached another site will come back from there."
         } else {
@@ -84,27 +93,48 @@ pub(crate) struct Order {
     pub done: oneshot::Sender<()>,
 }
 
-fn plan(reports: &BTreeMap<u64, Report>) -> Result<RecoveryPlan, RecoverError> {
+/// `contacts` are all the nodes that have been heard of.
+fn plan(
+    reports: &BTreeMap<u64, Report>,
+    contacts: Vec<Member>,
+    after: Option<Founding>,
+) -> Result<RecoveryPlan, RecoverError> {
     let electorates = admission::electorates(reports);
     let best =
         reports.values().filter(|report| report.roster.log_id().is_some()).max_by_key(|report| report.last);
-    let best = best.ok_or(RecoverError::NothingLeft)?;
-    let takes_part = |id| reports.get(&id).is_some_and(|report| report.standing != Standing::Asking);
-    if electorates.iter().all(|voters| is_majority(voters, takes_part)) {
-        return Err(RecoverError::NotNeeded);
+    if after.is_none() {
+        let best = best.ok_or(RecoverError::NothingLeft)?;
+        // A node whose floor is an entry that died with its holder never votes.
+        let takes_part = |id| reports.get(&id).is_some_and(|report| report.standing.may_vote_for(best.last));
+        if electorates.iter().all(|voters| is_majority(voters, takes_part)) {
+            return Err(RecoverError::NotNeeded);
+        }
     }
 
-    let nodes: BTreeMap<_, _> = best.applied_roster.nodes().chain(best.roster.nodes()).collect();
-    let (mut survivors, lost): (Vec<_>, Vec<_>) =
-        nodes.into_iter().map(member).partition(|member| reports.contains_key(&member.id.0));
-    survivors.sort_by_key(|member| std::cmp::Reverse(reports[&member.id.0].last));
+    let nodes = best.map_or(contacts, |best| {
+        let nodes: BTreeMap<_, _> = best.applied_roster.nodes().chain(best.roster.nodes()).collect();
+        nodes.into_iter().map(member).collect()
+    });
+    let (mut survivors, mut lost): (Vec<_>, Vec<_>) =
+        nodes.into_iter().partition(|member| reports.contains_key(&member.id.0));
+    if best.is_none() {
+        lost.retain(|former| survivors.iter().all(|survivor| survivor.address != former.address));
+    }
+    if survivors.is_empty() {
+        return Err(RecoverError::NothingLeft);
+    }
+    // A leader that went on beside the heir could commit what the heir lacks.
+    survivors.sort_by_key(|member| {
+        let report = &reports[&member.id.0];
+        (std::cmp::Reverse((report.leading && after.is_some(), report.last)), member.id)
+    });
     let survivors = survivors.into_iter().map(|member| {
         let report = &reports[&member.id.0];
         Survivor { member, last: report.last.index().map(Index), incomplete: report.incomplete }
     });
     let is_gone = |id| reports.get(&id).is_none_or(|report| report.incomplete);
-    let may_lose = electorates.iter().any(|voters| is_majority(voters, is_gone));
-    Ok(RecoveryPlan { survivors: survivors.collect(), lost, may_lose })
+    let may_lose = best.is_none() || electorates.iter().any(|voters| is_majority(voters, is_gone));
+    Ok(RecoveryPlan { survivors: survivors.collect(), lost, may_lose, after })
 }
 
 impl Node {
@@ -114,8 +144,9 @@ impl Node {
         reports
     }
 
-    pub fn plan_recovery(&self) -> Result<RecoveryPlan, RecoverError> {
-        plan(&self.all_reports())
+    pub fn plan_recovery(&self, after: Option<Founding>) -> Result<RecoveryPlan, RecoverError> {
+        let contacts = self.contacts().into_values().chain([self.config.me.clone()]).collect();
+        plan(&self.all_reports(), contacts, after)
     }
 
     pub async fn recover(&self, plan: &RecoveryPlan) -> Result<(), RecoverError> {
@@ -132,7 +163,7 @@ impl Node {
 
     /// Runs on the heir, which must see the site as the administrator did.
     pub async fn carry_on(&self, agreed: RecoveryPlan) -> Result<(), RecoverError> {
-        let plan = self.plan_recovery()?;
+        let plan = self.plan_recovery(agreed.after)?;
         if !plan.is_as_good_as(&agreed)
             || plan.survivors.first().is_none_or(|heir| heir.member.id.0 != self.id())
         {
@@ -145,8 +176,11 @@ impl Node {
 
     /// With Raft stopped: adds the new membership to the log, and takes all of the log as committed.
     pub async fn take_over(&self, plan: &RecoveryPlan) -> io::Result<()> {
-        let term = self.all_reports().values().filter_map(Report::promise).map(|vote| vote.term).max();
-        let leader = LeaderId { term: term.unwrap_or(0) + 1, node_id: self.id() };
+        let mut reports = self.link.peers.lock().rivals().into_values().collect::<Vec<_>>();
+        reports.extend(self.all_reports().into_values());
+        let latest = reports.iter().filter_map(Report::promise).map(founding_of).chain(plan.after).max();
+        let founding = latest.unwrap_or_default().next(rand::random());
+        let leader = LeaderId { term: first_term(founding), node_id: self.id() };
         let nodes =
             plan.survivors.iter().map(|node| (node.member.id.0, BasicNode::new(&node.member.address)));
         let membership =

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{NodeId, codec};
+use hawser_model::{Founding, NodeId, codec};
 use hawser_reserve::Ballast;
 use openraft::BasicNode;
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ use crate::peers::DOWN_AFTER;
 use crate::recovery::RecoveryPlan;
 use crate::store::Store;
 use crate::submit::{self, Applied, Handling, LANES, Submission};
-use crate::types::{Entry, LeaderId, Vote, membership_entry};
+use crate::types::{Entry, LeaderId, Vote, first_term, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
 use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, upkeep};
@@ -64,25 +64,32 @@ impl Config {
 /// This is apart from [`SiteLog::open`] so that a node which has lost its log never founds its site
 /// a second time. A node that joins a site just opens an empty directory.
 pub fn found(dir: &Path, me: &Member) -> Result<(), OpenError> {
-    Ok(Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Append(first_entry(dir, me)?)])?)
+    found_as(dir, me, Founding::default())
+}
+
+/// Like [`found`], for a site that has had earlier lives.
+pub fn found_as(dir: &Path, me: &Member, founding: Founding) -> Result<(), OpenError> {
+    let (vote, entry) = first_entry(dir, me, founding)?;
+    Ok(Writer::create(dir, &[Record::Vote(vote), Record::Append(entry)])?)
 }
 
 /// Like [`found`], for a state machine that is not empty, and that must store the notes returned.
 ///
 /// The log begins after that state, so a node that joins is sent a snapshot, and one that loses its
 /// state does not take the log for the whole story.
-pub fn found_on_state(dir: &Path, me: &Member) -> Result<Notes, OpenError> {
-    let entry = first_entry(dir, me)?;
-    Writer::create(dir, &[Record::Vote(Vote::new(0, me.id.0)), Record::Reset(Some(entry.log_id))])?;
+pub fn found_on_state(dir: &Path, me: &Member, founding: Founding) -> Result<Notes, OpenError> {
+    let (vote, entry) = first_entry(dir, me, founding)?;
+    Writer::create(dir, &[Record::Vote(vote), Record::Reset(Some(entry.log_id))])?;
     Ok(notes_after_founding(entry))
 }
 
-fn first_entry(dir: &Path, me: &Member) -> Result<Entry, OpenError> {
+fn first_entry(dir: &Path, me: &Member, founding: Founding) -> Result<(Vote, Entry), OpenError> {
     if !wal::list(dir)?.is_empty() {
         return Err(OpenError::Exists(dir.to_owned()));
     }
     let membership = BTreeMap::from([(me.id.0, BasicNode::new(&me.address))]).into();
-    Ok(membership_entry(LeaderId { term: 0, node_id: me.id.0 }, 0, membership))
+    let leader = LeaderId { term: first_term(founding), node_id: me.id.0 };
+    Ok((Vote::new(leader.term, leader.node_id), membership_entry(leader, 0, membership)))
 }
 
 /// One node's part in its site's log. Clones share it, and it stops when the last is dropped.
@@ -162,14 +169,15 @@ impl SiteLog {
         let machine = Machine::new(config.me.id.0, Box::new(machine));
         let store = load(&config, &machine).await?;
         let (recoveries, orders) = mpsc::channel(1);
+        let run = rand::random();
         let node = Arc::new(Node {
             config,
-            run: rand::random(),
+            run,
             store,
             machine,
-            link: Arc::new(Link::new(Box::new(transport))),
+            link: Arc::new(Link::new(Box::new(transport), run)),
             standing: Mutex::new(Standing::Asking),
-            admitted_alone: false.into(),
+            give_way: tokio::sync::Notify::new(),
             raft: Mutex::default(),
             leader: watch::Sender::default(),
             ready: watch::Sender::default(),
@@ -306,6 +314,11 @@ impl SiteLog {
         self.node().machine.index.clone()
     }
 
+    /// Which life of the site this is, by what this node has applied.
+    pub fn founding(&self) -> Founding {
+        self.node().machine.progress.borrow().founding()
+    }
+
     /// The site's nodes and their roles.
     pub fn group(&self) -> watch::Receiver<Group> {
         self.node().group.subscribe()
@@ -351,9 +364,18 @@ impl SiteLog {
 
     /// Says what [`recover`](Self::recover) would do, and changes nothing.
     pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoverError> {
+        self.plan(None).await
+    }
+
+    /// Likewise, for a site that must begin a life later than `after`, though it has a majority or no log at all.
+    pub async fn plan_founding(&self, after: Founding) -> Result<RecoveryPlan, RecoverError> {
+        self.plan(Some(after)).await
+    }
+
+    async fn plan(&self, after: Option<Founding>) -> Result<RecoveryPlan, RecoverError> {
         // Long enough to tell the living from the dead, however recent the start or the loss.
         tokio::time::sleep(DOWN_AFTER + Duration::from_millis(200)).await;
-        self.node().plan_recovery()
+        self.node().plan_recovery(after)
     }
 
     /// Carries on without the plan's lost nodes, which must really be gone: if they still form a

@@ -51,14 +51,18 @@ pub(crate) async fn send(
             break;
         }
         let length = bytes.len() as u64;
-        send_chunk(link, to, &Request::Snapshot { transfer, part: SnapshotPart::Chunk { offset, bytes } })
-            .await?;
+        send_chunk(
+            link,
+            to,
+            &Request::Snapshot { run: link.run, transfer, part: SnapshotPart::Chunk { offset, bytes } },
+        )
+        .await?;
         offset += length;
     }
 
     tracing::info!("sent node {} a snapshot of {offset} bytes", to.id);
     let part = SnapshotPart::Install { bytes: offset, vote, meta: snapshot.meta };
-    let request = Request::Snapshot { transfer, part };
+    let request = Request::Snapshot { run: link.run, transfer, part };
     // Installing takes as long as it takes, so ask until it is done.
     while is_up() {
         match link.call(to, &request, CHUNK_PATIENCE).await {

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_model::NodeId;
@@ -21,9 +20,11 @@ use crate::wal::Record;
 const PERIOD: Duration = Duration::from_millis(10);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// How long a node that believes itself alone listens first. Its disk may be a copy from before
-/// the site grew, and then the others are calling.
-const LISTEN_ALONE: Duration = Duration::from_millis(400);
+/// How long a node that believes itself alone listens first. Its disk may be a copy from before the site grew,
+/// and then the others are calling. Toward a machine that was off, their attempts come once a second.
+pub const LISTEN_ALONE: Duration = Duration::from_millis(2500);
+/// The same for a site that has only just been founded.
+const LISTEN_NEW: Duration = Duration::from_millis(400);
 
 fn raft_config() -> Arc<openraft::Config> {
     let config = openraft::Config {
@@ -62,14 +63,15 @@ pub(crate) async fn run(node: Arc<Node>, mut orders: mpsc::Receiver<Order>) {
                 done.send(()).ok();
             }
             tokio::select! {
-                Some(order) = orders.recv() => Ok(order),
+                Some(order) = orders.recv() => Ok(Some(order)),
+                () = node.give_way.notified() => node.drop_history().await.map(|()| None),
                 error = node.take_part() => Err(error),
             }
         };
-        let outcome: io::Result<Order> = outcome.await;
+        let outcome: io::Result<Option<Order>> = outcome.await;
         node.stop_raft().await;
         match outcome {
-            Ok(next) => order = Some(next),
+            Ok(next) => order = next,
             Err(error) => {
                 tracing::error!("this node has stopped applying the site log, and will keep trying: {error}");
                 tokio::time::sleep(REOPEN_AFTER).await;
@@ -84,6 +86,18 @@ pub(crate) async fn run(node: Arc<Node>, mut orders: mpsc::Receiver<Order>) {
 }
 
 impl Node {
+    /// Makes this a node with an empty disk, but for its vote. After a crash half-way it is still a rival.
+    async fn drop_history(&self) -> io::Result<()> {
+        tracing::warn!("this node drops what it has applied, and will catch up from the others");
+        *self.standing.lock() = Standing::Asking;
+        self.stop_raft().await;
+        self.store.write(vec![Record::Incomplete(true), Record::Reset(None)]).await?;
+        self.machine.clear().await?;
+        self.machine.open().await?;
+        self.link.peers.lock().forget_reports();
+        Ok(())
+    }
+
     /// Makes the log one that the state machine can carry on from.
     async fn align_log(&self) -> io::Result<()> {
         self.machine.clear_if_new().await?;
@@ -166,7 +180,8 @@ impl Node {
                 contacts.into_keys().map(NodeId).collect::<Vec<_>>()
             };
             let sole_voter = self.roster().voter_ids().eq([self.id()]);
-            let listen = if unheard().is_empty() { LISTEN_ALONE } else { 5 * LISTEN_ALONE };
+            let is_new = self.store.log().last().is_some_and(|last| last.index == 0);
+            let listen = if is_new && unheard().is_empty() { LISTEN_NEW } else { LISTEN_ALONE };
             if let Some(floors) = self.floors().filter(|_| !sole_voter || started.elapsed() > listen) {
                 break floors;
             }
@@ -185,8 +200,6 @@ impl Node {
         if let Some(promise) = floors.promise.filter(|_| floors.promise > self.report().promise()) {
             self.store.write(vec![Record::Vote(Vote::new(promise.term, promise.node_id))]).await?;
         }
-        self.admitted_alone
-            .store(self.is_alone() && floors.log == self.store.log().last(), Ordering::Relaxed);
         *self.standing.lock() = Standing::CatchingUp { floor: floors.log };
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use hawser_model::Founding;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,18 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Membership = alias::MembershipOf<Types>;
 /// A membership, and the entry that brought it in.
 pub(crate) type Roster = alias::StoredMembershipOf<Types>;
+
+/// The lower bits of a term count elections, and the upper are the site's [`Founding`]. So no election among
+/// the nodes of an earlier one can outrank it.
+const ELECTION_BITS: u32 = 28;
+
+pub(crate) fn first_term(founding: Founding) -> u64 {
+    founding.0 << ELECTION_BITS
+}
+
+pub(crate) fn founding_of(leader: LeaderId) -> Founding {
+    Founding(leader.term >> ELECTION_BITS)
+}
 
 /// What one node submits at one time: the payload of an ordinary entry.
 #[derive(Clone, Serialize, Deserialize)]

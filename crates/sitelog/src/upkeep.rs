@@ -14,11 +14,13 @@ use tokio::task::JoinSet;
 use crate::admission::{Report, Standing};
 use crate::error::Stopped;
 use crate::group::{Group, Member, NodeStatus, Role, is_majority};
+use crate::history::{self, Verdict};
 use crate::link::QUICK;
 use crate::membership::is_voter;
 use crate::node::{Node, member};
+use crate::outdated;
 use crate::peers::DOWN_AFTER;
-use crate::types::{Raft, Roster, entry_bytes};
+use crate::types::{Raft, Roster, entry_bytes, founding_of};
 use crate::wire::{Probe, Request, Response};
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -82,16 +84,52 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
 
 async fn probe(node: Arc<Node>, to: Member) -> u64 {
     let asked = Instant::now();
-    let voter = is_voter(&node.roster(), node.id());
-    let request = Request::Probe(Probe { address: node.config.me.address.clone(), run: node.run, voter });
-    match node.link.call(&to, &request, QUICK).await {
-        Some(Response::Report { report, ticket }) => {
+    let own = node.report();
+    let request = Request::Probe(Probe {
+        address: node.config.me.address.clone(),
+        run: node.run,
+        point: own.point,
+        founding: own.last.and(own.promise()).map(founding_of),
+        knows_you: own.roster.get_node(&to.id.0).is_some(),
+    });
+    if let Some(Response::Report { report, ticket, contradicts, removed }) =
+        node.link.call(&to, &request, QUICK).await
+    {
+        let is_rival = contradicts || node.machine.progress.borrow().contradicts(report.point);
+        let is_later = report.founding.number() > own.founding.number();
+        let (was_rival, rivals) = {
             let mut peers = node.link.peers.lock();
+            let was_rival = peers.is_rival(to.id.0);
             peers.note_ticket(to.id.0, ticket);
-            peers.note_report(to.id.0, *report, asked);
+            peers.note_report(to.id.0, *report, is_rival, asked);
+            (was_rival, peers.rivals())
+        };
+        if is_rival && !was_rival {
+            tracing::error!(
+                "node {} at {} has applied another history than this one, so one of them has a disk from an earlier \
+                 life of the site; if neither has a majority behind it, run `hawser recover` on the one to keep",
+                to.id,
+                to.address
+            );
         }
-        Some(Response::Removed) => node.stop(Stopped::Removed),
-        _ => {}
+        // In another history it may have been removed, and still belong to this one.
+        let verdict =
+            if is_rival { history::judge(node.id(), &node.report(), &rivals) } else { Verdict::CarryOn };
+        match verdict {
+            Verdict::RanApart => {
+                if let Err(error) = outdated::mark(&node.config.dir) {
+                    tracing::error!("cannot mark the site log as outdated: {error}");
+                }
+                node.stop(Stopped::Outdated);
+            }
+            _ if removed && (!is_rival || is_later || verdict == Verdict::GiveWay) => {
+                node.stop(Stopped::Removed)
+            }
+            // Programs may hold files that the site's history does not have.
+            Verdict::GiveWay if node.was_ready.load(Ordering::Acquire) => node.stop(Stopped::Forked),
+            Verdict::GiveWay => node.give_way.notify_waiters(),
+            Verdict::CarryOn => {}
+        }
     }
     to.id.0
 }

@@ -1,6 +1,7 @@
 //! What the nodes of a site say to each other.
 
 use bytes::Bytes;
+use hawser_model::Founding;
 use openraft::alias::SnapshotMetaOf;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse};
 use openraft::raft::{VoteRequest, VoteResponse};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::Report;
 use crate::error::{RecoverError, RemoveError};
+use crate::history::Point;
 use crate::machine::Index;
 use crate::recovery::RecoveryPlan;
 use crate::types::{Batch, LogId, Types, Vote};
@@ -16,8 +18,11 @@ use crate::types::{Batch, LogId, Types, Vote};
 pub(crate) enum Request {
     Probe(Probe),
 
-    // Raft's own.
-    Append(AppendEntriesRequest<Types>),
+    // Raft's own. `run` is the sender's.
+    Append {
+        run: u64,
+        request: AppendEntriesRequest<Types>,
+    },
     PreVote(VoteRequest<Types>),
     Vote {
         request: VoteRequest<Types>,
@@ -25,6 +30,7 @@ pub(crate) enum Request {
     },
     Transfer(TransferLeaderRequest<Types>),
     Snapshot {
+        run: u64,
         transfer: u64,
         part: SnapshotPart,
     },
@@ -39,12 +45,16 @@ pub(crate) enum Request {
 }
 
 /// Asks for a [`Report`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub address: String,
     pub run: u64,
-    /// Whether the sender takes itself for a voter.
-    pub voter: bool,
+    /// How far the sender has come.
+    pub point: Option<Point>,
+    /// The latest that the sender has had a part in, unless its disk is empty.
+    pub founding: Option<Founding>,
+    /// Whether the sender takes the receiver for a member.
+    pub knows_you: bool,
 }
 
 /// A snapshot travels as numbered chunks of one stream of bytes.
@@ -76,6 +86,10 @@ pub(crate) enum Response {
     Report {
         report: Box<Report>,
         ticket: u64,
+        /// The receiver has applied something else than the sender.
+        contradicts: bool,
+        /// By what the receiver has applied, the sender is no longer a member.
+        removed: bool,
     },
     Appended(Option<LogId>),
     Conflict(LogId),

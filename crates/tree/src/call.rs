@@ -276,6 +276,9 @@ pub enum CallError {
     /// `EIO`: whoever runs the tree has skipped the command, because it panicked or did not end.
     #[error("it meets a bug in Hawser, and was skipped; see `hawser poison`")]
     Poison,
+    /// `EROFS`: the fleet has gone on with other nodes as this site, so a change here would reach nobody.
+    #[error("this site has been superseded, and takes no changes; see `hawser status`")]
+    Superseded,
     /// See [`Save::built_on`].
     #[error("the file was saved by someone else at this site meanwhile")]
     Changed,

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{
-    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SiteId, Succession, Tenure, VersionId,
+    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, Succession, Tenure,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,10 @@ struct Office {
     retired: Vec<SiteId>,
     /// The sites whose keys have been replaced, with the generation that is good.
     generations: Vec<(SiteId, u32)>,
+}
+
+fn founding_key(site: SiteId) -> Vec<u8> {
+    [&b"founding"[..], &site.0.to_be_bytes()].concat()
 }
 
 /// The primary's word on who is to follow it.
@@ -115,6 +120,11 @@ impl View<'_> {
     /// The oldest generation of a site's keys that is still good.
     pub fn key_generation(&self, site: SiteId) -> u32 {
         self.key_generations().into_iter().find(|(other, _)| *other == site).map_or(0, |(_, good)| good)
+    }
+
+    /// The latest life of a site that this one has heard of, unless that is its first.
+    pub fn founding_of(&self, site: SiteId) -> Option<SignedFounding> {
+        load(self.rows, Table::Meta, founding_key(site).as_slice())
     }
 
     /// For a primary: of the next `limit` objects that are incoming, the operations that take back an
@@ -262,6 +272,15 @@ impl Tree<'_> {
                 None => office.generations.push((site, generation)),
             }
         });
+    }
+
+    /// Takes note of a life of `site`. Returns whether it is the latest, and was not known.
+    pub fn note_founding(&mut self, site: SiteId, new: SignedFounding) -> bool {
+        let is_news = self.view().founding_of(site).is_none_or(|known| known.founding < new.founding);
+        if is_news {
+            self.txn.put(Table::Meta, founding_key(site).as_slice(), &new);
+        }
+        is_news
     }
 
     fn change_office(&mut self, change: impl FnOnce(&mut Office, &mut Tenure)) {

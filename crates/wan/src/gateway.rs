@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use crate::fetch::Fetcher;
 use crate::log::Trader;
 use crate::mark::Marks;
-use crate::{Config, Contact, LinkError, Progress, doubt, progress};
+use crate::{Config, Contact, LinkError, Progress, doubt, founding, progress};
 
 /// Content that is worth relaying, and beside which a handshake with every site is little.
 const BUSY_FROM_BYTES: u64 = 1 << 20;
@@ -27,6 +27,8 @@ pub(crate) struct Gateway {
     pub(crate) marks: Arc<Marks>,
     /// See [`Config::primary`].
     first_contact: Route,
+    /// See [`Config::other_sites`].
+    remembered: Vec<(SiteId, Vec<String>)>,
     progress: parking_lot::Mutex<Progress>,
 }
 
@@ -50,6 +52,7 @@ impl Gateway {
                 addresses: config.primary_addresses.clone(),
                 vital: true,
             },
+            remembered: config.other_sites.clone(),
             progress: Default::default(),
             site,
         }
@@ -91,13 +94,17 @@ impl Gateway {
     async fn serve_links(&self) {
         let mut tasks = HashMap::<SiteId, JoinSet<()>>::new();
         loop {
-            let Link { peer, round_trip, control, wants, log, bulk } = self.links.next().await;
+            let Link { peer, round_trip, mut control, wants, log, bulk } = self.links.next().await;
             let tasks = tasks.entry(peer).or_default();
             tasks.shutdown().await;
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
             let name = self.name(peer);
-            tasks.spawn(report(name.clone(), async move { trader.link(peer, round_trip, log).await }));
-            tasks.spawn(report(name.clone(), async move { marks.link(peer, control).await }));
+            let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
+            tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
+            tasks.spawn(report(name.clone(), async move {
+                accepted.send_replace(Some(founding::introduce(&site, peer, &mut control).await?));
+                marks.link(peer, control).await
+            }));
             tasks.spawn(async move {
                 if let Err(error) = fetcher.link(peer, wants, bulk).await {
                     tracing::debug!(site = name, %error, "stopped trading content");
@@ -166,7 +173,11 @@ impl Gateway {
             Route { site: member.id, addresses: member.addresses, vital: member.id == view.primary() }
         };
         // A new site has yet to read the admission of any primary but the founder.
-        others.map(route).chain(view.member(first.site).is_none().then(|| first.clone())).collect()
+        let remembered = self.remembered.iter().filter(|(site, _)| *site != first.site).cloned();
+        let unread = remembered
+            .map(|(site, addresses)| Route { site, addresses, vital: false })
+            .chain([first.clone()]);
+        others.map(route).chain(unread.filter(|route| view.member(route.site).is_none())).collect()
     }
 
     fn name(&self, site: SiteId) -> String {
@@ -178,6 +189,7 @@ impl Gateway {
 async fn report(site: impl Display, lane: impl Future<Output = Result<(), LinkError>>) {
     match lane.await {
         Ok(()) | Err(LinkError::Closed(_)) => {}
+        Err(error @ LinkError::Superseded) => tracing::warn!(%site, %error, "refused a link to a site"),
         Err(error) => tracing::error!(%site, %error, "dropped the link to a site"),
     }
 }

@@ -6,6 +6,7 @@
 mod doubt;
 mod drain;
 mod fetch;
+mod founding;
 mod gateway;
 mod hurry;
 mod log;
@@ -41,6 +42,8 @@ pub use wait::{Goal, UnknownSite, Waiting};
 
 /// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.
 const QUESTION_LIMIT: Duration = Duration::from_secs(30);
+/// How long a site to which no link is open is given to answer through another.
+const RELAYED_ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a node needs in order to speak for its site.
 pub struct Config {
@@ -50,6 +53,8 @@ pub struct Config {
     pub primary: SiteId,
     /// Where that was. The log has newer addresses, once it arrives.
     pub primary_addresses: Vec<String>,
+    /// The other sites, for a node that was reset and has yet to read their admissions again.
+    pub other_sites: Vec<(SiteId, Vec<String>)>,
     /// The most bytes a second, each way, over all of the site's links together.
     pub max_rate: Option<NonZeroU64>,
 }
@@ -118,7 +123,15 @@ impl Wan {
             }
         });
         let (mut leading, mut taken_back) = (site.leading(), None);
+        let key = config.credentials.signing_key();
         while leading.wait_for(|leading| *leading).await.is_ok() {
+            if !founding::announce(site, &key).await {
+                tracing::error!(
+                    "ALARM: the fleet has gone on with other nodes as this site; see `hawser status`"
+                );
+                founding::until_current_is(true, site, &key).await;
+                continue;
+            }
             tracing::info!("this node is the site's gateway, and opens its links");
             let now = site.view().log().commits_taken_back();
             if let Some(before) = taken_back.replace(now).filter(|before| *before < now) {
@@ -131,6 +144,7 @@ impl Wan {
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {
                 () = ours.run() => {}
+                () = founding::until_current_is(false, site, &key) => {}
                 _ = leading.wait_for(|leading| !leading) => {}
             }
         }
@@ -165,6 +179,26 @@ impl Wan {
                 return report;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Whether some node of `site` is running and within reach. `None` if there is a link to it, but no answer.
+    pub async fn is_running(&self, site: SiteId) -> Option<bool> {
+        let link_ends = async {
+            loop {
+                let contact = self.contact().await;
+                if contact.as_ref().is_some_and(|contact| contact.on_demand.contains(&site)) {
+                    return tokio::time::sleep(RELAYED_ANSWER_LIMIT).await;
+                } else if contact.is_some_and(|contact| !contact.connected.contains(&site)) {
+                    return;
+                }
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            _ = self.lacking_at(site) => Some(true),
+            () = link_ends => Some(false),
+            () = tokio::time::sleep(QUESTION_LIMIT) => None,
         }
     }
 
@@ -242,4 +276,6 @@ enum LinkError {
     Exchange(#[from] hawser_replica::ExchangeError),
     #[error("its entries were refused: {0}")]
     Refused(hawser_replica::Refusal),
+    #[error("those nodes are from before the site was rebuilt, recovered or reset, or before it had others")]
+    Superseded,
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::LinkError;
+use crate::founding::Said;
 use crate::transfer::{self, Inbox};
 use crate::wire::{Decoder, Encoder};
 
@@ -124,6 +125,7 @@ impl Trader {
     pub(crate) async fn link(
         &self,
         peer: SiteId,
+        said: Said,
         round_trip: Duration,
         Lane { tx, rx }: Lane,
     ) -> Result<(), LinkError> {
@@ -139,8 +141,8 @@ impl Trader {
         let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
         let (inbox, outgoing, conversing) = transfer::converse(self, peer);
         let outcome = tokio::try_join!(
-            self.send(peer, gather, outgoing, tx),
-            self.receive(peer, inbox, rx),
+            self.send(peer, said.clone(), gather, outgoing, tx),
+            self.receive(peer, said, inbox, rx),
             conversing
         );
         if let Err(error @ (LinkError::Decode(_) | LinkError::Exchange(_) | LinkError::Refused(_))) = &outcome
@@ -153,6 +155,7 @@ impl Trader {
     async fn send(
         &self,
         peer: SiteId,
+        mut said: Said,
         gather: Duration,
         mut outgoing: mpsc::Receiver<Message>,
         lane: LaneSender,
@@ -165,6 +168,9 @@ impl Trader {
             let poll = || self.with(|exchange, now, log| exchange.poll_message(now, log, peer));
             match outgoing.try_recv().ok().or_else(poll) {
                 Some(message) => {
+                    if !matches!(message, Message::Status(_)) {
+                        said.check(&self.site, peer).await?;
+                    }
                     if let Message::Batch(_) = message {
                         next_batch_at = Instant::now() + gather;
                     }
@@ -180,7 +186,13 @@ impl Trader {
         }
     }
 
-    async fn receive(&self, peer: SiteId, inbox: Inbox, mut lane: LaneReceiver) -> Result<(), LinkError> {
+    async fn receive(
+        &self,
+        peer: SiteId,
+        mut said: Said,
+        inbox: Inbox,
+        mut lane: LaneReceiver,
+    ) -> Result<(), LinkError> {
         let (mut decoder, mut ahead) = (Decoder::new()?, VecDeque::new());
         let mut decode = |bytes: &[u8]| {
             let message = decoder.decode(bytes)?;
@@ -196,6 +208,7 @@ impl Trader {
                     next = lane.recv() => ahead.push_back(decode(&next?)?),
                 }
             }
+            said.check(&self.site, peer).await?;
             if paused_at.is_some() && ahead.pop_front_if(|(_, it)| matches!(it, Message::Batch(_))).is_some()
             {
                 continue;

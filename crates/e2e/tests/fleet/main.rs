@@ -13,6 +13,7 @@ mod data_directory;
 mod databases;
 mod demo;
 mod editors;
+mod founding;
 mod full_disk;
 mod import;
 mod interface;

@@ -148,7 +148,8 @@ async fn forward(from: String, to: String) {
 
 /// Redeems a token by speaking the protocol, to get at what it grants.
 async fn join_as_attacker(token: &str, address: &str) -> (Credentials, Genesis) {
-    type Grant = (Credentials, Genesis, hawser_model::Tenure, Vec<String>, Vec<String>);
+    type Grant =
+        (Credentials, Genesis, hawser_model::Tenure, Vec<String>, Vec<String>, hawser_model::Founding);
     let token: Token = token.parse().unwrap();
     let application = codec::encode(&(&token, free_address(), false));
     let reply = hawser_net::ask_to_join(&token, address, &application).await.unwrap();

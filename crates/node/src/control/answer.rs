@@ -82,7 +82,7 @@ pub(super) async fn answer(
         }
         Request::Unsent => serving()?.unsent().await.map(Response::Paths),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
-        Request::PlanRecovery => opened()?.site.log().plan_recovery().await.map(Response::Plan).map_err(text),
+        Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),
         Request::Recover(plan) => {
             opened()?.site.log().recover(&plan).await.map(|()| Response::Done).map_err(text)
         }

@@ -24,7 +24,7 @@ async fn ask(log: &SiteLog, from: u64, request: Request) -> Response {
 }
 
 async fn ticket_after_probe(log: &SiteLog, run: u64) -> u64 {
-    match ask(log, 3, Request::Probe(Probe { address: "3".into(), run, voter: true })).await {
+    match ask(log, 3, Request::Probe(Probe { address: "3".into(), run, ..Probe::default() })).await {
         Response::Report { ticket, .. } => ticket,
         _ => panic!("a probe is always answered"),
     }

@@ -348,3 +348,70 @@ fn a_newcomer_does_not_make_up_for_a_majority_that_has_lost_its_disks() {
     [2, 4].into_iter().for_each(|id| site.start(id));
     site.read(1).stays_waiting();
 }
+
+/// All go back to Monday, and work goes on. Returns node 3's disk from the Tuesday that has been abandoned.
+fn restored_with_a_later_backup(site: &mut Site) -> Backup {
+    let back_up_all = |site: &mut Site| {
+        (1..=3).for_each(|id| site.kill(id));
+        Vec::from_iter((1..=3).map(|id| site.back_up(id)))
+    };
+    let monday = back_up_all(site);
+    // Tuesday has the longer log, and the higher term.
+    for _ in 0..3 {
+        (1..=3).for_each(|id| site.start(id));
+        site.fill(1, 20, 0);
+        site.check();
+        site.on(3, |client| async move { client.log.shutdown().await }).wait();
+        back_up_all(site);
+    }
+    let tuesday = site.back_up(3);
+    site.forget_history();
+    (1..=3).for_each(|id| site.restore(id, &monday[id as usize - 1]));
+    (1..=3).for_each(|id| site.start(id));
+    site.fill(1, 5, 0);
+    site.check();
+    tuesday
+}
+
+#[test]
+fn a_disk_from_an_abandoned_history_gives_way_to_the_majority() {
+    for restarted in [&[3][..], &[1, 2, 3]] {
+        let mut site = Site::of(3);
+        let tuesday = restored_with_a_later_backup(&mut site);
+        restarted.iter().for_each(|id| site.kill(*id));
+        site.restore(3, &tuesday);
+        restarted.iter().for_each(|id| site.start(*id));
+        site.write(3).wait();
+        site.settle();
+        site.check();
+    }
+}
+
+#[test]
+fn a_disk_from_when_a_second_node_was_joining_overrules_nobody() {
+    let mut site = Site::of(1);
+    site.open(2).unwrap();
+    site.write(2).wait();
+    site.kill(1);
+    let backup = site.back_up(1);
+    [1, 3].into_iter().for_each(|id| site.start(id));
+    site.settle();
+    site.fill(2, 5, 0);
+    site.isolate(1);
+    site.kill(1);
+    site.restore(1, &backup);
+    site.write(2).wait();
+    // Each start raises its term.
+    for start in 1..=3 {
+        site.start(1);
+        site.on(1, |client| async move { client.log.ready().await }).wait().unwrap();
+        if start < 3 {
+            site.kill(1);
+        }
+    }
+    site.heal();
+    assert_eq!(site.on(1, |client| async move { client.log.stopped().await }).wait(), Stopped::Outdated);
+    site.kill(1);
+    site.write(3).wait();
+    site.check();
+}

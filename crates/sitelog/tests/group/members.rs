@@ -158,3 +158,24 @@ fn a_majority_of_empty_disks_needs_a_recovery() {
     site.settle();
     site.check();
 }
+
+#[test]
+fn a_node_that_the_survivor_had_never_heard_of_is_removed_too() {
+    let mut site = Site::of(3);
+    site.kill(1);
+    site.start(4);
+    site.settle();
+    (2..=4).for_each(|id| site.kill(id));
+    site.start(1);
+    recover(&site, 1, plan(&site, 1).unwrap()).unwrap();
+    site.write(1).wait();
+    site.kill(1);
+    site.start(1);
+    site.write(1).wait();
+
+    site.start(4);
+    assert_eq!(stopped(&site, 4), Stopped::Removed);
+    site.kill(4);
+    site.write(1).wait();
+    site.check();
+}

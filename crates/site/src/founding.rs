@@ -1,0 +1,34 @@
+//! Whether this set of nodes is still the one that the fleet takes for the site.
+
+use hawser_model::Founding;
+use hawser_replica::Command;
+use hawser_tree::Call;
+
+use crate::Site;
+use crate::order::Order;
+
+impl Site {
+    /// The later life of this site that the fleet has, if it has one. This site then takes no changes and trades nothing.
+    pub async fn superseded_by(&self) -> Option<Founding> {
+        let (known, position) = {
+            let rows = self.view();
+            let view = hawser_replica::is_started(&rows).then(|| rows.tree())?;
+            (view.founding_of(view.site())?.founding, rows.position)
+        };
+        if known > self.0.log.founding() {
+            // The rows are shown a moment before the log says that it has applied them.
+            let _ = self.0.log.applied().wait_for(|applied| *applied >= position).await;
+        }
+        (known > self.0.log.founding()).then_some(known)
+    }
+}
+
+impl Order {
+    /// Whether it is new work, and not the letting go of earlier work.
+    pub(crate) fn changes_the_tree(&self) -> bool {
+        match self.command() {
+            Some(Command::Call { call, .. }) => !matches!(call, Call::Release { .. } | Call::Break { .. }),
+            command => matches!(command, Some(Command::Import { .. } | Command::CarryOut { .. })),
+        }
+    }
+}

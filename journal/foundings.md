@@ -1,0 +1,56 @@
+# One history for each site
+
+A site's keys do not say *which* nodes are the site. A rebuild, a recovery, a reset or an old disk could each start a second site log under
+them. The twin then heard of saves whose bytes it lacked, said that its site had lost them, and they were deleted everywhere.
+Inside a site, a restore used terms and indexes again, so that Raft took two histories for one.
+
+## Between sites: foundings
+
+Each life of a site has a number, its *founding* (`model/src/founding.rs`). It is kept in the upper bits of the site log's terms, so every node
+learns it from Raft, and no election among older nodes outranks it.
+
+| What raises it | By how much |
+|---|---|
+| `join --rebuild`, decided in the primary's log | Above all that the primary knows |
+| `recover` | Above all that the survivors know |
+| The site's first gaining a second node | Above its own disks from before, which can run alone |
+| `reset` of its only node | Just above that node's own, so that resetting an old disk outranks nothing else |
+
+The site signs its founding and logs it. Both ends of a link first say theirs (`wan/src/founding.rs`), and an earlier one is traded no entry.
+So it neither gives up the later one's saves, nor hears its own given up. It is shown the later one, and is then *superseded*: it closes its links,
+refuses changes with `EROFS`, and keeps its tree for `hawser site rescue`. `hawser recover` there makes it the latest again.
+
+We considered letting an earlier founding take over by itself when it is at the later one's addresses, since that looks like a restore. But
+old disks that turn up look the same, and would then take in the deletion of the very saves for which they were fetched.
+
+## Inside a site: marks
+
+Each node keeps a mark of all that it has applied, which changes with each leader and each era (`sitelog/src/history.rs`). Probes carry it, so nodes
+compare ten times a second. A node with another mark is a *rival*. Nothing is taken from it, and it counts as an empty disk.
+
+- A node whose rivals are a majority of its voters, and agree, drops its rows and log. If it has served, it stops first.
+- A sole voter that meets running voters with another history stops for good, and keeps its files.
+- Otherwise nobody gives way until `hawser recover` chooses.
+
+The rows are synced when a cold era begins, so that a power cut cannot hide which history a restored node belongs to.
+
+## `reset` goes by facts
+
+A running node keeps its voters, the primary, the founding and the sites' addresses in the file `neighbours`, at most an eighth of a second behind.
+It removes the file if it cannot write it, or is removed from its site. Without the file, `reset` refuses. A node that was alone
+listens for neighbours at its next start before it founds the site again.
+
+## What it costs
+
+- **A whole site that is restored to before its last rebuild, recovery or reset, or to when it had only ever had one node, needs `hawser recover`.** It used to rejoin
+  by itself. Nothing tells it from a twin.
+- A site's only node that is wiped needs `join --rebuild`, even at the same address. That waits until the primary's link to the old node has ended.
+- A one-node site takes 2.1 s longer to restart, and 2.5 s longer at its first start after a reset.
+- Creating a file waits for the disk while the site has a node without a vote.
+- The data format and the wire version were raised. Each link and each probe carries a few bytes more.
+
+## What is left
+
+- A twin confirms saves until it reaches a site that has heard of the later founding. They must be rescued by hand.
+- A node that gives way loses what only its abandoned history had. Copy its disk first if that matters.
+- Marks tell histories apart. They would not show two nodes that executed the same entries differently.
