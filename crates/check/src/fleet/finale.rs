@@ -201,11 +201,13 @@ impl<'a> Injector<'a> {
         // While it is cut off, the site must name new saves without knowing what it had sent.
         let alone = if kind != LostSite && rng.random_ratio(2, 3) { slice::from_ref(site) } else { &[] };
         let mut absent = self.begin(EmptyDisk, &lost, "lost for good");
+        let is_superseded = state.superseded.lock().contains(&kind);
         self.part_if_any(alone, || {
             ongoing.lasts(|| {
                 lost.iter().try_for_each(|node| lab.wipe(node))?;
                 old.iter().try_for_each(|node| lab.roll_back(node, &label(planned)))?;
-                self.mend(planned, &nodes, pass, rng)
+                self.mend(planned, &nodes, pass, rng)?;
+                if is_superseded && alone.is_empty() { self.reinstate(&nodes) } else { Ok(()) }
             })?;
             ongoing.fault.targets.clone_from(&nodes);
             ongoing.finish();
@@ -213,6 +215,9 @@ impl<'a> Injector<'a> {
             clients.extend(self.start_all(&nodes, Role::Editor, SPELL)?);
             self.clients.await_all(clients, PATIENCE)
         })??;
+        if is_superseded && !alone.is_empty() {
+            self.reinstate(&nodes)?;
+        }
         absent.lasts(|| lost.iter().try_for_each(|node| lab.start(node)))?;
         drop(lost_pass);
         absent.finish();
@@ -245,6 +250,10 @@ impl<'a> Injector<'a> {
             }
             _ => {}
         }
+        if planned.kind == LostSite || nodes.len() < self.fleet.0[planned.site].nodes {
+            let state = &self.sites[planned.site];
+            state.superseded.lock().extend(state.backups.lock().keys());
+        }
         self.bring_up(nodes)?;
         drop(pass);
         match planned.kind {
@@ -259,6 +268,17 @@ impl<'a> Injector<'a> {
                 self.insist(nodes.choose(rng).expect("a survivor"), &["recover", "--yes"]).map(drop)
             }
         }
+    }
+
+    /// A backup from before its site was rebuilt or recovered must be refused, until an administrator says otherwise.
+    fn reinstate(&self, nodes: &[String]) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE / 3;
+        while !self.insist(&nodes[0], &["status", "--json"])?.contains(r#""superseded""#) {
+            ensure!(Instant::now() < deadline, "{} was not told that it has been superseded", nodes[0]);
+            sleep(Duration::from_millis(250));
+        }
+        self.insist(&nodes[0], &["recover", "--yes"])?;
+        nodes.iter().try_for_each(|node| Ok(self.lab.wait_ready(node, PATIENCE)?))
     }
 
     /// Runs a command that must succeed, though perhaps not at once, and returns what it printed.

@@ -1,6 +1,6 @@
 //! What every fault needs: a record of its phases, the cuts in force, and a way to find the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::sleep;
@@ -46,6 +46,8 @@ pub struct SiteState {
     pub harm: Mutex<Harm>,
     /// The finales for which all its disks have been copied, each with the harm that is in the copy.
     pub backups: Mutex<BTreeMap<FaultKind, Harm>>,
+    /// Those of them whose copy is from before the site was rebuilt or recovered.
+    pub superseded: Mutex<BTreeSet<FaultKind>>,
 }
 
 /// A fault in progress.

@@ -22,7 +22,7 @@ use hawser_lab::{Lab, Link, Options, Site, Topology};
 use self::injector::Injector;
 use crate::client::Role;
 use crate::history::{Clock, FaultKind, History, Recorder};
-use crate::layout::{Fleet, SitePlan};
+use crate::layout::{Fleet, SitePlan, site_of};
 use crate::promises::ever_forks;
 
 /// Each node's file system. Its image is sparse.
@@ -77,10 +77,16 @@ impl Run {
     pub fn record(&self) -> Result<()> {
         let worked = self.work();
         // A panic on one thread need not end a node, so no client may have noticed it.
-        let may_fork = History::load(&[self.dir.join("history")], 0).is_ok_and(|it| ever_forks(&it));
+        let history = History::load(&[self.dir.join("history")], 0).ok();
+        let may_fork = history.as_ref().is_some_and(ever_forks);
         for log in fs::read_dir(self.dir.join("lab/logs")).into_iter().flatten() {
             let path = log?.path();
-            if let Some(outcry) = first_outcry(&String::from_utf8_lossy(&fs::read(&path)?), may_fork) {
+            let mut log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
+            let node = path.file_stem().unwrap_or_default().to_string_lossy();
+            if history.as_ref().is_some_and(|history| is_superseded(history, &node)) {
+                log = log.replace("ALARM: the fleet has gone on with other nodes as this site", "");
+            }
+            if let Some(outcry) = first_outcry(&log, may_fork) {
                 return worked.and(Err(anyhow!("{}: {outcry}", path.display())));
             }
         }
@@ -243,6 +249,18 @@ impl Clients<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether the site of `node` was put back from a backup, after it had been rebuilt or recovered.
+fn is_superseded(history: &History, node: &str) -> bool {
+    use FaultKind::{BusyBackup, LostMajority, LostMinority, LostSite, OldSite};
+    let began = |kinds: &'static [FaultKind]| {
+        let is_here = |target: &String| site_of(target) == site_of(node);
+        let faults = history.faults().iter();
+        faults.filter(move |it| kinds.contains(&it.kind) && it.targets.iter().any(is_here)).map(|it| it.began)
+    };
+    let founded = began(&[LostSite, LostMajority, LostMinority]).min();
+    founded.is_some() && founded < began(&[OldSite, BusyBackup]).max()
 }
 
 /// The first panic or alarm in a log. One about a fork is right if a fault may have caused one.

@@ -127,7 +127,9 @@ fn a_vessels_only_node_gets_its_work_back_after_damage_and_after_a_wipe() {
 
     skarv.signal("KILL");
     fs::remove_dir_all(&skarv.data).unwrap();
-    succeeded(skarv.join(&bergen.invite("skarv")));
+    let token = bergen.invite("skarv");
+    assert_refused(skarv.join(&token), "add --rebuild");
+    skarv.ok(&["join", "--rebuild", "--listen", &skarv.address, "--token", &token]);
     skarv.serve();
     work_and_compare(&skarv, 3);
 
