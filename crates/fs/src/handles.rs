@@ -738,6 +738,10 @@ impl Handle {
             || state.unsaved.as_ref().is_some_and(|it| self.may_have_staged(it))
     }
 
+    pub fn can_read(&self) -> bool {
+        self.access.read
+    }
+
     fn may_have_written(&self) -> bool {
         self.access.write || self.access.truncate
     }

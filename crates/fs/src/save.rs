@@ -237,11 +237,13 @@ impl FileSystem {
         let Item { ino, seen, .. } = state.item;
         let (changes, has_other_access) = (state.unshown_changes.clone(), state.has_other_access);
         let began_afresh = unsaved.writers.keys().any(|writer| state.progress.began_afresh(*writer));
+        let can_read = |writer: &_| self.0.handles.get(*writer).is_ok_and(|handle| handle.can_read());
         let manner = match spared {
             Spared::Tail(_) => Manner::Patch,
             _ if unsaved.stage.replaces_all() => Manner::Rewrite,
             _ if unsaved.stage.only_appends() => Manner::Append,
             _ if began_afresh => Manner::Rewrite,
+            _ if unsaved.writers.keys().any(can_read) => Manner::Update,
             _ => Manner::Patch,
         };
         let save = Save {

@@ -166,8 +166,10 @@ impl Save {
 pub enum Manner {
     /// Its program emptied or created the file, and wrote all that is in it.
     Rewrite,
-    /// It changed some ranges.
+    /// It changed some ranges, through a handle that cannot read.
     Patch,
+    /// It changed some ranges of a file that it could read, and so may have the whole of it.
+    Update,
     /// It only appended.
     Append,
 }

@@ -114,3 +114,26 @@ async fn a_patch_does_not_replace_its_programs_conflict_copy() {
     let texts = aboard.texts().await;
     assert!(texts[0] == "\0\0\0two" && texts.contains(&"one".into()), "{texts:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewrite_replaces_its_programs_conflict_copy_only_if_that_had_the_whole_of_it() {
+    for (read, expected) in [(true, &["two", ""][..]), (false, &["two", "", "one"][..])] {
+        let (shore, [office]) = site().await;
+        let vessel = vessel_of(&shore).await;
+        let (aboard, editor) = (Node::of(&vessel, 0), Caller { thread: std::process::id(), ..USER });
+        let save = async |access, text| {
+            let handle = aboard.open(editor, aboard.stat("f").await.ino, access).await.unwrap().handle;
+            aboard.write(handle, 0, text).await;
+            aboard.finish(handle).await;
+        };
+        trade([&shore, &vessel]).await;
+        office.put("f", "").await;
+        aboard.put("f", "...").await;
+        save(Access { read, ..UPDATE }, "one").await;
+        trade([&shore, &vessel]).await;
+        save(REWRITE, "two").await;
+        let mut texts = aboard.texts().await;
+        texts[1..].sort();
+        assert_eq!(texts, expected);
+    }
+}

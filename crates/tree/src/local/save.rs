@@ -44,7 +44,7 @@ impl Edit<'_, '_> {
         let mut saves = LastSaves { latest: Some(manner), ..self.tree.view().last_saves(ino) };
         match manner {
             Manner::Rewrite => saves.rewritten_at = Some(self.tree.now),
-            Manner::Patch => saves.patched_at = Some(self.tree.now),
+            Manner::Patch | Manner::Update => saves.patched_at = Some(self.tree.now),
             Manner::Append => {}
         }
         for (id, record) in &mut self.records {

@@ -190,9 +190,9 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let face =
             view.record(basis.object).faces(basis.object).into_iter().find(|face| face.seen == basis)?;
-        // A program that only patched or appended need not have had the rest of the file.
-        let was_written_whole = view.last_saves(face.ino).latest.is_none_or(|it| it == Manner::Rewrite);
-        if !self.may_be_made_from(&face.body) || self.source == Source::Basis && !was_written_whole {
+        // A program that only appended, or patched without reading, has not had the rest of the file.
+        let was_blind = matches!(view.last_saves(face.ino).latest, Some(Manner::Patch | Manner::Append));
+        if !self.may_be_made_from(&face.body) || self.source == Source::Basis && was_blind {
             return None;
         }
         let copy = view.thing(face.ino).ok().filter(|thing| thing.is_copy() && !thing.is_directory())?;
