@@ -95,6 +95,7 @@ fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
         0 => writeln!(out, "Restored nothing at {}.", plain(&report.path))?,
         restored => writeln!(out, "Restored {} at {}.", count(restored, "item"), plain(&report.path))?,
     }
+    report.renamed.iter().try_for_each(|path| writeln!(out, "  under another name: {}", plain(path)))?;
     report.excuses.iter().try_for_each(|excuse| writeln!(out, "  left out {}", plain(excuse)))
 }
 

@@ -61,7 +61,8 @@ export async function history({ path }) {
   const restore = (target, version, question) => action("Restore", question, async () => {
     const done = await api(`restore/${target.join("/")}`, { version });
     const leftOut = done.left_out ? ` ${done.left_out} left out: ${done.excuses.join("; ")}` : "";
-    return `Restored ${done.path}.${leftOut}`;
+    const renamed = done.renamed.length ? ` Under another name: ${done.renamed.join("; ")}.` : "";
+    return `Restored ${done.path}.${renamed}${leftOut}`;
   });
   const versions = past.versions.map((version) => [
     when(version.saved.time),

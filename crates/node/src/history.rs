@@ -92,6 +92,17 @@ impl Spot {
             .collect()
     }
 
+    /// The deleted file that `past` is a version of, unless it is one of the file that is shown.
+    pub fn deleted_with(&self, caller: &Caller, view: &View, past: &PastVersion) -> Option<&Remains> {
+        let has_it =
+            |seen| view.versions(seen, caller.as_reader()).iter().any(|it| it.version.id == past.version.id);
+        let mut shown = self.shown.iter().flat_map(|item| view.members_of(item.ino).unwrap_or_default());
+        if shown.any(|(seen, _)| has_it(seen)) {
+            return None;
+        }
+        self.deleted.iter().find(|remains| has_it(remains.seen))
+    }
+
     /// The version with this id, if the caller may have its bytes.
     pub fn version(&self, caller: &Caller, view: &View, id: &str) -> Result<PastVersion, String> {
         let past = self.versions(caller, view).into_iter().find(|past| short_id(&past.version.id) == id);

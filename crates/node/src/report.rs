@@ -302,4 +302,6 @@ pub struct RestoreReport {
     pub left_out: u64,
     /// The first hundred of those, each with the reason.
     pub excuses: Vec<String>,
+    /// The first hundred paths of those that came back under another name.
+    pub renamed: Vec<String>,
 }

@@ -183,7 +183,7 @@ impl View<'_> {
     }
 
     /// The branch that a version is on, if the log has it.
-    pub(crate) fn branch_of(&self, seen: Seen) -> Option<Branch> {
+    pub fn branch_of(&self, seen: Seen) -> Option<Branch> {
         let mut object = self.object(seen.object)?;
         let found = self.find(&object, seen)?;
         Some(object.branches.swap_remove(found.branch))

@@ -319,3 +319,59 @@ fn a_user_learns_and_does_no_more_than_the_mount_allows() {
     );
     assert_eq!(done, "aboard\n0\n777 4000\n");
 }
+
+#[test]
+fn nothing_is_restored_into_a_directory_that_only_has_the_same_name() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen"]);
+    let ways = [
+        ("directory", "bid"),
+        ("inner", "bid/inner"),
+        ("file", "bid/inner/price"),
+        ("since", ". --since 1h"),
+        (
+            "version",
+            "bid/inner/price --version $(hawser history bid/inner/price | awk '/deleted/ { print $1 }')",
+        ),
+    ];
+    for step in [
+        "mkdir -m 1777 $way; mkdir -m 700 $way/bid; mkdir $way/bid/inner; echo secret > $way/bid/inner/price",
+        "rm -r $way/bid",
+        "guest mkdir -p $way/bid/inner; [ $way != version ] || guest touch $way/bid/inner/price",
+    ] {
+        run(&lab, "bergen", &format!("for way in {}; do {step}; done", ways.map(|(way, _)| way).join(" ")));
+        seal(&lab, "bergen");
+    }
+    for (way, what) in ways {
+        let said = run(&lab, "bergen", &format!("cd {way}; hawser restore {what}"));
+        assert!(said.contains(&format!("under another name: {way}/bid (from bergen")), "{said}");
+        let found = format!(
+            "cd {way}; hawser restore {what} &> /dev/null || true
+            grep -rh secret .; stat -c '%u %a' 'bid ('*; guest grep -rs secret . || true"
+        );
+        assert_eq!(run(&lab, "bergen", &found), "secret\n0 700\n", "{way}");
+    }
+}
+
+#[test]
+fn a_restore_brings_back_all_that_wanted_one_name_or_says_what_it_left_out() {
+    if !privileged() {
+        return;
+    }
+    let lab = apart(
+        "mkdir p; echo old > p/hull; echo deleted > p/taken",
+        "cd p; echo 1 > hull; mkdir notes; mkdir -m 700 bid; echo 2 > notes/a; echo 3 > bid/a",
+        "cd p; echo 4 > hull; echo 5 > notes; mkdir -m 750 bid; echo 6 > bid/a",
+    );
+    for step in ["rm p/hull", "rm -r p", "hawser restore p/hull; echo new > p/taken"] {
+        run(&lab, "bergen", step);
+        seal(&lab, "bergen");
+    }
+    for _ in 0..2 {
+        let script = "refused 'left out p/taken: its name is in use' hawser restore p
+            cat p/hull p/notes/a p/bid/a | xargs; grep -rh . p | sort | xargs";
+        assert_eq!(run(&lab, "bergen", script), "1 2 3\n1 2 3 4 5 6 new\n");
+    }
+}

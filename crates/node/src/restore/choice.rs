@@ -1,0 +1,256 @@
+//! Which of the things that were deleted a restore brings back, and under what names.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use hawser_model::{Kind, Lamport, Name, ObjectId, Time};
+use hawser_tree::{Branch, Imported, Item, Page, Remains, View, attributed_name};
+
+use super::DENIED;
+use crate::access::Caller;
+use crate::history::may_have;
+use crate::who::site_name;
+
+/// Deletes by one user with no longer pause between them are taken for one act.
+const PAUSE_SECONDS: i64 = 60;
+
+/// Deletes that are closer than this may be logged in either order.
+const TOGETHER_SECONDS: u64 = 2;
+
+const NAMES_AT_ONCE: usize = 4096;
+
+/// How many other names are tried for something whose own is taken.
+const NAMES_BESIDE: i64 = 100;
+
+const IN_USE: &str = "its name is in use by something else; see `hawser history`";
+
+/// What was deleted before it stays deleted.
+#[derive(Clone, Copy)]
+pub(super) enum Line {
+    /// In the order of the log, which no wrong clock upsets.
+    Entry(Lamport),
+    /// Since 1970, by the clock of whichever site deleted.
+    Second(i64),
+}
+
+impl Line {
+    /// Where the user who removed `last` began to empty it. `dirs` are all that have had its path.
+    pub fn before_removal(view: &View, dirs: &[ObjectId], last: &Remains) -> Self {
+        let (mut dirs, mut deletes) = (dirs.to_vec(), BTreeSet::new());
+        while let Some(dir) = dirs.pop() {
+            for remains in view.remains(dir, None) {
+                let is_theirs = (remains.by.site, remains.by.uid) == (last.by.site, last.by.uid);
+                deletes.extend(is_theirs.then(|| (removed_at(&remains), remains.by.seconds)));
+                dirs.extend(is_directory(&remains).then_some(remains.seen.object));
+            }
+        }
+        Self::Entry(start_of_run(&deletes, (removed_at(last), last.by.seconds)))
+    }
+
+    pub fn admits(self, remains: &Remains) -> bool {
+        match self {
+            Self::Entry(first) => removed_at(remains) >= first,
+            // However slow its deleter's clock, it went after it was saved.
+            Self::Second(first) => remains.by.seconds.max(remains.branch.head.by.seconds) >= first,
+        }
+    }
+}
+
+fn start_of_run(deletes: &BTreeSet<(Lamport, i64)>, mut start: (Lamport, i64)) -> Lamport {
+    for earlier in deletes.range(..start).rev() {
+        if start.1.saturating_sub(earlier.1) > PAUSE_SECONDS {
+            break;
+        }
+        start = *earlier;
+    }
+    start.0
+}
+
+/// What there is to do in one directory.
+#[derive(Default)]
+pub(super) struct Contents {
+    /// Each with the name that it is to have.
+    pub files: Vec<(Name, Remains)>,
+    /// Of those that had one name, its holder comes first.
+    pub deleted_dirs: Vec<Remains>,
+    pub shown_dirs: Vec<(Name, Item)>,
+    pub left_out: Vec<(Name, &'static str)>,
+}
+
+/// What has been deleted from `dir` and from its `predecessors`.
+pub(super) fn contents(
+    caller: &Caller,
+    view: &View,
+    dir: &Item,
+    predecessors: &[ObjectId],
+    line: Line,
+) -> Contents {
+    let mut contents = Contents::default();
+    if !caller.may_browse(&dir.attrs) {
+        return contents;
+    }
+    let key = |name: &Name| view.genesis().names.key(name.as_bytes()).into_owned();
+    let members = view.members_of(dir.ino).into_iter().flatten().map(|(seen, _)| seen.object);
+    let sources: BTreeSet<_> = members.chain(predecessors.iter().copied()).collect();
+    let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
+    for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| line.admits(it)) {
+        by_name.entry(key(remains.name())).or_default().push(remains);
+    }
+    let mut spoken_for: HashSet<_> = by_name.keys().cloned().collect();
+
+    for mut deleted in by_name.into_values() {
+        let (name, count) = (deleted[0].name().clone(), deleted.len());
+        let shown = view.lookup(dir.ino, &name).ok();
+        deleted.retain(|remains| may_have(caller, remains));
+        deleted.sort_by_key(|remains| Reverse(remains.order()));
+        // A mere reader of the directory is not told.
+        if deleted.len() < count && shown.is_none() && caller.may_add_to(&dir.attrs) {
+            contents.left_out.push((name.clone(), DENIED));
+        }
+        let (holder, in_the_way) =
+            (holder(&deleted), shown.as_ref().and_then(|item| view.branch_of(item.seen)));
+        for file in last_files(&deleted) {
+            let is_back_at = |name: &Name| {
+                view.lookup(dir.ino, name).is_ok_and(|item| has_held(caller, view, &item, file))
+            };
+            if is_back_at(&name) {
+                continue;
+            } else if holder == Some(file) && shown.is_none() {
+                contents.files.push((file.name().clone(), file.clone()));
+                continue;
+            } else if holder == Some(file) && in_the_way.as_ref().is_none_or(|it| !was_beside(file, it)) {
+                // What was saved over is an old version, and was not deleted.
+                if !was_replaced(file, in_the_way.as_ref()) {
+                    contents.left_out.push((name.clone(), IN_USE));
+                }
+                continue;
+            }
+            let mut beside = names_beside(view, file);
+            if beside.clone().any(|name| is_back_at(&name)) {
+                continue;
+            }
+            match beside.find(|it| view.lookup(dir.ino, it).is_err() && spoken_for.insert(key(it))) {
+                Some(beside) => contents.files.push((beside, file.clone())),
+                None => contents.left_out.push((name.clone(), IN_USE)),
+            }
+        }
+        contents.deleted_dirs.extend(directories(&deleted).into_iter().cloned());
+    }
+
+    let mut page = view.list(dir.ino, None, NAMES_AT_ONCE).ok();
+    while let Some(Page { names, next }) = page {
+        let dirs = names.into_iter().filter(|listed| listed.kind == Kind::Directory);
+        contents
+            .shown_dirs
+            .extend(dirs.filter_map(|listed| Some((listed.name, view.stat(listed.ino).ok()?))));
+        page = next.and_then(|next| view.list(dir.ino, Some(&next), NAMES_AT_ONCE).ok());
+    }
+    contents
+}
+
+/// The last of `deleted`, which has the latest first, to have been shown under the name itself and not as a copy.
+pub(super) fn holder(deleted: &[Remains]) -> Option<&Remains> {
+    let group = side_by_side(deleted.iter());
+    let Some(last) = group.iter().find(|it| it.branch.pinned_from.is_none()) else { return deleted.first() };
+    let at_once = group.iter().filter(|it| it.by.seconds.abs_diff(last.by.seconds) <= TOGETHER_SECONDS);
+    at_once.copied().min_by_key(|it| {
+        (
+            it.branch.pinned_from.is_some(),
+            !is_directory(it),
+            Reverse(it.branch.head.claim),
+            it.branch.arrival.rank(),
+        )
+    })
+}
+
+/// The directories among `deleted`, the holder first.
+pub(super) fn directories(deleted: &[Remains]) -> Vec<&Remains> {
+    let (holder, mut dirs) = (holder(deleted), Vec::from_iter(deleted.iter().filter(|it| is_directory(it))));
+    dirs.sort_by_key(|dir| Some(*dir) != holder);
+    dirs
+}
+
+/// The last file of one name and its conflict copies, the holder first. Files that had the name before them are their past.
+fn last_files(deleted: &[Remains]) -> Vec<&Remains> {
+    let holder = holder(deleted).filter(|it| !is_directory(it));
+    let mut files: Vec<&Remains> = Vec::new();
+    for file in holder.into_iter().chain(side_by_side(deleted.iter().filter(|it| !is_directory(it)))) {
+        let Branch { head, attrs, .. } = &file.branch;
+        if !files.iter().any(|it| it.branch.head.body == head.body && it.branch.attrs.same_access(attrs)) {
+            files.push(file);
+        }
+    }
+    files
+}
+
+/// The first of `deleted`, and those that were all in the tree at one time with it.
+fn side_by_side<'a>(deleted: impl Iterator<Item = &'a Remains>) -> Vec<&'a Remains> {
+    let mut group: Vec<&Remains> = Vec::new();
+    for remains in deleted {
+        if group.iter().all(|later| was_beside(remains, &later.branch)) {
+            group.push(remains);
+        }
+    }
+    group
+}
+
+/// Whether `other` had come before `gone` went.
+fn was_beside(gone: &Remains, other: &Branch) -> bool {
+    let is_copy = other.pinned_from.is_some();
+    // Pinning a copy, which the delete of its original does, counts as its arrival.
+    let came = if is_copy { other.head.lamport.min(other.arrival.lamport) } else { other.arrival.lamport };
+    let was_asked_for = gone.branch.removal().is_some_and(|removal| !removal.absorbed);
+    was_asked_for && (removed_at(gone) > came || is_copy && removed_at(gone) == came)
+}
+
+/// Whether `gone` went in the very step that brought what is shown.
+fn was_replaced(gone: &Remains, shown: Option<&Branch>) -> bool {
+    gone.branch.removal().is_some_and(|removal| removal.absorbed)
+        || shown.is_some_and(|it| it.arrival.lamport == removed_at(gone))
+}
+
+/// Whether `item` is `file` brought back, perhaps with later changes.
+fn has_held(caller: &Caller, view: &View, item: &Item, file: &Remains) -> bool {
+    let body = &file.branch.head.body;
+    item.body == *body
+        || item.seen.object != file.seen.object
+            && view.versions(item.seen, caller.as_reader()).iter().any(|past| past.version.body == *body)
+}
+
+/// Other names for it, which are the same at every site and on every run.
+pub(super) fn names_beside(view: &View, remains: &Remains) -> impl Iterator<Item = Name> + Clone + use<> {
+    let (by, name) = (remains.branch.head.by, remains.name().clone());
+    let site = site_name(view, by.site);
+    let at =
+        move |later| attributed_name(&name, &site, Time::from_parts(by.seconds.saturating_add(later), 0));
+    (0..NAMES_BESIDE).map(at)
+}
+
+fn removed_at(remains: &Remains) -> Lamport {
+    remains.branch.removal().expect("remains have been removed").lamport
+}
+
+pub(super) fn is_directory(remains: &Remains) -> bool {
+    remains.branch.head.body.is_directory()
+}
+
+pub(super) fn goods(remains: &Remains) -> Imported {
+    let (head, attrs) = (&remains.branch.head, remains.branch.attrs.clone());
+    Imported { name: remains.name().clone(), body: head.body.clone(), mtime: head.mtime, attrs }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back() {
+        let start = |seconds: &[i64], end: (u64, i64)| {
+            let deletes = (1..).map(Lamport).zip(seconds.iter().copied()).collect();
+            start_of_run(&deletes, (Lamport(end.0), end.1)).0
+        };
+        assert_eq!(start(&[10, 500, 550, 610, 611, 612, 900], (6, 612)), 2);
+        assert_eq!(start(&[10, 500, 550, 610, 611, 800, 900], (6, 800)), 6);
+        assert_eq!(start(&[10, 5000, 5001, 1400], (4, 1400)), 2);
+    }
+}

@@ -1,0 +1,359 @@
+//! Bringing back a version, a deleted file, or all that was deleted with a directory.
+//!
+//! What comes back is saved or made anew, by the caller. So nothing is overwritten for good, other sites
+//! see ordinary changes, and two sites that restore the same thing end up with one.
+//!
+//! A path only says where to look. What is found there goes back into the directory that it was deleted from, or into one
+//! with the same access, and never into just any that has the name now.
+
+mod choice;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use hawser_content::Purpose;
+use hawser_model::{Attrs, Body, Name, ObjectId, Special, Time};
+use hawser_tree::{At, Call, Imported, Ino, Item, PastVersion, Plan, Remains, View};
+use hawser_wan::Waiting;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use self::choice::{Contents, Line, contents, directories, goods, holder, is_directory, names_beside};
+use crate::RestoreReport;
+use crate::access::Caller;
+use crate::history::Spot;
+use crate::serve::Node;
+use crate::status::spell;
+
+/// Few enough that a save never queues long behind them.
+const FILES_AT_ONCE: usize = 64;
+
+/// How many of the things that could not be restored are named, and of those that got another name.
+const MAX_EXCUSES: usize = 100;
+
+const DENIED: &str = "permission denied";
+
+/// What to bring back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Restore {
+    /// One version of a file, by [`crate::VersionReport::id`].
+    Version(String),
+    /// A deleted file, or a deleted directory with all that was deleted along with it.
+    Deleted {
+        /// Instead, all beneath a directory that was deleted within this time.
+        since: Option<Duration>,
+    },
+}
+
+/// One restore under way.
+struct Restorer<'a> {
+    node: &'a Node,
+    caller: &'a Caller,
+    progress: &'a watch::Sender<Waiting>,
+    report: RestoreReport,
+}
+
+/// A shown directory that is to be filled.
+struct Target {
+    dir: Item,
+    path: Vec<Name>,
+    /// The deleted directories that it stands for.
+    predecessors: Vec<ObjectId>,
+}
+
+impl Target {
+    fn path_of(&self, name: &Name) -> Vec<Name> {
+        [&self.path[..], std::slice::from_ref(name)].concat()
+    }
+
+    /// Several deleted directories may come back as one.
+    fn add_to(self, targets: &mut BTreeMap<Ino, Self>) {
+        match targets.get_mut(&self.dir.ino) {
+            Some(same) => same.predecessors.extend(self.predecessors),
+            None => drop(targets.insert(self.dir.ino, self)),
+        }
+    }
+}
+
+impl Node {
+    pub(crate) async fn restore(
+        &self,
+        caller: &Caller,
+        path: &[Name],
+        what: &Restore,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<RestoreReport, String> {
+        let rows = self.with_recent_changes(caller, path).await?;
+        let trail = block_in_place(|| Spot::trail(caller, &rows.tree(), path));
+        drop(rows);
+        // Anything may have just been deleted beneath a directory.
+        if trail.is_ok_and(|trail| !trail[path.len()].dirs.is_empty()) {
+            self.wan.await_logged(|_| true).await;
+        }
+        let report = RestoreReport { path: spell(path), ..RestoreReport::default() };
+        let mut restorer = Restorer { node: self, caller, progress, report };
+        let outcome = restorer.run(path, what).await;
+        outcome.map(|()| restorer.report).map_err(|error| format!("{}: {error}", spell(path)))
+    }
+}
+
+impl Restorer<'_> {
+    fn read<T>(&self, read: impl FnOnce(&View) -> T) -> T {
+        block_in_place(|| read(&self.node.site.view().tree()))
+    }
+
+    async fn run(&mut self, path: &[Name], what: &Restore) -> Result<(), String> {
+        let trail =
+            self.read(|view| Spot::trail(self.caller, view, path)).map_err(|error| error.to_string())?;
+        let spot = &trail[path.len()];
+        let (file, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
+            (Restore::Version(id), shown, _) => {
+                let past = self.read(|view| spot.version(self.caller, view, id))?;
+                let deleted = self.read(|view| spot.deleted_with(self.caller, view, &past));
+                let parent = match deleted {
+                    Some(remains) => Some(self.make_way(&trail, path, remains).await?),
+                    None => None,
+                };
+                // It stays out of a directory that merely has the name of the one that it was deleted from.
+                let parent = parent.filter(|it| shown.is_none() || it.path != path[..path.len() - 1]);
+                let Some(parent) = parent else {
+                    return self.replace(shown.as_ref().ok_or("it has just changed")?, past).await;
+                };
+                let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
+                (Imported { name, body: version.body, mtime: version.mtime, attrs }, parent)
+            }
+            (_, Some(shown), _) if !shown.body.is_directory() => {
+                return Err("it is not deleted\nhint: give --version, from `hawser history`".into());
+            }
+            (_, None, Some(last)) if !is_directory(last) => {
+                (goods(last), self.make_way(&trail, path, last).await?)
+            }
+            (Restore::Deleted { since }, ..) => return self.restore_directory(&trail, path, *since).await,
+        };
+        if self.read(|view| view.lookup(parent.dir.ino, &file.name).is_ok()) {
+            return Err(format!("its place, {}, is in use", spell(&parent.path_of(&file.name))));
+        }
+        self.make(&parent.dir, vec![file]).await?.pop().map_or(Ok(()), |(_, excuse)| Err(excuse))
+    }
+
+    async fn restore_directory(
+        &mut self,
+        trail: &[Spot],
+        path: &[Name],
+        since: Option<Duration>,
+    ) -> Result<(), String> {
+        let (spot, mut targets) = (&trail[path.len()], BTreeMap::new());
+        let removed = directories(&spot.deleted);
+        let line = match (since, removed.first()) {
+            (Some(since), _) => {
+                Line::Second(Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs()))
+            }
+            (None, Some(last)) => self.read(|view| Line::before_removal(view, &spot.dirs, last)),
+            (None, None) => {
+                return Err("it is not deleted\nhint: give --since 1h for what was deleted from it".into());
+            }
+        };
+        if let (Some(dir), Some(_)) = (spot.shown_dir(), since) {
+            Target { dir: dir.clone(), path: path.to_vec(), predecessors: Vec::new() }.add_to(&mut targets);
+        }
+        for old in removed {
+            if targets.is_empty() || line.admits(old) {
+                let parent = self.make_way(trail, path, old).await?;
+                self.enter(&parent, old).await?.add_to(&mut targets);
+            }
+        }
+        self.refill(targets.into_values().collect(), line).await
+    }
+
+    /// Saves an old version over the one shown.
+    async fn replace(
+        &mut self,
+        shown: &Item,
+        PastVersion { version, attrs, .. }: PastVersion,
+    ) -> Result<(), String> {
+        let (at, is_open) = self.read(|view| (view.locate(shown.ino), view.is_being_written(shown.ino)));
+        let at = at.filter(|_| !shown.body.is_directory()).ok_or("a directory has its name")?;
+        if is_open {
+            return Err("somebody at this site is writing to it".into());
+        }
+        // Programs that go by modification times must notice.
+        let mtime = SystemTime::now().into();
+        let mut plan = Plan { premises: vec![(at.clone(), shown.clone())], ..Plan::default() };
+        // Saved in place, the old bytes would be open to whoever may read the present file.
+        let is_as_private = admits_no_more(&shown.attrs, &attrs);
+        if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, is_as_private) {
+            let changes = self.caller.toll_for_writing(&shown.attrs);
+            plan.calls.push(Call::overwrite(shown.ino, *content, mtime));
+            plan.calls.extend((!changes.is_empty()).then_some(Call::SetAttrs {
+                ino: shown.ino,
+                changes,
+                atime: None,
+            }));
+        } else {
+            let dir = self.read(|view| view.stat(at.dir)).map_err(|error| error.to_string())?;
+            let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
+            plan.goods.push((at.dir, self.as_callers(&dir, thing)?));
+            plan.calls.push(Call::Unlink(at));
+        }
+        if !self.read(|view| self.caller.may_call(view, &plan.calls[0])) {
+            return Err(DENIED.into());
+        }
+        let _pin = self.recall(&version.body).await?;
+        self.secure_and_carry_out(plan, [&version.body]).await?;
+        self.report.restored += 1;
+        Ok(())
+    }
+
+    /// Brings back the deleted directories above `thing`, which is at the end of `trail`, and returns the one to put it in.
+    async fn make_way(&mut self, trail: &[Spot], path: &[Name], thing: &Remains) -> Result<Target, String> {
+        let (mut depth, mut parent, mut missing) = (path.len() - 1, thing.branch.place.parent, Vec::new());
+        while let Some(old) = trail[depth].deleted.iter().find(|it| it.seen.object == parent) {
+            (depth, parent) = (depth - 1, old.branch.place.parent);
+            missing.push(old);
+        }
+        let dir =
+            trail[depth].shown_dir().expect("a trail passes only shown and deleted directories").clone();
+        let mut target = Target { dir, path: path[..depth].to_vec(), predecessors: Vec::new() };
+        for old in missing.into_iter().rev() {
+            target = self.enter(&target, old).await?;
+        }
+        Ok(target)
+    }
+
+    /// Finds or makes the directory that is to stand for `old`. If something else has its name, it goes beside that.
+    async fn enter(&mut self, parent: &Target, old: &Remains) -> Result<Target, String> {
+        let attrs = &old.branch.attrs;
+        let as_restored = self.caller.nearest_attrs(attrs, true, &parent.dir.attrs);
+        let fits = |item: &Item| {
+            item.body.is_directory()
+                && (item.attrs.same_access(attrs) || item.attrs.same_access(&as_restored))
+        };
+        // A directory that has been removed is still shown while something is in it.
+        let is_shown = self.read(|view| {
+            let at = view.locate(*view.inodes_of(old.seen.object).first()?)?;
+            (at.dir == parent.dir.ino).then_some(at.name)
+        });
+        let beside = self.read(|view| names_beside(view, old));
+        for name in is_shown.into_iter().chain([old.name().clone()]).chain(beside) {
+            let path = parent.path_of(&name);
+            if self.read(|view| view.lookup(parent.dir.ino, &name).is_err()) {
+                let thing = Imported { name: name.clone(), ..goods(old) };
+                if let Some((_, excuse)) = self.make(&parent.dir, vec![thing]).await?.pop() {
+                    return Err(excuse);
+                }
+                if name != *old.name() {
+                    self.note_other_name(&path);
+                }
+            }
+            if let Some(dir) = self.read(|view| view.lookup(parent.dir.ino, &name).ok()).filter(fits) {
+                return Ok(Target { dir, path, predecessors: vec![old.seen.object] });
+            }
+        }
+        Err("its name is in use by something with other rights".into())
+    }
+
+    /// Puts back all beneath these directories that was deleted after `line`.
+    async fn refill(&mut self, mut pending: Vec<Target>, line: Line) -> Result<(), String> {
+        while let Some(target) = pending.pop() {
+            let Contents { files, deleted_dirs, shown_dirs, left_out } =
+                self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
+            left_out.iter().for_each(|(name, excuse)| self.leave_out(&target.path_of(name), excuse));
+            for files in files.chunks(FILES_AT_ONCE) {
+                let things = files.iter().map(|(name, old)| Imported { name: name.clone(), ..goods(old) });
+                let excuses = self.make(&target.dir, things.collect()).await?;
+                for (name, old) in files {
+                    match excuses.iter().find(|(other, _)| other == name) {
+                        Some((_, excuse)) => self.leave_out(&target.path_of(name), excuse),
+                        None if name != old.name() => self.note_other_name(&target.path_of(name)),
+                        None => {}
+                    }
+                }
+            }
+            let mut inner = BTreeMap::new();
+            for (name, dir) in shown_dirs {
+                Target { dir, path: target.path_of(&name), predecessors: Vec::new() }.add_to(&mut inner);
+            }
+            for old in deleted_dirs {
+                match self.enter(&target, &old).await {
+                    Ok(entered) => entered.add_to(&mut inner),
+                    Err(excuse) => self.leave_out(&target.path_of(old.name()), &excuse),
+                }
+            }
+            pending.extend(inner.into_values());
+        }
+        Ok(())
+    }
+
+    /// Makes those of `things` that it can, and says why not for each of the others.
+    async fn make(&mut self, dir: &Item, things: Vec<Imported>) -> Result<Vec<(Name, String)>, String> {
+        let (mut plan, mut excuses, mut pins) = (Plan::default(), Vec::new(), Vec::new());
+        for thing in things {
+            let name = thing.name.clone();
+            let prepare = async {
+                let thing = self.as_callers(dir, thing)?;
+                pins.push(self.recall(&thing.body).await?);
+                Ok(thing)
+            };
+            match prepare.await {
+                Ok(thing) => plan.goods.push((dir.ino, thing)),
+                Err(excuse) => excuses.push((name, excuse)),
+            }
+        }
+        // The directory's permissions were checked, and must not have changed since.
+        let at: Option<At> = self.read(|view| view.locate(dir.ino));
+        plan.premises.extend(at.map(|at| (at, dir.clone())));
+        let bodies: Vec<Body> = plan.goods.iter().map(|(_, thing)| thing.body.clone()).collect();
+        if !bodies.is_empty() {
+            self.secure_and_carry_out(plan, &bodies).await?;
+        }
+        self.report.restored += bodies.len() as u64;
+        Ok(excuses)
+    }
+
+    fn as_callers(&self, dir: &Item, thing: Imported) -> Result<Imported, String> {
+        let is_device = matches!(thing.body, Body::Special(Special::CharDevice(_) | Special::BlockDevice(_)));
+        if !self.caller.may_add_to(&dir.attrs) || is_device && !self.caller.is_administrator() {
+            return Err(DENIED.into());
+        }
+        Ok(Imported {
+            attrs: self.caller.nearest_attrs(&thing.attrs, thing.body.is_directory(), &dir.attrs),
+            ..thing
+        })
+    }
+
+    async fn recall(&self, body: &Body) -> Result<Option<hawser_content::Pin>, String> {
+        let Some(content) = body.bytes_apart() else { return Ok(None) };
+        self.node.wan.recall(content, self.progress).await.map(Some).map_err(|error| error.to_string())
+    }
+
+    async fn secure_and_carry_out(
+        &self,
+        plan: Plan,
+        bodies: impl IntoIterator<Item = &Body>,
+    ) -> Result<(), String> {
+        let contents: Vec<_> = bodies.into_iter().filter_map(Body::bytes_apart).collect();
+        self.node.site.secure_all(&contents, Purpose::Save).await.map_err(|error| error.to_string())?;
+        self.node.carry_out(self.caller, plan).await
+    }
+
+    fn leave_out(&mut self, path: &[Name], excuse: &str) {
+        self.report.left_out += 1;
+        if self.report.excuses.len() < MAX_EXCUSES {
+            self.report.excuses.push(format!("{}: {excuse}", spell(path)));
+        }
+    }
+
+    fn note_other_name(&mut self, path: &[Name]) {
+        if self.report.renamed.len() < MAX_EXCUSES {
+            self.report.renamed.push(spell(path));
+        }
+    }
+}
+
+/// Whether all who may read a file with `new` could read one with `old`.
+fn admits_no_more(new: &Attrs, old: &Attrs) -> bool {
+    let is_for_all = old.mode & 0o444 == 0o444 && old.acl().is_none();
+    is_for_all
+        || new.mode & 0o044 & !old.mode == 0 && Attrs { mode: old.mode, ..new.clone() }.same_access(old)
+}

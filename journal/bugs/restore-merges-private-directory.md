@@ -1,0 +1,12 @@
+# `restore` merged a private directory into an open one of the same name
+Status: fixed
+
+**How it showed.** As in [restore-into-another-users-place](restore-into-another-users-place.md).
+
+**Cause.** The same.
+
+**Fix.** The same.
+
+**Test.** `tests/defects/fleet/restore-merges-private-directory.sh` failed before and passes now.
+
+**Cost.** As there.
