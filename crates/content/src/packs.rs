@@ -256,14 +256,14 @@ impl Packs {
         }
     }
 
-    /// The sound records from `from` to the end of its pack, which is durable on return.
+    /// The sound records from `from` to the end of its pack, as the disk has them and not the kernel's cache.
     pub fn scan(&self, from: Position) -> io::Result<impl Iterator<Item = (Location, Blob)> + use<>> {
         let mut bytes = Vec::new();
         match File::open(self.path(from.pack)) {
             Ok(mut file) => {
+                hawser_reserve::forget_cache(&file)?;
                 file.seek(SeekFrom::Start(from.offset.into()))?;
                 file.read_to_end(&mut bytes)?;
-                file.sync_data()?;
             }
             Err(error) => {
                 bytes = self.remote_of(from.pack).ok_or(error)?.get(from.pack, None).unwrap_or_default();

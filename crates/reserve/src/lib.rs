@@ -8,11 +8,15 @@
 //! - A database's journal has a [`Runway`]: blocks that are allocated beyond its last byte.
 //!
 //! A file system that cannot allocate ahead goes without both.
+//!
+//! The stores also share two ways of getting over a sync that failed in an earlier run: [`forget_cache`] and [`write_anew`].
 
 mod ballast;
+mod cache;
 mod runway;
 
 pub use ballast::{Ballast, PIECE_BYTES};
+pub use cache::{forget_cache, write_anew};
 pub use runway::Runway;
 
 use std::fs::{File, Metadata};

@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, SeekFrom};
 
-use crate::{Ballast, FAR_FROM_FULL_BYTES, PIECE_BYTES, allocate, allocated_bytes, is_full};
+use crate::{Ballast, FAR_FROM_FULL_BYTES, PIECE_BYTES, allocate, allocated_bytes, is_full, write_anew};
 
 /// The blocks of a file include a few that say where the others are.
 const SLACK_BYTES: u64 = 64 << 10;
@@ -19,17 +19,25 @@ pub struct Runway(File);
 impl Runway {
     /// Finds the journal in the database's directory. The database may move on to another at any write.
     pub fn of(database: &Path) -> io::Result<Self> {
+        Ok(Self(File::options().write(true).open(Self::path(database)?)?))
+    }
+
+    fn path(database: &Path) -> io::Result<PathBuf> {
         let names = fs::read_dir(database)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
         let numbers = names.filter_map(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok());
         let number = numbers.max().ok_or(io::ErrorKind::NotFound)?;
-        Ok(Self(File::options().write(true).open(database.join(format!("{number}.jnl")))?))
+        Ok(database.join(format!("{number}.jnl")))
     }
 
     /// For a database that has just been opened, before anything writes to it.
     ///
+    /// What the database has just read from its journal may be in the kernel's cache alone, so it is [written anew](write_anew).
+    /// Older journals were synced before this one was begun.
+    ///
     /// The next opening would cut off the hole that a new journal is, and the runway with it. So on a
     /// disk that may soon be full, this cuts it now.
     pub fn prepare(database: &Path) -> io::Result<()> {
+        write_anew(&Self::path(database)?)?;
         let journal = Self::of(database)?;
         let disk = rustix::fs::fstatvfs(&journal.0)?;
         let is_small = disk.f_bavail.saturating_mul(disk.f_frsize) < FAR_FROM_FULL_BYTES;

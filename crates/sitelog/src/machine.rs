@@ -73,7 +73,7 @@ pub trait StateMachine: Send + 'static {
     }
 
     /// Work that should get the commits so far to the disk, so that a power cut leaves little to execute
-    /// again. It must not hold up further commands. Nothing relies on its success.
+    /// again. It must not hold up further commands. Nothing relies on its success, and a failure leads to a sync.
     fn checkpoint(&mut self) -> Chore {
         Box::new(|| Ok(()))
     }

@@ -113,13 +113,14 @@ impl Drop for Handle {
     }
 }
 
-/// Reads what is on disk. A loss is repaired from the other nodes; without any, nothing is changed.
+/// Reads what is on disk. A loss is repaired from the other nodes; without any, nothing is changed
+/// unless all that was lost had been applied.
 async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
     if outdated::is_marked(&dir) {
         return Err(OpenError::Outdated);
     }
-    let found =
+    let mut found =
         tokio::task::spawn_blocking(move || wal::read(&dir)).await.map_err(std::io::Error::from)??;
     machine.open().await?;
     let progress = machine.progress.borrow().clone();
@@ -129,6 +130,18 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     if known.is_empty() {
         known.clone_from(&config.seeds);
     }
+    let is_alone = known.iter().all(|other| other.id == config.me.id);
+    if let (Found::Unusable(reason), Some(applied), true) = (&found, progress.applied, is_alone)
+        && let Some(salvage) = wal::Salvage::find(dir, applied)?
+    {
+        tracing::warn!(
+            "the site log is damaged ({reason}), but only where it is needed no more; check the disk"
+        );
+        machine.recall(salvage.spent_commands()).await?;
+        machine.sync().await?;
+        salvage.replace_files(dir)?;
+        found = wal::read(dir)?;
+    }
     let loss = match &found {
         Found::Unusable(reason) => Some(reason.as_str()),
         Found::Sound(log, _) if !log.continues(progress.applied) && log.last() > progress.applied => {
@@ -137,7 +150,7 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
         Found::Sound(..) => None,
     };
     if let Some(reason) = loss {
-        if known.iter().all(|other| other.id == config.me.id) {
+        if is_alone {
             return Err(OpenError::Damaged { dir: dir.clone(), reason: reason.to_owned() });
         }
         if !wal::list(dir)?.is_empty() {
@@ -420,6 +433,7 @@ async fn close_when_stopped(node: Arc<Node>, mut tasks: JoinSet<()>, _closing: w
     }
     node.stop_raft().await;
     node.publish_group();
+    drop(node.store.mark_end());
     close_files().await.ok();
     if let Err(error) = node.machine.close().await {
         tracing::warn!("cannot sync the state machine, so the next start will replay the log: {error}");

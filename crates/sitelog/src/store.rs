@@ -39,16 +39,39 @@ impl Store {
     }
 
     fn enqueue(&self, records: Vec<Record>, done: impl FnOnce() + Send + 'static) {
-        // Held until they are queued, so that memory and disk see one order.
-        let mut log = self.log();
+        self.enqueue_under(self.log(), records, done);
+    }
+
+    /// The lock is held until they are queued, so that memory and disk see one order.
+    fn enqueue_under(
+        &self,
+        mut log: MutexGuard<Log>,
+        records: Vec<Record>,
+        done: impl FnOnce() + Send + 'static,
+    ) {
         records.iter().for_each(|record| log.play(record.clone()));
         self.writer.write(records, Box::new(done));
     }
 
+    /// Notes in the files where the log ends. The future tells when that and all before it is durable.
+    pub fn mark_end(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        let log = self.log();
+        let end = Record::End(log.last().next_index());
+        self.write_under(log, vec![end])
+    }
+
     /// Makes a change now. The future tells when it is durable, and fails only at shutdown.
     pub fn write(&self, records: Vec<Record>) -> impl Future<Output = io::Result<()>> + use<> {
+        self.write_under(self.log(), records)
+    }
+
+    fn write_under(
+        &self,
+        log: MutexGuard<Log>,
+        records: Vec<Record>,
+    ) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, durable) = oneshot::channel();
-        self.enqueue(records, move || done.send(()).unwrap_or(()));
+        self.enqueue_under(log, records, move || done.send(()).unwrap_or(()));
         async { durable.await.map_err(|_| io::Error::other("the site log is closed")) }
     }
 }

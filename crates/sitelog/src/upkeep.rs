@@ -49,10 +49,14 @@ pub(crate) async fn keep_checkpoints(node: Arc<Node>) {
         tokio::time::sleep(CHECKPOINT_EVERY).await;
         applied.mark_unchanged();
         // The log goes first. A machine that outlives the end of its log has to start that afresh.
-        if node.store.write(Vec::new()).await.is_ok()
+        if node.store.mark_end().await.is_ok()
             && let Err(error) = node.machine.checkpoint().await
         {
-            tracing::debug!("cannot make a checkpoint: {error}");
+            // The disk may now lack some of what was applied. A sync meets the same error, and has the machine opened again.
+            tracing::warn!("cannot make a checkpoint: {error}");
+            if let Some(raft) = node.raft() {
+                raft.trigger().snapshot().await.ok();
+            }
         }
     }
 }

@@ -67,8 +67,12 @@ fn id(term: u64, index: u64) -> LogId {
 }
 
 async fn append(store: &Store, term: u64, indexes: std::ops::Range<u64>) {
+    append_bytes(store, term, indexes, 300_000).await;
+}
+
+async fn append_bytes(store: &Store, term: u64, indexes: std::ops::Range<u64>, bytes: usize) {
     for index in indexes {
-        let commands = vec![Bytes::from(vec![0xee; 300_000])];
+        let commands = vec![Bytes::from(vec![0xee; bytes])];
         let batch = Batch {
             node: 1,
             run: 1,
@@ -151,4 +155,40 @@ async fn missing_and_shortened_files_are_damage() {
         fs::write(path, bytes).unwrap();
     }
     assert_eq!(reopen(&dir).unwrap().log().last(), Some(id(1, 14)));
+}
+
+#[tokio::test]
+async fn whatever_byte_is_damaged_the_log_goes_on_exactly_if_all_that_it_lost_was_applied() {
+    let (dir, store) = new_store();
+    for index in 0..6 {
+        append_bytes(&store, 1, index..index + 1, 20).await;
+    }
+    store.mark_end().await.unwrap();
+    drop(store);
+    let path = segments(&dir).remove(0);
+    let sound = fs::read(&path).unwrap();
+    let used = sound.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+    let places = (0..used).step_by(20).chain([used - 1]);
+
+    let mut outcomes = Vec::new();
+    for (at, applied) in places.flat_map(|at| [(at, 5), (at, 2)]) {
+        let dir = TempDir::new().unwrap();
+        let mut damaged = sound.clone();
+        damaged[at] ^= 4;
+        fs::write(dir.path().join(path.file_name().unwrap()), damaged).unwrap();
+        assert!(reopen(&dir).is_err());
+        let salvage = crate::wal::Salvage::find(dir.path(), id(1, applied)).unwrap();
+        assert!(salvage.is_some() || applied < 5, "byte {at}");
+        outcomes.extend((applied == 2).then_some(salvage.is_some()));
+        let Some(salvage) = salvage else { continue };
+        salvage.replace_files(dir.path()).unwrap();
+        let store = reopen(&dir).unwrap();
+        assert!(
+            store.log().continues(Some(id(1, applied))) && store.log().last() == Some(id(1, 5)),
+            "byte {at}"
+        );
+    }
+    // The entries that were applied, those that were not, and the mark.
+    outcomes.dedup();
+    assert_eq!(outcomes, [true, false, true]);
 }

@@ -68,6 +68,11 @@ pub(super) fn decode(segment: u64, bytes: &[u8], offset: usize) -> Option<&[u8]>
     (*stored == check(segment, offset, covered)).then(|| &covered[HEADER_BYTES..][..body_bytes])
 }
 
+/// Where the first sound frame after `offset` is.
+pub(super) fn next_sound(segment: u64, bytes: &[u8], offset: usize) -> Option<usize> {
+    (offset + ALIGN..bytes.len()).step_by(ALIGN).find(|later| decode(segment, bytes, *later).is_some())
+}
+
 /// Explains why there is no sound frame at `offset`.
 pub(super) fn diagnose(segment: u64, bytes: &[u8], offset: usize) -> End {
     let is_zero = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);

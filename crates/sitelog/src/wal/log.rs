@@ -22,6 +22,8 @@ pub(crate) enum Record {
     /// Drops every entry, and resumes after this one.
     Reset(Option<LogId>),
     Incomplete(bool),
+    /// Changes nothing, but says that every entry so far has a lower index than this. See `salvage`.
+    End(u64),
 }
 
 impl Record {
@@ -61,7 +63,7 @@ impl Head {
             Record::Purge(last) => self.purged = Some(last),
             Record::Reset(last) => self.purged = last,
             Record::Incomplete(incomplete) => self.incomplete = incomplete,
-            Record::Append(_) | Record::Truncate(_) => {}
+            Record::Append(_) | Record::Truncate(_) | Record::End(_) => {}
         }
     }
 }
@@ -80,7 +82,7 @@ impl Log {
     pub fn play(&mut self, record: Record) {
         self.head.play(&record);
         let dropped = match record {
-            Record::Vote(_) | Record::Incomplete(_) => return,
+            Record::Vote(_) | Record::Incomplete(_) | Record::End(_) => return,
             Record::Append(entry) => {
                 if let EntryPayload::Membership(membership) = &entry.payload {
                     self.rosters.push(Roster::new(Some(entry.log_id), membership.clone()));

@@ -5,6 +5,7 @@
 
 mod frame;
 mod log;
+mod salvage;
 mod spare;
 mod writer;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::frame::End;
 pub(crate) use self::log::{Head, Log, Record};
+pub(crate) use self::salvage::Salvage;
 pub(crate) use self::writer::Writer;
 
 /// The first frame of a segment. It makes all older segments unnecessary, but for their entries.
@@ -153,7 +155,11 @@ fn play(number: u64, bytes: &[u8], log: &mut Log, files: &mut Files) -> Result<(
 
 /// Moves every segment into `dir/damaged`, in place of any from an earlier time.
 pub(crate) fn set_aside(dir: &Path) -> io::Result<()> {
-    let (numbers, aside) = (list(dir)?, dir.join("damaged"));
+    move_aside(dir, list(dir)?)
+}
+
+fn move_aside(dir: &Path, numbers: Vec<u64>) -> io::Result<()> {
+    let aside = dir.join("damaged");
     if numbers.is_empty() {
         return Ok(());
     }

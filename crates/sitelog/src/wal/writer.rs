@@ -129,6 +129,12 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
     }
 }
 
+/// The length of a segment whose first round takes `frame_bytes`.
+pub(super) fn segment_bytes(frame_bytes: usize) -> usize {
+    const OPENING_BYTES: usize = 4096;
+    SEGMENT_BYTES.max((OPENING_BYTES + frame_bytes).next_multiple_of(OPENING_BYTES))
+}
+
 /// The end of the log on disk.
 struct Tail {
     dir: PathBuf,
@@ -169,8 +175,8 @@ impl Tail {
             tracing::info!("dropping an interrupted write from the end of the site log");
             file.write_all_at(&vec![0; file_bytes - end], end as u64)?;
         }
-        // What was just read may have been in the page cache alone, if the last run was killed.
-        file.sync_data()?;
+        // What was just read may have been in the page cache alone, if the last run was killed or failed a sync.
+        hawser_reserve::write_anew(&path(dir, last.number))?;
         sync_dir(dir)?;
         tail.file = Some((file, file_bytes));
         Ok(tail)
@@ -215,9 +221,8 @@ impl Tail {
     }
 
     fn add_segment(&mut self, frame_bytes: usize) -> io::Result<()> {
-        const OPENING_BYTES: usize = 4096;
         let number = self.segments.back().map_or(1, |last| last.number + 1);
-        let file_bytes = SEGMENT_BYTES.max((OPENING_BYTES + frame_bytes).next_multiple_of(OPENING_BYTES));
+        let file_bytes = segment_bytes(frame_bytes);
         let opening = Opening { file_bytes, previous_end: self.end, head: self.head.clone() };
         let opening = frame::encode(number, 0, &codec::encode(&opening), false);
         let end = opening.len();
