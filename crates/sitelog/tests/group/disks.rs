@@ -181,9 +181,15 @@ fn a_lone_node_refuses_a_damaged_log_and_leaves_it_as_it_is() {
     let mut site = Site::of(1);
     site.fill(1, 5, 0);
     site.kill(1);
-    site.damage(1);
+    site.damage_end(1);
     let error = site.open(1).unwrap_err();
     assert!(matches!(error, OpenError::Damaged { .. }) && error.to_string().contains("checksum"), "{error}");
+    site.damage_end(1);
+    site.start(1);
+    site.check();
+
+    // The first entry was applied and synced when the site was founded, so nothing is lost with it.
+    site.kill(1);
     site.damage(1);
     site.start(1);
     site.check();

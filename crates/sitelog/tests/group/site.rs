@@ -227,10 +227,20 @@ impl Site {
 
     /// Flips a bit in the first records of the node's oldest file.
     pub fn damage(&self, id: u64) {
+        self.flip(id, |_| 60);
+    }
+
+    /// Likewise, in or after its last entry.
+    pub fn damage_end(&self, id: u64) {
+        self.flip(id, |bytes| (bytes.iter().rposition(|&byte| byte != 0).unwrap() | 7) - 40);
+    }
+
+    fn flip(&self, id: u64, place: impl Fn(&[u8]) -> usize) {
         let files = fs::read_dir(self.dir(id)).unwrap().map(|file| file.unwrap().path());
         let path = files.filter(|path| path.extension().is_some_and(|end| end == "log")).min().unwrap();
         let mut bytes = fs::read(&path).unwrap();
-        bytes[60] ^= 4;
+        let at = place(&bytes);
+        bytes[at] ^= 4;
         fs::write(path, bytes).unwrap();
     }
 
