@@ -31,5 +31,5 @@ The exporter then walks every object, since no index leads from an entry to the 
 
 ## Limits
 
-The first chunks of a file that spans two disks are not pinned between two runs of `apply`. A disk that is nearly full may reclaim them, and they then come by link.
+The first chunks of a file that spans two disks are pinned between two runs of `apply`, but only in memory.
 Equal files are written once each. Nothing has been timed on real removable disks.

@@ -3,14 +3,16 @@
 //! The bundle only says which version some blobs are for. What that version's bytes must be comes from
 //! this site's own log, so nothing in a bundle can make a file show the wrong ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use hawser_content::{Blob, Pin, Purpose};
-use hawser_model::{Content, Seen};
+use hawser_model::{Content, Seen, codec};
 use hawser_replica::{Batch, MAX_MESSAGE_BYTES};
 use hawser_site::Site;
+use hawser_trust::{Certificates, Credentials};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{block_in_place, yield_now};
 
@@ -31,8 +33,16 @@ struct Incoming {
     pins: Vec<Pin>,
 }
 
+/// Keeps the blobs of files that a run has begun from being reclaimed, so that the next can finish them.
+#[derive(Default)]
+pub struct Unfinished(Mutex<BTreeMap<Seen, Vec<Pin>>>);
+
 struct Applier<'a> {
     site: &'a Site,
+    credentials: &'a Credentials,
+    unfinished: &'a Unfinished,
+    /// The files that this run has passed the end of, and that were not whole then.
+    broken: BTreeSet<Seen>,
     progress: &'a watch::Sender<Progress>,
     batches: Vec<Batch>,
     batches_bytes: u64,
@@ -44,15 +54,17 @@ struct Applier<'a> {
 /// Takes in all the parts in `dirs`. A bad one is counted in `progress`, and the rest are still used.
 pub async fn apply(
     site: &Site,
-    notes: &Path,
+    credentials: &Credentials,
+    (notes, unfinished): (&Path, &Unfinished),
     dirs: &[PathBuf],
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     let (note, paths) = (Note::open(notes, "apply")?, part::gather(dirs)?);
     progress.send_modify(|progress| part::note_gaps(&paths, progress));
     let mut done: BTreeSet<OsString> = note.load().unwrap_or_default();
+    let (broken, batches, batches_bytes, file, whole) = Default::default();
     let mut applier =
-        Applier { site, progress, batches: Vec::new(), batches_bytes: 0, file: None, whole: Vec::new() };
+        Applier { site, credentials, unfinished, broken, progress, batches, batches_bytes, file, whole };
     for path in paths {
         let name = path.file_name().expect("it was listed").to_owned();
         if done.contains(&name) {
@@ -69,14 +81,23 @@ pub async fn apply(
             Err(error) => return Err(error),
         }
         // Parts after a bad one may have needed it, so they are read again next time.
-        if progress.borrow().failures == 0 {
+        if progress.borrow().failures == 0 && applier.broken.is_empty() {
             done.insert(name);
             block_in_place(|| site.content().sync())?;
             note.save(&done)?;
         }
     }
+    block_in_place(|| applier.report_what_is_lacking());
     note.discard();
     Ok(())
+}
+
+impl Drop for Applier<'_> {
+    fn drop(&mut self) {
+        self.set_file_aside();
+        let rows = self.site.view();
+        self.unfinished.0.lock().retain(|seen, _| !rows.tree().is_readable(*seen));
+    }
 }
 
 impl Applier<'_> {
@@ -85,11 +106,18 @@ impl Applier<'_> {
         if label.fleet != self.site.fresh().await.tree().genesis().fleet {
             return Err(Error::Foreign(path.to_owned()));
         }
-        let (mut before, mut unknown) = (reader.bytes, 0);
+        let (mut before, mut unknown, mut exporter) = (reader.bytes, 0, None);
         while let Some(record) = block_in_place(|| reader.next())? {
             let bytes = reader.bytes - std::mem::replace(&mut before, reader.bytes);
             match record {
-                Record::Batch(batch) => {
+                Record::Exporter(certificates) => exporter = Some(certificates),
+                Record::Batch(batch, signature) => {
+                    let signed = |it: &&Certificates| it.verify(&codec::encode(&batch), &signature);
+                    let exporter = exporter.as_ref().filter(signed);
+                    self.check(
+                        exporter.ok_or_else(|| reader.damaged("was altered: a signature is wrong"))?,
+                        path,
+                    )?;
                     if self.batches_bytes + bytes > BATCHES_BYTES {
                         self.ingest(path).await?;
                     }
@@ -115,8 +143,36 @@ impl Applier<'_> {
         if unknown == 0 { Ok(()) } else { Err(Error::Damaged(path.to_owned(), what)) }
     }
 
+    /// Refuses an exporter whose link would be refused.
+    fn check(&self, exporter: &Certificates, path: &Path) -> Result<(), Error> {
+        let peer = self.credentials.check(exporter).ok_or_else(|| Error::Foreign(path.to_owned()))?;
+        let rows = self.site.view();
+        if rows.tree().is_retired(peer.site) || peer.generation < rows.tree().key_generation(peer.site) {
+            let what = "was written by a site that has been retired, or with keys that have been revoked";
+            return Err(Error::Damaged(path.to_owned(), what.into()));
+        }
+        Ok(())
+    }
+
+    fn report_what_is_lacking(&self) {
+        let rows = self.site.view();
+        let view = rows.tree();
+        self.progress.send_modify(|progress| {
+            for seen in self.broken.iter().filter(|seen| !view.is_readable(**seen)) {
+                let name =
+                    view.branch_of(*seen).map(|branch| branch.place.name.to_string()).unwrap_or_default();
+                progress
+                    .fail(format!("{name} is not whole: apply all the disks again, together or in order"));
+            }
+            progress.still_incoming = view.totals().incoming_files;
+        });
+    }
+
     async fn flush(&mut self, path: &Path) -> Result<(), Error> {
         self.end_file_if_whole()?;
+        if part::is_last(path) {
+            self.give_up_file();
+        }
         self.land().await?;
         self.ingest(path).await
     }
@@ -140,22 +196,32 @@ impl Applier<'_> {
         if self.file.as_ref().is_some_and(|file| file.seen == seen) {
             return Ok(true);
         }
+        self.give_up_file();
         let rows = self.site.view();
-        let Some(content) = rows.tree().content_of(seen) else {
-            self.file = None;
-            return Ok(false);
-        };
+        let Some(content) = rows.tree().content_of(seen) else { return Ok(false) };
         // One that has been saved over since is still worth having: the link then carries only the change.
         let wanted = || Incoming { seen, content, pins: vec![self.site.content().pin(content)] };
         self.file = (!rows.tree().is_readable(seen)).then(wanted);
         Ok(true)
     }
 
+    /// For a file that is not whole, though no more of it follows. It may yet come again, or be replaced.
+    fn give_up_file(&mut self) {
+        self.broken.extend(self.file.as_ref().map(|file| file.seen));
+        self.set_file_aside();
+    }
+
+    fn set_file_aside(&mut self) {
+        if let Some(Incoming { seen, pins, .. }) = self.file.take() {
+            self.unfinished.0.lock().entry(seen).or_default().extend(pins);
+        }
+    }
+
     fn store(&mut self, blob: &Blob, reader: &Reader) -> Result<(), Error> {
         let Some(file) = &mut self.file else { return Ok(()) };
         match self.site.content().put(blob, Purpose::Incoming) {
             Ok(pin) => file.pins.push(pin),
-            // The exporter took this site to have an earlier version. The link will bring what is missing.
+            // That is on another disk, or in an earlier version that this site was taken to have. The file stays unfinished.
             Err(hawser_content::Error::Missing(_)) => {}
             Err(error @ hawser_content::Error::Invalid { .. }) => {
                 return Err(reader.damaged(format!("was altered ({error})")));

@@ -2,17 +2,19 @@
 //!
 //! It walks the tree a page of objects at a time, each from a new view, so it holds nothing back for
 //! the hours that it may take. Before each page goes whatever that view's log has gained. So no file
-//! comes before its entry, and any first few parts are of use by themselves.
+//! comes before its entry, and any first few parts are of use by themselves. Last come the versions that were made, or
+//! that arrived, after the walk had passed their objects. The log is not followed during those, so that a busy site's bundle ends.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::{BlobId, Pin};
-use hawser_model::{Content, ObjectId, Seen, SiteName, Time};
+use hawser_model::{Content, ObjectId, Op, Seen, SiteName, Time, codec};
 use hawser_replica::{Keys, Lacking, MAX_MESSAGE_BYTES};
 use hawser_site::{BytesError, Site, View};
+use hawser_trust::Signer;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{block_in_place, yield_now};
@@ -48,8 +50,12 @@ struct Cursor {
     lacking: Lacking,
     /// The last object that is done.
     after: Option<ObjectId>,
-    /// How many blobs have been written for versions of the next.
+    /// Versions of objects up to that one, which were not to be had when the walk passed.
+    missed: BTreeSet<Seen>,
+    /// How many blobs have been written for versions of the objects that are not done.
     written: BTreeMap<Seen, usize>,
+    /// See [`Progress::failures`]. The run that finishes reports those of the earlier runs too.
+    failures: (u64, Vec<String>),
 }
 
 /// A version on its way out.
@@ -63,9 +69,12 @@ struct Outgoing {
 struct Exporter<'a> {
     site: &'a Site,
     keys: Keys<'a>,
+    signer: &'a Signer,
     progress: &'a watch::Sender<Progress>,
     cursor: Cursor,
     page: VecDeque<(ObjectId, Vec<(Seen, Content)>)>,
+    /// The page is of the versions that were missed, and nothing follows it.
+    is_last_page: bool,
     file: Option<Outgoing>,
 }
 
@@ -81,7 +90,7 @@ pub fn is_unfinished(notes: &Path, request: &Export) -> Result<bool, Error> {
 /// Writes what is `lacking`. If that ends early, for whatever reason, the next call carries on.
 pub async fn export(
     site: &Site,
-    keys: Keys<'_>,
+    (keys, signer): (Keys<'_>, &Signer),
     notes: &Path,
     request: &Export,
     lacking: Lacking,
@@ -91,10 +100,15 @@ pub async fn export(
     let (note, fleet) = (note(notes, request)?, site.fresh().await.tree().genesis().fleet);
     let cursor = note.load().filter(|_| !request.restart).unwrap_or_else(|| {
         let bundle = BundleId(Time::from(SystemTime::now()).0 as u64);
-        Cursor { next: Label { fleet, bundle, number: 0 }, lacking, after: None, written: BTreeMap::new() }
+        let (after, missed, written, failures) = Default::default();
+        Cursor { next: Label { fleet, bundle, number: 0 }, lacking, after, missed, written, failures }
     });
-    progress.send_modify(|progress| progress.resumed_parts = cursor.next.number);
-    let mut exporter = Exporter { site, keys, progress, cursor, page: VecDeque::new(), file: None };
+    progress.send_modify(|progress| {
+        progress.resumed_parts = cursor.next.number;
+        (progress.failures, progress.problems) = cursor.failures.clone();
+    });
+    let (page, is_last_page, file) = Default::default();
+    let mut exporter = Exporter { site, keys, signer, progress, cursor, page, is_last_page, file };
     for dir in &request.dirs {
         let size = |path: &PathBuf| path.metadata().map_or(0, |part| part.len());
         let mut used_bytes: u64 = part::list(dir)?.iter().map(size).sum();
@@ -111,6 +125,8 @@ pub async fn export(
                 return Ok(());
             }
             exporter.cursor.next.number += 1;
+            let Progress { failures, problems, .. } = progress.borrow().clone();
+            exporter.cursor.failures = (failures, problems);
             note.save(&exporter.cursor)?;
         }
     }
@@ -127,6 +143,7 @@ fn room_bytes(dir: &Path, allowed_bytes: Option<u64>) -> Result<u64, Error> {
 impl Exporter<'_> {
     /// Returns whether that was all.
     async fn fill(&mut self, part: &mut Writer, room_bytes: u64) -> Result<bool, Error> {
+        part.write(&Record::Exporter(self.signer.certificates.clone()))?;
         self.file.iter().try_for_each(|file| part.write(&Record::File(file.seen)))?;
         while part.bytes < room_bytes {
             let before = part.bytes;
@@ -136,11 +153,17 @@ impl Exporter<'_> {
                 match versions.pop() {
                     Some((seen, content)) => self.begin_file(part, seen, content).await?,
                     None => {
-                        (self.cursor.after, self.cursor.written) = (Some(*object), BTreeMap::new());
+                        let (object, Cursor { after, missed, written, .. }) = (*object, &mut self.cursor);
+                        *after = Some(object).max(*after);
+                        written.retain(|seen, _| seen.object != object);
+                        // They are in the order of their objects, as the page is.
+                        while self.is_last_page && missed.first().is_some_and(|seen| seen.object <= object) {
+                            missed.pop_first();
+                        }
                         self.page.pop_front();
                     }
                 }
-            } else if !self.turn_page(part).await? {
+            } else if self.is_last_page || !self.turn_page(part).await? {
                 return Ok(true);
             }
             self.progress.send_modify(|progress| progress.bytes += part.bytes - before);
@@ -161,19 +184,32 @@ impl Exporter<'_> {
     }
 
     fn turn_page_of(&mut self, rows: &View, part: &mut Writer) -> Result<bool, Error> {
-        let Cursor { lacking, after, .. } = &mut self.cursor;
+        let Cursor { lacking, after, missed, .. } = &mut self.cursor;
         if let Some(batch) = lacking.next_batch(&rows.log(), self.keys) {
             self.progress.send_modify(|progress| progress.entries += batch.entries().count() as u64);
-            return part.write(&Record::Batch(batch)).map(|()| true);
+            let made = batch.entries().flat_map(|entry| &entry.ops).filter_map(Op::made);
+            missed.extend(made.filter(|seen| Some(seen.object) <= *after));
+            let signature = self.signer.sign(&codec::encode(&batch));
+            return part.write(&Record::Batch(batch, signature)).map(|()| true);
         }
         self.progress.send_modify(|progress| progress.without_log = lacking.is_below_floor());
         let view = rows.tree();
         let mut page: Vec<_> = view.readable(*after).take(OBJECTS_PER_PAGE).collect();
         page.iter_mut().for_each(|(_, versions)| versions.retain(|(seen, _)| lacking.may_lack(*seen)));
         // The last one stays, to move the cursor.
-        let last = page.pop();
-        self.page = page.into_iter().filter(|(_, versions)| !versions.is_empty()).chain(last).collect();
-        Ok(!self.page.is_empty())
+        let Some(last) = page.pop() else {
+            for object in BTreeSet::from_iter(missed.iter().map(|seen| seen.object)) {
+                let mut versions = view.readable_of(object);
+                versions.retain(|(seen, _)| missed.contains(seen));
+                self.page.push_back((object, versions));
+            }
+            self.is_last_page = true;
+            return Ok(!self.page.is_empty());
+        };
+        let incoming = view.wants(*after).map(|want| want.seen).take_while(|seen| seen.object <= last.0);
+        missed.extend(incoming.filter(|seen| lacking.may_lack(*seen)));
+        self.page = page.into_iter().filter(|(_, versions)| !versions.is_empty()).chain([last]).collect();
+        Ok(true)
     }
 
     async fn begin_file(&mut self, part: &mut Writer, seen: Seen, content: Content) -> Result<(), Error> {

@@ -2,8 +2,8 @@
 //!
 //! A bundle is a run of numbered files, its [parts](part), spread over any number of disks. It holds
 //! what the exporting site would have sent: signed batches of the log, and blobs that are named by their
-//! hash. The site that [applies](apply) it checks those exactly as it checks a peer's, so a bundle needs no
-//! trust of its own, and taking in any of it twice changes nothing.
+//! hash. The site that [applies](apply) it checks those exactly as it checks a peer's, and takes batches only
+//! from an exporter that it would accept a link from. Taking in any of it twice changes nothing.
 
 mod apply;
 mod export;
@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-pub use apply::apply;
+pub use apply::{Unfinished, apply};
 pub use export::{Export, export, is_unfinished};
 pub use part::verify;
 
@@ -37,6 +37,10 @@ pub struct Progress {
     pub without_log: bool,
     /// The bundle's last part is not among those that were given.
     pub goes_on: bool,
+    /// Nor is its first.
+    pub began_earlier: bool,
+    /// Files that the site still lacks after all that was given.
+    pub still_incoming: u64,
     /// Files written, or made readable.
     pub files: u64,
     /// How many things went wrong without stopping the rest.

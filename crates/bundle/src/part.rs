@@ -14,7 +14,8 @@ use std::path::{Path, PathBuf};
 use hawser_content::Blob;
 use hawser_model::{FleetId, Seen, codec};
 use hawser_replica::{Batch, MAX_MESSAGE_BYTES};
-use rustix::fs::Advice;
+use hawser_trust::Certificates;
+use rustix::fs::{Advice, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Progress, at};
@@ -39,7 +40,10 @@ pub(crate) struct Label {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
     Label(Label),
-    Batch(Batch),
+    /// Who signs the batches that follow.
+    Exporter(Certificates),
+    /// With the exporter's signature, which stands for the handshake of a link.
+    Batch(Batch, Vec<u8>),
     /// The blobs that follow are this version's. It is said again if they go on in the next part.
     File(Seen),
     /// Children come before their lists.
@@ -75,7 +79,7 @@ pub(crate) fn gather(dirs: &[PathBuf]) -> Result<Vec<PathBuf>, Error> {
     Ok(paths)
 }
 
-/// Reports the parts that are missing between those in `paths`, and whether more come after them.
+/// Reports the parts that are missing between those in `paths`, and whether others come before or after them.
 pub(crate) fn note_gaps(paths: &[PathBuf], progress: &mut Progress) {
     let place = |path: &PathBuf| {
         let (bundle, rest) = path.file_stem()?.to_str()?.split_once('-')?;
@@ -89,8 +93,14 @@ pub(crate) fn note_gaps(paths: &[PathBuf], progress: &mut Progress) {
                 pair[0].0, pair[0].1, pair[1].1
             ));
         }
+        progress.began_earlier |= parts[0].1 > 0;
         progress.goes_on |= parts.iter().all(|(.., is_last)| !is_last);
     }
+}
+
+/// Whether it ends its bundle.
+pub(crate) fn is_last(path: &Path) -> bool {
+    path.file_stem().and_then(|stem| stem.to_str()).is_some_and(|stem| stem.ends_with(LAST))
 }
 
 /// Reads every part in `dirs`, without a node. Forgery shows only when a bundle is applied.
@@ -173,7 +183,13 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn open(path: &Path) -> Result<(Self, Label), Error> {
-        let file = BufReader::with_capacity(BUFFER_BYTES, File::open(path).map_err(at(path))?);
+        // Anybody may have had the disk. A pipe, or a link to a device, would hold this thread for good.
+        if !path.symlink_metadata().map_err(at(path))?.is_file() {
+            return Err(Error::Damaged(path.to_owned(), "is not a regular file".into()));
+        }
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = rustix::fs::open(path, flags, Mode::empty()).map_err(|error| at(path)(error.into()))?;
+        let file = BufReader::with_capacity(BUFFER_BYTES, File::from(file));
         let mut reader = Self { file, path: path.to_owned(), checksum: Checksum::default(), bytes: 0 };
         match reader.next()? {
             Some(Record::Label(label)) => Ok((reader, label)),

@@ -26,7 +26,7 @@ pub(crate) enum Bundle {
         /// Only what this site lacks. It is asked over the link, or else its last daily word counts
         #[arg(long = "for", value_name = "NAME")]
         site: Option<SiteName>,
-        /// Do not ask: that site has everything up to this CSN, as its `hawser status` shows it
+        /// Do not ask: that site has every file up to this CSN. Its `hawser status` says which to give
         #[arg(long, value_name = "CSN", requires = "site")]
         since: Option<u64>,
         /// Put at most so many megabytes in each directory
@@ -105,6 +105,12 @@ fn show(verb: &str, progress: &BundleProgress) {
 
 fn conclude(verb: &str, progress: &BundleProgress) -> Result<()> {
     say!("{}", summary(verb, progress));
+    if progress.began_earlier {
+        say!("That is not the start of the bundle, which is on another disk.");
+    }
+    if progress.still_incoming > 0 && !progress.goes_on {
+        say!("This site still lacks {} file(s); see `hawser status`.", progress.still_incoming);
+    }
     if progress.goes_on {
         say!("That is not the end of the bundle: it goes on, on another disk.");
     }

@@ -111,6 +111,13 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         }
     }
     writeln!(out, "Log        {} committed, {} tentative", report.committed_csn, report.tentative_entries)?;
+    if report.complete_csn < report.committed_csn {
+        writeln!(
+            out,
+            "           not all of their bytes are here; for a bundle, give --since {}",
+            report.complete_csn
+        )?;
+    }
     if let Some(obstacle) = &report.succession {
         writeln!(out, "Primary    changing; waiting for {obstacle}")?;
     }

@@ -20,6 +20,8 @@ pub struct SiteReport {
     pub retired: Vec<String>,
     /// The last commit that it has applied.
     pub committed_csn: u64,
+    /// A commit up to which it has the bytes too, for `bundle export --since`.
+    pub complete_csn: u64,
     /// Entries that it holds, its own and others', which have no commit yet. Drafts count.
     pub tentative_entries: u64,
     /// The size of the files whose bytes it is waiting for.

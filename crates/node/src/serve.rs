@@ -59,6 +59,8 @@ pub(crate) struct Node {
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
+    /// What bundles have brought of files that go on, on another disk.
+    pub(crate) unfinished: hawser_bundle::Unfinished,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -172,6 +174,7 @@ impl Node {
             net: net.clone(),
             fs: OnceLock::new(),
             confined_tokens: Default::default(),
+            unfinished: Default::default(),
             data: home.dir().into(),
             console: options.console.clone(),
             conflicts: ConflictCount::default(),

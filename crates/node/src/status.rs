@@ -35,6 +35,13 @@ impl Node {
             commits_taken_back: log.commits_taken_back(),
             retired: view.retired().into_iter().map(|site| fleet::name_of(&view, site)).collect(),
             committed_csn: log.csn().0,
+            // Entries travel ahead of their bytes. A site acknowledges only what it shows.
+            complete_csn: if totals.incoming_files == 0 {
+                log.csn()
+            } else {
+                log.acknowledged_by(view.site())
+            }
+            .0,
             tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
             incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
             incoming_files: totals.incoming_files + frozen.len() as u64,

@@ -2,6 +2,7 @@
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{FleetId, Member, NodeId, SealedAuthority, SiteId, SiteKey, SiteName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use crate::secret::Secret;
@@ -18,7 +19,7 @@ const AUTHORITY_PAD: &str = "hawser 1 sealed authority";
 pub struct Credentials {
     name: SiteName,
     pub(crate) fleet_certificate: Vec<u8>,
-    site_certificate: Vec<u8>,
+    pub(crate) site_certificate: Vec<u8>,
     /// How often the site's secret has been replaced.
     generation: u32,
     pub(crate) site_secret: Secret,
@@ -138,9 +139,12 @@ impl Credentials {
     }
 
     pub(crate) fn identity_claiming(&self, claim: Peer) -> Identity {
-        let issuer = ((self.site(), self.generation), &self.site_secret.key(SITE_AUTHORITY));
-        let (certificate, key) = certificate::node(issuer, claim);
+        let (certificate, key) = self.certify(claim);
         Identity::new(certificate, key, self.site_certificate.clone(), self.fleet_certificate.clone())
+    }
+
+    pub(crate) fn certify(&self, claim: Peer) -> (CertificateDer<'static>, PrivateKeyDer<'static>) {
+        certificate::node(((self.site(), self.generation), &self.site_secret.key(SITE_AUTHORITY)), claim)
     }
 }
 

@@ -11,10 +11,12 @@
 mod certificate;
 mod credentials;
 mod secret;
+mod signer;
 mod tls;
 mod token;
 
 pub use credentials::Credentials;
+pub use signer::{Certificates, Signer};
 pub use tls::{Identity, Peer, server_name};
 pub use token::{Token, TokenError, TokenId};
 

@@ -95,6 +95,17 @@ pub(crate) fn joining(fleet: FleetId) -> Arc<ClientConfig> {
     pinned.with_no_client_auth().into()
 }
 
+/// Checks a node's chain as a handshake would.
+pub(crate) fn is_certified(
+    node: &CertificateDer<'_>,
+    site: &CertificateDer<'_>,
+    fleet: &CertificateDer<'_>,
+) -> bool {
+    let clients = WebPkiClientVerifier::builder_with_provider(roots(fleet).expect(SUPPORTED), provider());
+    let now = Timeless.current_time().expect("it always says");
+    clients.build().expect(SUPPORTED).verify_client_cert(node, std::slice::from_ref(site), now).is_ok()
+}
+
 fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     ClientConfig::builder_with_details(provider(), Arc::new(Timeless))
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -102,7 +113,7 @@ fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(crypto::ring::default_provider())
 }
 

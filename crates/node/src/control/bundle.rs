@@ -44,7 +44,10 @@ pub(super) async fn work(
     }
     let notes = node.data.join(NOTES_DIR);
     let outcome = match work {
-        BundleWork::Apply(dirs) => hawser_bundle::apply(&node.site, &notes, &dirs, progress).await,
+        BundleWork::Apply(dirs) => {
+            let kept = (notes.as_path(), &node.unfinished);
+            hawser_bundle::apply(&node.site, &node.credentials(), kept, &dirs, progress).await
+        }
         BundleWork::Export(export, since) => {
             let resumes = hawser_bundle::is_unfinished(&notes, &export).map_err(|error| error.to_string())?;
             let lacking = match &export.site {
@@ -54,7 +57,8 @@ pub(super) async fn work(
             let key = node.identity.credentials.signing_key();
             let authority = node.credentials().commit_key(&node.identity.genesis.primary.name);
             let keys = hawser_replica::Keys { site: &key, authority: authority.as_ref() };
-            hawser_bundle::export(&node.site, keys, &notes, &export, lacking, progress).await
+            let signer = node.credentials().signer(node.identity.node);
+            hawser_bundle::export(&node.site, (keys, &signer), &notes, &export, lacking, progress).await
         }
     };
     outcome.map(|()| Response::Done).map_err(|error| error.to_string())
