@@ -108,7 +108,11 @@ impl Wan {
         })
         .await;
         let members = || self.0.site.view().tree().members();
-        let unknown = || names.iter().find(|name| members().iter().all(|member| member.name != **name));
+        let names = BTreeSet::from_iter(names);
+        let unknown = || {
+            let members = members();
+            names.iter().copied().find(|name| members.iter().all(|member| member.name != **name))
+        };
         if unknown().is_some() {
             // It may have been admitted while this site was away.
             let primary = self.0.site.view().tree().primary();

@@ -2,18 +2,20 @@
 
 use std::collections::HashMap;
 use std::fs::{self, Permissions};
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use hawser_model::codec;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 
 use super::{Request, Response, SOCKET, answer, bundle, frame, import, with_short_path};
 use crate::access::Caller;
@@ -23,6 +25,8 @@ use crate::serve::Starting;
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// So that one user cannot use up the node's file descriptors.
 const CONNECTIONS_PER_USER: usize = 256;
+/// So that one user cannot use up its processors.
+const THREADS_PER_USER: usize = 2;
 /// How often a wait says what holds it up.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
@@ -48,12 +52,21 @@ impl Socket {
             match self.listener.accept().await.and_then(|(stream, _)| Ok((caller(&stream)?, stream))) {
                 Ok((caller, stream)) => {
                     while connections.try_join_next().is_some() {}
-                    let allowance = allowances.entry(caller.uid);
-                    let allowance =
-                        allowance.or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_PER_USER)));
-                    if let Ok(share) = allowance.clone().try_acquire_owned() {
+                    let new = || {
+                        [CONNECTIONS_PER_USER, THREADS_PER_USER].map(|most| Arc::new(Semaphore::new(most)))
+                    };
+                    let [allowance, threads] = allowances.entry(caller.uid).or_insert_with(new).clone();
+                    if let Ok(share) = allowance.try_acquire_owned() {
+                        let is_trusted = caller.is_administrator();
                         let conversation = converse(stream, caller, node.clone());
-                        connections.spawn(async move { drop((conversation.await, share)) });
+                        connections.spawn(async move {
+                            let _share = share;
+                            drop(if is_trusted {
+                                conversation.await
+                            } else {
+                                in_turns(&threads, conversation).await
+                            });
+                        });
                     }
                 }
                 Err(error) => {
@@ -68,6 +81,24 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// Does each step of `work` on one of a user's `threads`, and never on one that the mount and the site log need.
+/// While it only waits it has none.
+async fn in_turns<T>(threads: &Semaphore, work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    loop {
+        let turn = threads.acquire().await;
+        let step = poll_fn(|context| Poll::Ready(block_in_place(|| work.as_mut().poll(context)))).await;
+        drop(turn);
+        if let Poll::Ready(outcome) = step {
+            return outcome;
+        }
+        // The step has arranged for this task to be woken.
+        let mut is_woken = false;
+        poll_fn(|_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending })
+            .await;
     }
 }
 
@@ -144,4 +175,33 @@ fn supplementary_groups(stream: &UnixStream) -> io::Result<Vec<u32>> {
         return Err(io::Error::last_os_error());
     }
     Ok(groups[..bytes as usize / size_of::<u32>()].to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_users_steps_take_neither_the_runtimes_threads_nor_more_than_the_users_own() {
+        let (threads, (begin, begun)) = (Arc::new(Semaphore::new(1)), mpsc::channel());
+        let start = || {
+            let (threads, begin, (release, released)) =
+                (threads.clone(), begin.clone(), mpsc::channel::<()>());
+            let work = async move {
+                tokio::task::yield_now().await;
+                begin.send(()).unwrap();
+                released.recv().ok()
+            };
+            (tokio::spawn(async move { in_turns(&threads, work).await }), release)
+        };
+        let (first, release) = start();
+        begun.recv().unwrap();
+        let (second, _) = start();
+        tokio::time::timeout(Duration::from_secs(60), tokio::spawn(async {})).await.unwrap().unwrap();
+        assert!(begun.try_recv().is_err());
+        drop(release);
+        assert_eq!((first.await.unwrap(), second.await.unwrap()), (None, None));
+    }
 }
