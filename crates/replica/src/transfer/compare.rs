@@ -19,6 +19,12 @@ const MAX_RANGES: usize = 512;
 /// An answer ends with the piece that takes it past this. With its question, that is all that one round trip carries.
 const ANSWER_BYTES: usize = 256 << 10;
 
+/// A file with many forks can be longer than any message or command. A piece that is longer than this travels in slices.
+pub(super) const SLICE_BYTES: usize = 1 << 20;
+
+/// The most that a peer can have this site hold in slices. It is some two thousand forks, each with all the attributes that fit.
+const MAX_SLICED_BYTES: usize = 256 << 20;
+
 /// A range that differs is split in this many. Each level reads it again, so a long one is split finer.
 const PARTS: (u64, u64) = (8, 256);
 const LONG_PART: u64 = 1024;
@@ -42,6 +48,8 @@ pub struct Range {
     span: Span,
     count: u64,
     digest: [u8; 16],
+    /// How much the asker has been sent of the other side's first piece there.
+    sliced_bytes: u64,
 }
 
 /// What the other side has in one range.
@@ -53,6 +61,8 @@ pub enum Verdict {
     Differs,
     /// These, and perhaps more from the given spot on.
     Has(Vec<(Spot, Piece)>, Option<Spot>),
+    /// The next slice of a [`Self::Has`] with one piece, encoded, and whether that ends it.
+    Slice(Vec<u8>, bool),
 }
 
 /// The asker's side. Its rows must be the same in every call.
@@ -61,6 +71,8 @@ pub(super) struct Comparison {
     /// The ranges still in doubt, the first last. Going deep first bounds how many there are.
     open: Vec<Range>,
     staged: bool,
+    /// What has come of a long piece, by the start of its range.
+    sliced: BTreeMap<Spot, Vec<u8>>,
 }
 
 impl Range {
@@ -75,6 +87,7 @@ impl Range {
             span,
             count,
             digest: *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
+            sliced_bytes: 0,
         }
     }
 }
@@ -105,11 +118,17 @@ pub(super) fn judge(rows: &dyn Rows, ranges: &[Range]) -> Vec<Verdict> {
         } else {
             let (mut ours, mut pieces) =
                 (within(rows, range.layer, range.span, false).peekable(), Vec::new());
-            while let Some(piece) = ours.next_if(|_| bytes < ANSWER_BYTES) {
-                bytes += codec::encode(&piece).len();
-                pieces.push(piece);
+            let mut longest = 0;
+            while let Some(piece) = ours.peek().filter(|_| bytes < ANSWER_BYTES) {
+                let length = codec::encode(piece).len();
+                if length > SLICE_BYTES && !pieces.is_empty() {
+                    break;
+                }
+                (bytes, longest) = (bytes + length, longest.max(length));
+                pieces.extend(ours.next());
             }
-            Verdict::Has(pieces, ours.next().map(|(spot, _)| spot))
+            let verdict = Verdict::Has(pieces, ours.next().map(|(spot, _)| spot));
+            if longest > SLICE_BYTES { slice(&verdict, range.sliced_bytes) } else { verdict }
         });
         if bytes >= ANSWER_BYTES {
             break;
@@ -118,11 +137,17 @@ pub(super) fn judge(rows: &dyn Rows, ranges: &[Range]) -> Vec<Verdict> {
     verdicts
 }
 
+fn slice(verdict: &Verdict, from: u64) -> Verdict {
+    let whole = codec::encode(verdict);
+    let rest = &whole[from.min(whole.len() as u64) as usize..];
+    Verdict::Slice(rest[..rest.len().min(SLICE_BYTES)].to_vec(), rest.len() <= SLICE_BYTES)
+}
+
 impl Comparison {
     /// If `staged`, differences that an earlier comparison has left here count as made.
     pub fn new(rows: &dyn Rows, layer: Layer, spans: &[Span], staged: bool) -> Self {
         let range = |span: &Span| Range::of(layer, *span, within(rows, layer, *span, staged));
-        Self { open: spans.iter().rev().map(range).collect(), staged }
+        Self { open: spans.iter().rev().map(range).collect(), staged, sliced: BTreeMap::new() }
     }
 
     /// What to ask next. It is empty once all differences have been found.
@@ -142,6 +167,22 @@ impl Comparison {
         let (mut next, mut differences) = (Vec::new(), Vec::new());
         for verdict in verdicts {
             let range @ Range { layer, span: (from, to), .. } = self.open.pop().expect("counted above");
+            let mut sliced = self.sliced.remove(&from).unwrap_or_default();
+            let verdict = match verdict {
+                Verdict::Slice(bytes, is_last) => {
+                    let held = self.sliced.values().map(Vec::len).sum::<usize>() + sliced.len();
+                    let is_sound = !bytes.is_empty() && held + bytes.len() <= MAX_SLICED_BYTES;
+                    is_sound.then_some(()).ok_or(ExchangeError::Protocol)?;
+                    sliced.extend(bytes);
+                    if !is_last {
+                        next.push(Range { sliced_bytes: sliced.len() as u64, ..range });
+                        self.sliced.insert(from, sliced);
+                        continue;
+                    }
+                    codec::decode(&sliced).map_err(|_| ExchangeError::Protocol)?
+                }
+                whole => whole,
+            };
             match verdict {
                 Verdict::Same => {}
                 Verdict::Differs if range.count > 1 => next.extend(self.split(rows, range)),
@@ -164,7 +205,9 @@ impl Comparison {
                         Range::of(layer, (rest, to), within(rows, layer, (rest, to), self.staged))
                     }));
                 }
-                Verdict::Differs | Verdict::Has(..) => return Err(ExchangeError::Protocol),
+                Verdict::Differs | Verdict::Has(..) | Verdict::Slice(..) => {
+                    return Err(ExchangeError::Protocol);
+                }
             }
         }
         self.open.extend(next.into_iter().rev());

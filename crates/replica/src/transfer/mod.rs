@@ -21,13 +21,13 @@ mod take_back;
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Csn, ObjectId};
+use hawser_model::{Csn, ObjectId, codec};
 use hawser_tree::Tree;
 use hawser_tree::storage::{Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use adopt::{go_on, is_adopting};
-use compare::{Comparison, EVERYTHING, Layer, Range, Verdict};
+use compare::{Comparison, EVERYTHING, Layer, Range, SLICE_BYTES, Verdict};
 pub use history::Page;
 pub(crate) use state::sum_of_objects;
 pub use state::{Difference, Piece, Spot};
@@ -44,6 +44,7 @@ use crate::{ExchangeError, Log, Point, Term};
 
 const STAGING_KEY: &[u8] = b"staging";
 const SUMMIT_KEY: &[u8] = b"summit";
+const SLICES_KEY: &[u8] = b"staged slices";
 
 /// The most differences that one command stages.
 const MAX_STAGED: usize = 256;
@@ -92,6 +93,13 @@ pub enum Step {
     StageLog(Vec<Page>),
     /// Sets differences aside.
     Stage(Vec<Difference>),
+    /// Sets one difference aside that is too long for a command, a slice of its encoding at a time.
+    StageSlice {
+        /// The slice.
+        bytes: Vec<u8>,
+        /// Whether it ends the difference.
+        is_last: bool,
+    },
     /// Sets differences in the [`stamps`] aside.
     StageStamps(Vec<Difference>),
     /// All is staged, and gives this state. [`Log::is_adopting`] until it is shown.
@@ -225,7 +233,10 @@ impl Inquiry {
                     };
                     self.comparison = Comparison::new(rows, Layer::Objects, &spans, true);
                 }
-                Ok(differences.chunks(MAX_STAGED).map(|some| stage(some.to_vec())).collect())
+                let (long, short): (Vec<_>, Vec<_>) =
+                    differences.into_iter().partition(|it| codec::encode(it).len() > SLICE_BYTES);
+                let steps = short.chunks(MAX_STAGED).map(|some| stage(some.to_vec()));
+                Ok(steps.chain(long.iter().flat_map(Step::in_slices)).collect())
             }
             _ => Err(ExchangeError::Protocol),
         }
@@ -251,7 +262,13 @@ impl Inquiry {
 }
 
 impl Step {
-    /// Those that it stages.
+    fn in_slices(difference: &Difference) -> Vec<Self> {
+        let whole = codec::encode(difference);
+        let slices = whole.chunks(SLICE_BYTES).zip((0..whole.len().div_ceil(SLICE_BYTES)).rev());
+        slices.map(|(bytes, more)| Self::StageSlice { bytes: bytes.to_vec(), is_last: more == 0 }).collect()
+    }
+
+    /// Those that it stages, unless in slices.
     pub fn differences(&self) -> &[Difference] {
         if let Self::Stage(differences) = self { differences } else { &[] }
     }
@@ -289,6 +306,7 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, id: u64, step: &Step) -
             writer.recognise(tree, summit.end);
             writer.head.committing = false;
             tree.txn().put(Table::Meta, SUMMIT_KEY, summit);
+            tree.txn().delete(Table::Meta, SLICES_KEY);
             let goes_on = earlier.map(|earlier| earlier.log).filter(|log| log.end == summit.since);
             goes_on.unwrap_or(StagedLog { start: summit.since, end: summit.since, pages: 0 })
         }
@@ -304,6 +322,17 @@ pub(crate) fn step(tree: &mut Tree, writer: &mut Writer, id: u64, step: &Step) -
         }
         (Step::Stage(differences), Some(log)) => {
             differences.iter().for_each(|difference| state::stage(tree, difference));
+            log
+        }
+        (Step::StageSlice { bytes, is_last }, Some(log)) => {
+            let mut slices: Vec<u8> = load(tree.rows(), Table::Meta, SLICES_KEY).unwrap_or_default();
+            slices.extend(bytes);
+            if *is_last {
+                state::stage(tree, &codec::decode(&slices).map_err(|_| TransferError::Mismatch)?);
+                tree.txn().delete(Table::Meta, SLICES_KEY);
+            } else {
+                tree.txn().put(Table::Meta, SLICES_KEY, &slices);
+            }
             log
         }
         (Step::StageStamps(differences), Some(log)) => {
@@ -354,6 +383,7 @@ pub(crate) fn clear(txn: &mut Txn, limit: u64) {
     keys.iter().for_each(|(table, key)| txn.delete(*table, key));
     if keys.is_empty() {
         txn.delete(Table::Meta, SUMMIT_KEY);
+        txn.delete(Table::Meta, SLICES_KEY);
         txn.delete(Table::Meta, STAGING_KEY);
     }
 }

@@ -285,6 +285,38 @@ fn what_one_site_has_had_staged_is_compared_again_with_the_next() {
 }
 
 #[test]
+fn objects_that_are_longer_than_a_message_are_sent_and_staged_in_slices() {
+    let (mut site, mut source) = parted(40, 0);
+    let mut long = Vec::new();
+    for name in ["old 7", "old 8", "old 30"] {
+        let mut tree = hawser_tree::Tree::open(&source.rows, Time(0));
+        let id = tree.view().lookup(Ino::ROOT, &Name::new(name).unwrap()).unwrap().seen.object;
+        let mut object = tree.view().object(id).unwrap();
+        object.branches[0].attrs.xattrs.insert(name.into(), vec![7; hawser_replica::MAX_MESSAGE_BYTES + 100]);
+        tree.replace(id, Some(object.clone()), false);
+        let (changes, _) = tree.finish();
+        source.rows.apply(changes);
+        long.push(object);
+    }
+    let begin = Step::Begin(summit(&site, &source));
+    site.execute(&Command::Transfer { id: 1, step: begin }).unwrap();
+    let (rows, mut inquiry) = (site.rows.clone(), Inquiry::for_audit(&site.rows));
+    while let Some(answer) = answer(&source, &inquiry.question()) {
+        assert!(codec::encode(&answer).len() < 2 << 20);
+        for step in inquiry.hear(&rows, answer).unwrap() {
+            assert!(codec::encode(&step).len() < 2 << 20);
+            site.execute(&Command::Transfer { id: 1, step }).unwrap();
+        }
+    }
+    let staged = site.rows.scan(Table::Staged, &[], &[]).map(|(_, row)| codec::decode(&row).unwrap());
+    let staged: Vec<transfer::Difference> = staged.collect();
+    for object in long {
+        let piece = Some(transfer::Piece::Object(object));
+        assert!(staged.iter().any(|(_, other)| *other == piece));
+    }
+}
+
+#[test]
 fn an_answer_out_of_turn_is_refused() {
     let site = Replica::new(VICTIM);
     let mut inquiry = Inquiry::for_audit(&site.rows);
