@@ -157,6 +157,9 @@ class Judge:
                         break  # one stale read is one finding
 
         for status in statuses:
+            being_written = site_of(status.node) == site_of(writer) and any(save.t0 < status.t1 and save.t1 > status.t0 for save in saves)
+            if being_written and status.answer.get("unsaved"):
+                continue  # the answer is about the next version, which a neighbour has staged
             if status.node != writer and status.before == status.after and status.t1 < self.takeover and not status.answer.get("incoming"):
                 if any(other.node == status.node and other.t1 < status.t0 and other.before == other.after == status.before for other in committed):
                     self.expect(15, status.answer["state"] == "committed", f"{doc} at {status.node} is {status.answer} again", status)
