@@ -87,13 +87,15 @@ fn a_save_stays_whole_though_its_node_pauses_between_the_renames() {
 
 #[test]
 fn a_rename_waits_two_seconds_if_its_node_answers() {
-    let mut desk = Desk::with(&["plan"]);
-    let drawing = desk.object("plan");
-    desk.rename("plan", "plan.bak", false);
-    desk.work_on(1_950);
-    assert!(!desk.is_logged());
-    desk.pause(50);
-    assert!(desk.is_logged() && desk.object("plan.bak") == drawing);
+    for (name, is_a_move) in [("sheet", true), ("plan.bak", false)] {
+        let mut desk = Desk::with(&["plan"]);
+        let drawing = desk.object("plan");
+        desk.rename("plan", name, false);
+        desk.work_on(1_950);
+        assert!(!desk.is_logged());
+        desk.pause(50);
+        assert!(desk.is_logged() && (desk.object(name) == drawing) == is_a_move);
+    }
 }
 
 #[test]
