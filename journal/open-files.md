@@ -48,5 +48,4 @@ the cost is a needless copy. A handle with `O_APPEND` had no basis at all; now i
 
 - Our kernel does not pass `syncfs` on, so that request has never reached a node. What it would do is what a stop does.
 - A node that has lost its majority to a crash, and is then stopped, loses the writes of up to 20 s before that.
-- A process that appends to a version it has not read, has that saved, and then overwrites the file makes no copy: by then the version is this site's own.
 - The simulator has no unfinished rewrites. They are tested on real fleets and in `crates/fs`.

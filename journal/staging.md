@@ -40,7 +40,7 @@ old bytes. We therefore count a drop only when the handle that asked for it come
   site lock of its own kind, and saves that see that lock queue for it. Saves that meet nobody pay one local read.
 - **`flock -n` failed against a program that had exited.** Its lock ends at the release, which `close` does not wait for. A refused
   lock now waits for this node's releases, and briefly for others'.
-- **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The save now keeps the time of the write.
+- **Closing a file moved its change time**, since the tree stamped the save. pjdfstest found it. The node that made the write now goes on reporting its time.
 - **A refused write stayed readable on its node for good.** The promise checker found it, on a full disk. I had taken it that the
   kernel discards a page whose write fails; this one does not. A refusal now counts as a change, so the next open drops the pages.
 - **A save that never left its site**, in 1 of 23 runs of concurrent random calls. The stuck node's rows showed a closed file that was

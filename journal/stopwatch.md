@@ -44,6 +44,6 @@ Seeds 44 and 45 of that campaign then ran on four cores with 67 saves by replace
 - On a node whose calls take 500 ms, a file stays new for about 10 s, and a renumbering within that time is taken for a save.
 - The 5 s are a compromise with `hawser restore` and `history`, which wait for drafts. A node that stalls for longer between a *stale* editor's two renames still lets that editor
   delete the version that it had not seen, which is then only in the history.
-- A program that itself lets over 2 s pass between close and rename still makes a move. An edit that reaches its site afterwards follows the old file.
+- A program that itself lets over 2 s pass still makes a move, but [no edit follows it to a backup's name](bugs/slow-program-sends-edit-to-backup.md).
 - After a true `mv b a`, a site that lacks the bytes of `b` shows nothing under `a` until they land. Keeping the old file in sight there would also have hidden these bugs from readers.
 - The simulator's seeds have no stopwatches. `sim/tests/all/stalls.rs` and a fleet test with a paused node cover them.

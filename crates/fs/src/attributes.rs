@@ -85,7 +85,9 @@ impl FileSystem {
         match self.0.files.get(ino) {
             Some(file) => Ok(self.observed(&file, &rows).await),
             // Not `rows`: this node may have saved and closed the file since.
-            None => self.item(&self.0.site.view(), ino).map(|(item, shown)| Metadata::of(&item, shown)),
+            None => self
+                .item(&self.0.site.view(), ino)
+                .map(|(item, shown)| self.as_seen_here(Metadata::of(&item, shown))),
         }
     }
 
@@ -96,13 +98,17 @@ impl FileSystem {
         }
         let latest = self.0.site.view();
         let newer = (latest.position() != rows.position()).then(|| latest.tree().stat(item.ino).ok());
-        Metadata::of(newer.flatten().as_ref().unwrap_or(item), true)
+        self.as_seen_here(Metadata::of(newer.flatten().as_ref().unwrap_or(item), true))
+    }
+
+    pub(crate) fn as_seen_here(&self, metadata: Metadata) -> Metadata {
+        self.0.change_times.lock().as_seen_here(metadata)
     }
 
     async fn observed(&self, file: &OpenFile, rows: &View) -> Metadata {
         let mut state = file.state.lock().await;
         state.observe(&self.0.site, rows);
-        state.metadata(file.ino)
+        self.as_seen_here(state.metadata(file.ino))
     }
 
     /// As the site shows it, or as its handles keep it.

@@ -1,19 +1,22 @@
 //! Which version each process last read or saved under each name.
 //!
 //! An editor loads a file and closes it. If it saves an hour later, over a version that has come from
-//! another site since, no handle says that it never saw that version. This table does.
+//! another site since, no handle says that it never saw that version. This table does. The editor
+//! may outlive the node's process, so the table is also kept in [a file](crate::editors_file).
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::Path;
 
-use hawser_model::{NameRules, Seen};
+use hawser_model::{NameRules, Seen, codec};
 use hawser_tree::{At, Ino};
 
+use crate::editors_file::EditorsFile;
 use crate::process::Process;
 use crate::recent::Recent;
 
 /// Kept for each process apart, so that one which reads the whole tree displaces only its own.
-const NAMES_PER_PROCESS: usize = 8192;
+const NAMES_PER_PROCESS: usize = 1 << 18;
 /// Beyond this many in all, the processes with the most are forgotten.
 const MAX_NAMES: usize = 1 << 20;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
@@ -29,7 +32,7 @@ impl NameKey {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Sighting {
     seen: Seen,
     /// The process made the file under this name, so it may be the temporary file of a save.
@@ -39,11 +42,35 @@ struct Sighting {
 pub(crate) struct Editors {
     processes: HashMap<Process, Recent<NameKey, Sighting>>,
     until_sweep: usize,
+    file: Option<EditorsFile>,
+    /// How many more records the file takes before it is written afresh.
+    until_rewrite: usize,
 }
 
 impl Editors {
     pub fn new() -> Self {
-        Self { processes: HashMap::new(), until_sweep: SWEEP_EVERY }
+        Self { processes: HashMap::new(), until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
+    }
+
+    /// Takes over what the node's last process left in `data_dir`, and keeps the table there from now on.
+    pub fn keep_in(&mut self, data_dir: &Path) {
+        let (file, records) = EditorsFile::open(data_dir);
+        let mut records = &records[..];
+        while let Ok((process, dir, hash, seen, made)) = codec::take_field(&mut records) {
+            self.note(Some(Process::from_parts(process)), NameKey(dir, hash), Sighting { seen, made });
+        }
+        self.sweep();
+        self.file = Some(file);
+        self.rewrite_file();
+    }
+
+    fn rewrite_file(&mut self) {
+        let mut records = Vec::new();
+        for (process, names) in &self.processes {
+            names.iter().for_each(|(name, sighting)| put_record(&mut records, *process, *name, *sighting));
+        }
+        self.until_rewrite = SWEEP_EVERY + self.processes.values().map(Recent::len).sum::<usize>();
+        self.file.iter().for_each(|file| file.replace(std::mem::take(&mut records)));
     }
 
     /// What a save by `process` to `name` is based on.
@@ -77,11 +104,21 @@ impl Editors {
     fn note(&mut self, process: Option<Process>, name: NameKey, sighting: Sighting) {
         let Some(process) = process else { return };
         let names = self.processes.entry(process).or_insert_with(|| Recent::new(NAMES_PER_PROCESS));
-        if names.insert(name, sighting).is_none() {
+        let earlier = names.insert(name, sighting);
+        if earlier.is_none() {
             self.until_sweep -= 1;
         }
         if self.until_sweep == 0 {
             self.sweep();
+        }
+        if let Some(file) = self.file.as_ref().filter(|_| earlier != Some(sighting)) {
+            let mut record = Vec::new();
+            put_record(&mut record, process, name, sighting);
+            file.append(record);
+            self.until_rewrite -= 1;
+            if self.until_rewrite == 0 {
+                self.rewrite_file();
+            }
         }
     }
 
@@ -94,4 +131,8 @@ impl Editors {
             self.processes.remove(&largest);
         }
     }
+}
+
+fn put_record(records: &mut Vec<u8>, process: Process, NameKey(dir, hash): NameKey, sighting: Sighting) {
+    codec::put_field(records, &(process.parts(), dir, hash, sighting.seen, sighting.made));
 }

@@ -11,6 +11,7 @@ use hawser_site::{Family, Position, Site, View};
 use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
+use crate::appends::HalfAppended;
 use crate::database::Index;
 use crate::lost_locks::{Maker, Program};
 use crate::open_files::OpenFiles;
@@ -39,6 +40,7 @@ pub(crate) struct OpenFile {
     /// Held while the kernel is being brought up to date with it.
     pub refreshing: Mutex<()>,
     pub is_autosaving: AtomicBool,
+    pub half_appended: parking_lot::Mutex<Option<HalfAppended>>,
     unlinked: AtomicBool,
     table: OpenFiles,
 }
@@ -73,8 +75,8 @@ pub(crate) struct State {
     pub index: Option<Index>,
     /// While its writes are [kept](crate::refusals), the file that this node has locked for their sake.
     pub kept_under: Option<Ino>,
-    /// The handle whose close was refused, until the file is written or saved again, or that handle's release is done.
-    pub refused_close: Option<HandleId>,
+    /// The handle whose close was refused, and why, until the file is written or saved again, or that handle's release is done.
+    pub refused_close: Option<(HandleId, Errno)>,
 }
 
 /// What the next save will consist of.
@@ -161,6 +163,7 @@ impl OpenFile {
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
             is_autosaving: false.into(),
+            half_appended: None.into(),
             unlinked: false.into(),
             table,
         }

@@ -13,6 +13,7 @@ use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 
 use crate::autosave::autosave;
+use crate::change_times::ChangeTimes;
 use crate::database::{IndexMemory, clear_up_after_dead_nodes};
 use crate::editors::Editors;
 use crate::error::Cause;
@@ -68,6 +69,7 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     pub writers: Mutex<Writers>,
     pub documents: Mutex<Documents>,
+    pub change_times: Mutex<ChangeTimes>,
     pub threads: Threads,
     /// Who has closed a lock file after losing it, and may yet try to remove it.
     pub lost_names: Mutex<Recent<At, Program>>,
@@ -106,6 +108,7 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             documents: Mutex::default(),
+            change_times: Mutex::new(ChangeTimes::new()),
             threads: Threads::new(),
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),

@@ -12,6 +12,7 @@ use hawser_site::{BytesError, Family};
 use hawser_tree::{Companion, Ino};
 use parking_lot::{Mutex, RwLock};
 
+use crate::appends::Habit;
 use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
@@ -112,6 +113,7 @@ pub(crate) struct Handle {
     /// Its reads and writes go past the kernel's cache of pages.
     bypasses_cache: bool,
     has_written: AtomicBool,
+    pub habit: Mutex<Habit>,
     /// It has read or replaced the file, and so knows what is before the bytes that it appends.
     knows_content: AtomicBool,
     /// SQLite has locked it as a database.
@@ -249,6 +251,7 @@ impl FileSystem {
             // The node must hear of the first read, which could be from pages that another program has brought in.
             bypasses_cache: self.bypasses_cache(access, unread),
             has_written: false.into(),
+            habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),
             wrote_back: false.into(),
@@ -265,10 +268,13 @@ impl FileSystem {
     /// change: the kernel would put one read together from the size of one version and the pages of another.
     /// For a handle that only writes it saves a copy, which the kernel would drop on seeing that the file has changed.
     fn bypasses_cache(&self, access: Access, watches_reads: bool) -> bool {
-        let has_neighbours = || self.0.site.log().group().borrow().nodes.len() > 1;
         access.write && access.append
             || self.0.can_bypass.load(Ordering::Relaxed)
-                && (!access.read || watches_reads || has_neighbours())
+                && (!access.read || watches_reads || self.has_neighbours())
+    }
+
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.0.site.log().group().borrow().nodes.len() > 1
     }
 
     /// Up to `len` bytes; fewer only at the end of the file.
@@ -292,10 +298,12 @@ impl FileSystem {
         let rows = site.fresh().await;
         if let Some(document) = handle.document
             && handle.unread.swap(false, Ordering::Relaxed)
+            && self.counts_as_seen(&handle, document)
             && handle.basis.lock().take().is_some()
         {
             handle.knows_content.store(true, Ordering::Relaxed);
-            self.first_read(&handle, document, handle.file.state.lock().await.item.seen);
+            let seen = handle.file.state.lock().await.item.seen;
+            self.0.editors.lock().saw(Some(document.0), document.1, seen);
         }
         loop {
             let mut state = handle.file.state.lock().await;
@@ -588,7 +596,7 @@ impl FileSystem {
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
         let file = &handle.file;
-        let turn = file.turn.lock().await;
+        let turn = file.turn_to_save().await;
         self.discard_unlocked_writes(file, &turn).await;
         let state = file.state.lock().await;
         if let Some(error) = state.abandoned.get(&handle.id) {
@@ -631,8 +639,9 @@ impl FileSystem {
             self.0.writers.lock().closed(file.ino, self.0.site.stopwatch());
         }
         let _releasing = file.releasing.read().await;
-        let was_refused = handle.may_have_written() && file.state.lock().await.was_refused_to(handle.id);
-        let saved = if was_refused { Ok(()) } else { self.save_writes_of(&handle).await };
+        let refusal =
+            if handle.may_have_written() { file.state.lock().await.refusal_of(handle.id) } else { None };
+        let saved = if let Some(error) = refusal { Err(error) } else { self.save_writes_of(&handle).await };
         if let Err(error) = saved {
             tracing::warn!(
                 ino = file.ino.0,
@@ -646,7 +655,7 @@ impl FileSystem {
             if !self.let_go_with_database(&handle, &turn).await {
                 self.let_go(&handle, &turn).await;
             }
-            file.state.lock().await.refused_close.take_if(|refused| *refused == handle.id);
+            file.state.lock().await.refused_close.take_if(|(refused, _)| *refused == handle.id);
         }
         self.unlock_all(&handle).await;
         handle.pages_were_dropped(&mut *file.state.lock().await);
@@ -663,7 +672,7 @@ impl FileSystem {
         if !handle.may_have_written() {
             return Ok(());
         }
-        let turn = handle.file.turn.lock().await;
+        let turn = handle.file.turn_to_save().await;
         let mut state = handle.file.state.lock().await;
         let is_whole = if handle.has_part_in(&state) { state.check_whole(Occasion::Close) } else { Ok(()) };
         if let Some(error) = state.abandoned.get(&handle.id).copied().or(is_whole.err()) {

@@ -6,10 +6,13 @@
 //! The namespace lives in the site, and this crate keeps only what belongs to programs on this node:
 //! their handles, the writes that they have not saved yet, and which versions they have seen.
 
+mod appends;
 mod attributes;
 mod autosave;
+mod change_times;
 mod database;
 mod editors;
+mod editors_file;
 mod error;
 mod file;
 mod file_system;
@@ -35,6 +38,7 @@ mod save;
 mod stage;
 mod stand_ins;
 mod strays;
+mod system_call;
 mod truncation;
 mod writers;
 

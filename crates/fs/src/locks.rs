@@ -176,7 +176,7 @@ impl FileSystem {
     /// Other nodes get no lock while writes are [kept](crate::refusals), so those need not be saved.
     /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
     pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
-        let (turn, state) = (file.turn.lock().await, file.state.lock().await);
+        let (turn, state) = (file.turn_to_save().await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();
         drop(state);

@@ -186,6 +186,9 @@ impl FileSystem {
     pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
         let at = self.at(caller, dir, name)?;
         self.check_locks_of(caller.into(), None)?;
+        if !is_lock_name(&at.name) && self.deletes_earlier_version(caller, &at).await {
+            return Ok(());
+        }
         self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;

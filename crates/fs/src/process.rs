@@ -64,6 +64,14 @@ impl Process {
         self.is_samba
     }
 
+    pub fn parts(self) -> (u32, u64, bool) {
+        (self.pid, self.started_ticks, self.is_samba)
+    }
+
+    pub fn from_parts((pid, started_ticks, is_samba): (u32, u64, bool)) -> Self {
+        Self { pid, started_ticks, is_samba }
+    }
+
     pub fn pid(self) -> u32 {
         self.pid
     }

@@ -34,6 +34,11 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.young.remove(key).or_else(|| self.old.remove(key))
     }
 
+    /// Those that will be forgotten first come first.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.old.iter().chain(&self.young)
+    }
+
     pub fn len(&self) -> usize {
         self.young.len() + self.old.len()
     }

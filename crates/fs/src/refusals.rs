@@ -34,13 +34,13 @@ impl State {
 
     /// A program has been told that its save failed. If that was its last close, nothing may now make the save.
     pub fn note_refused_close(&mut self, handle: HandleId, error: Errno) {
-        self.refused_close = Some(handle);
+        self.refused_close = Some((handle, error));
         self.unsaved.iter_mut().for_each(|unsaved| unsaved.refused = Some(error));
     }
 
-    /// Whether the release of `handle` must save nothing, because its last close has failed.
-    pub fn was_refused_to(&self, handle: HandleId) -> bool {
-        self.refused_close == Some(handle) && !self.is_built_on()
+    /// Why the release of `handle` must save nothing: its last close has failed.
+    pub fn refusal_of(&self, handle: HandleId) -> Option<Errno> {
+        self.refused_close.filter(|(of, _)| *of == handle && !self.is_built_on()).map(|(_, error)| error)
     }
 }
 
@@ -74,7 +74,7 @@ impl FileSystem {
 
     /// Whether a close has failed, and its program is not seen to have the file open still.
     pub(crate) async fn may_have_refused_last_close(&self, state: &State) -> bool {
-        match state.refused_close.filter(|id| state.was_refused_to(*id)).map(|id| self.0.handles.get(id)) {
+        match state.refused_close.filter(|_| !state.is_built_on()).map(|(id, _)| self.0.handles.get(id)) {
             Some(Ok(handle)) => !self.is_still_open_in_opener(&handle).await,
             Some(Err(_)) => true,
             None => false,

@@ -4,7 +4,7 @@
 //! lookup of the new spelling must find nothing. A request does not say what a lookup is for, but
 //! `/proc` says which system call its thread is in, and with what arguments.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use hawser_model::{Name, NameRules};
@@ -12,12 +12,10 @@ use hawser_site::View;
 use hawser_tree::{At, Item};
 
 use crate::attributes::STICKY;
+use crate::system_call::SystemCall;
 use crate::{Caller, FileSystem};
 
 const MAX_PATH_BYTES: usize = 4096;
-
-/// A thread that has just sent its request may not be asleep yet, and until then `/proc` will not say.
-const TRIES: usize = 1000;
 
 impl FileSystem {
     /// Whether `caller`, which has looked `found` up by `at`, must find it only by its true spelling.
@@ -69,17 +67,8 @@ fn is_new_spelling(rules: NameRules, name: &[u8], paths: &[Vec<u8>; 2]) -> bool 
 
 /// The old and the new path, if `thread` is in a `rename` that is no exchange.
 fn paths_of_rename(thread: u32) -> Option<[Vec<u8>; 2]> {
-    let asleep = |call: &String| {
-        std::thread::yield_now();
-        !call.starts_with("running")
-    };
-    let call =
-        (0..TRIES).map_while(|_| fs::read_to_string(format!("/proc/{thread}/syscall")).ok()).find(asleep)?;
-    let mut words = call.split_whitespace();
-    let number: libc::c_long = words.next()?.parse().ok()?;
-    let arguments: Vec<u64> =
-        words.map_while(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect();
-    let addresses = match (number, &arguments[..]) {
+    let call = SystemCall::of(thread)?;
+    let addresses = match (call.number, &call.arguments[..]) {
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_rename, [old, new, ..]) => [old, new],
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
@@ -91,7 +80,7 @@ fn paths_of_rename(thread: u32) -> Option<[Vec<u8>; 2]> {
         }
         _ => return None,
     };
-    let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
+    let memory = call.memory()?;
     let [old, new] = addresses.map(|address| read_path(&memory, *address));
     Some([old?, new?])
 }

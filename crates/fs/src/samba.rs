@@ -4,8 +4,8 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Name, NameRules, Seen};
-use hawser_tree::{CallError, Ino};
+use hawser_model::{Name, NameRules};
+use hawser_tree::{At, CallError, Ino};
 
 use crate::editors::NameKey;
 use crate::error::Cause;
@@ -34,8 +34,14 @@ impl Documents {
         self.0.extend((!others.is_empty()).then_some((document, others)));
     }
 
-    fn has_another_version(&self, document: (Process, NameKey), ino: Ino) -> bool {
-        self.0.get(&document).is_some_and(|open| open.iter().any(|(_, other)| *other != ino))
+    fn other_versions(&self, document: (Process, NameKey), ino: Ino) -> Vec<Ino> {
+        self.0
+            .get(&document)
+            .into_iter()
+            .flatten()
+            .map(|(_, other)| *other)
+            .filter(|other| *other != ino)
+            .collect()
     }
 }
 
@@ -63,9 +69,23 @@ impl FileSystem {
     /// A client reads a version that is newer than the last that it saw. That is its new basis, unless
     /// it still has the old one open: then the reader is a preview or a virus scanner, not the editor.
     /// Other programs have no [`Documents`], so for them it always is.
-    pub(crate) fn first_read(&self, handle: &Handle, document: (Process, NameKey), seen: Seen) {
-        if !self.0.documents.lock().has_another_version(document, handle.file.ino) {
-            self.0.editors.lock().saw(Some(document.0), document.1, seen);
-        }
+    pub(crate) fn counts_as_seen(&self, handle: &Handle, document: (Process, NameKey)) -> bool {
+        self.0.documents.lock().other_versions(document, handle.file.ino).is_empty()
+    }
+
+    /// Whether an unlink is meant for an earlier version. Windows deletes a file only at its last close, and Samba
+    /// does that by name, though another site's version may have taken the name since.
+    pub(crate) async fn deletes_earlier_version(&self, caller: Caller, at: &At) -> bool {
+        let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
+            return false;
+        };
+        let rows = self.0.site.fresh().await;
+        let view = rows.tree();
+        let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
+        let name = NameKey::new(view.genesis().names, at);
+        let is_displaced =
+            |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
+        let open = self.0.documents.lock().other_versions((client, name), present.ino);
+        open.iter().any(is_displaced) && self.0.editors.lock().basis(Some(client), name) != Some(present.seen)
     }
 }

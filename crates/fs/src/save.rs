@@ -17,7 +17,7 @@ use crate::handles::Handle;
 use crate::progress::Change;
 use crate::stage::Stage;
 use crate::truncation::Spared;
-use crate::{Errno, FileSystem, Result};
+use crate::{Errno, FileSystem, Metadata, Result};
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
 const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
@@ -101,7 +101,9 @@ impl FileSystem {
         }
         let rows = site.view();
         state.observe(site, &rows);
+        let size = state.size();
         let spared = state.order_truncation(&rows);
+        let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
         drop(rows);
         let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
@@ -170,9 +172,13 @@ impl FileSystem {
             Err(error) => return Err(error.errno()),
         };
         // If the site does not show the result, only the handles have it.
-        let mtime = state.metadata(file.ino).mtime;
+        let Metadata { mtime, ctime, .. } = self.as_seen_here(state.metadata(file.ino));
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         *file.maker.lock() = None;
+        // The file changes for this node too if it gains another's bytes.
+        if !has_gained {
+            self.0.change_times.lock().note_save(file.ino, item.ctime, ctime);
+        }
         self.finish_save(&mut state, item, occasion);
         drop(state);
         if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
@@ -364,7 +370,7 @@ impl FileSystem {
     /// Takes a released handle out of the file's affairs.
     pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
         let (site, mut state) = (&self.0.site, handle.file.state.lock().await);
-        let was_refused = state.was_refused_to(handle.id);
+        let was_refused = state.refusal_of(handle.id).is_some();
         self.leave_unsaved_writes(handle, &mut state);
         if state.unsaved.is_none() || handle.file.is_unlinked(site) {
             drop(state);

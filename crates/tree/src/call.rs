@@ -183,6 +183,8 @@ pub struct LastSaves {
     pub rewritten_at: Option<Time>,
     /// When it was last patched.
     pub patched_at: Option<Time>,
+    /// Another site's version, if this one has only appended to that, and the last serial from before it began to.
+    pub appended_to: Option<(Seen, u64)>,
 }
 
 /// What is known of content that is held.

@@ -454,14 +454,14 @@ impl fuser::Filesystem for Adapter {
         let sync = owner.is_some() && flags.0 & libc::O_DSYNC != 0;
         let (fs, caller, handle) = (self.fs.clone(), caller(req), HandleId(fh.0));
         let work = async move {
-            match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-                true => fs.write_back(handle, edit).await?,
+            let is_last = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                true => fs.write_back(handle, edit).await.map(|()| true)?,
                 false => {
                     fs.write_as(caller, handle);
-                    fs.edit(handle, edit, drop_set_id).await?
+                    fs.write_part(caller, handle, edit, drop_set_id).await?
                 }
-            }
-            if sync { fs.sync(handle).await } else { Ok(()) }
+            };
+            if sync && is_last { fs.sync(handle).await } else { Ok(()) }
         };
         self.run(req, Irrevocable, work, reply, move |reply, ()| reply.written(len))
     }

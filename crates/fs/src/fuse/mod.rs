@@ -102,6 +102,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {
+        fs.0.editors.lock().keep_in(&data_dir);
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         let config = config(&data_dir, early.is_some() || may_allow_others());
         let session = match &early {

@@ -11,8 +11,9 @@ use hawser_content::Saved;
 #[derive(Clone, Debug)]
 pub(super) enum Extent {
     Memory(Bytes),
-    /// A range of a piece that has been put in the content store, and is pinned there.
-    Stored(Arc<Saved>, Range<u64>),
+    /// A range of a piece that has been put in the content store, and is pinned there. Last comes the room
+    /// that saving will need in order to join its beginning to what is before it.
+    Stored(Arc<Saved>, Range<u64>, u64),
     Zeros(u64),
 }
 
@@ -20,15 +21,22 @@ impl Extent {
     pub fn len(&self) -> u64 {
         match self {
             Self::Memory(data) => data.len() as u64,
-            Self::Stored(_, range) => range.end - range.start,
+            Self::Stored(_, range, _) => range.end - range.start,
             Self::Zeros(len) => *len,
         }
+    }
+
+    fn seam_bytes(&self) -> u64 {
+        if let Self::Stored(.., seam_bytes) = self { *seam_bytes } else { 0 }
     }
 
     fn slice(&self, from: u64, to: u64) -> Self {
         match self {
             Self::Memory(data) => Self::Memory(data.slice(from as usize..to as usize)),
-            Self::Stored(piece, range) => Self::Stored(piece.clone(), range.start + from..range.start + to),
+            Self::Stored(piece, range, seam_bytes) => {
+                let seam_bytes = if from == 0 { to.min(*seam_bytes) } else { 0 };
+                Self::Stored(piece.clone(), range.start + from..range.start + to, seam_bytes)
+            }
             Self::Zeros(_) => Self::Zeros(to - from),
         }
     }
@@ -36,11 +44,19 @@ impl Extent {
 
 /// Extents by their first offset. None is empty.
 #[derive(Default)]
-pub(super) struct Extents(BTreeMap<u64, Extent>);
+pub(super) struct Extents {
+    by_offset: BTreeMap<u64, Extent>,
+    seam_bytes: u64,
+}
 
 impl Extents {
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.by_offset.len()
+    }
+
+    /// The room that saving will need in order to join the pieces that are in the store.
+    pub fn seam_bytes(&self) -> u64 {
+        self.seam_bytes
     }
 
     pub fn insert(&mut self, offset: u64, extent: Extent) {
@@ -48,28 +64,34 @@ impl Extents {
             return;
         }
         self.remove(offset..offset + extent.len());
-        self.0.insert(offset, extent);
+        self.put(offset, extent);
+    }
+
+    fn put(&mut self, offset: u64, extent: Extent) {
+        self.seam_bytes += extent.seam_bytes();
+        self.by_offset.insert(offset, extent);
     }
 
     pub fn remove(&mut self, range: Range<u64>) {
-        while let Some((&start, last)) = self.0.range(..range.end).next_back()
+        while let Some((&start, last)) = self.by_offset.range(..range.end).next_back()
             && start + last.len() > range.start
         {
             let last = last.clone();
-            self.0.remove(&start);
+            self.by_offset.remove(&start);
+            self.seam_bytes -= last.seam_bytes();
             if start < range.start {
-                self.0.insert(start, last.slice(0, range.start - start));
+                self.put(start, last.slice(0, range.start - start));
             }
             if start + last.len() > range.end {
-                self.0.insert(range.end, last.slice(range.end - start, last.len()));
+                self.put(range.end, last.slice(range.end - start, last.len()));
             }
         }
     }
 
     /// The extents that overlap `range`, cut to fit it, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Extent)> {
-        let first = self.0.range(..=range.start).next_back().map_or(range.start, |(start, _)| *start);
-        self.0.range(first..range.end.max(first)).filter_map(move |(&start, extent)| {
+        let first = self.by_offset.range(..=range.start).next_back().map_or(range.start, |(start, _)| *start);
+        self.by_offset.range(first..range.end.max(first)).filter_map(move |(&start, extent)| {
             let (from, to) = (start.max(range.start), (start + extent.len()).min(range.end));
             (from < to).then(|| (from..to, extent.slice(from - start, to - start)))
         })

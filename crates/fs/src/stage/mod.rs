@@ -92,8 +92,6 @@ pub(crate) struct Stage {
     has_offsets: bool,
     /// The file reaches at least this offset.
     end: u64,
-    /// The room that saving will need in order to join the pieces that are in the store.
-    seam_bytes: u64,
     stream: Stream,
     allowance: Allowance,
 }
@@ -109,7 +107,6 @@ impl Stage {
             cut: None,
             has_offsets: false,
             end: 0,
-            seam_bytes: 0,
             stream: Stream::default(),
             allowance: space.allowance(),
         }
@@ -145,7 +142,6 @@ impl Stage {
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 (self.end, self.appending) = (size, false);
                 if size == 0 {
-                    self.seam_bytes = 0;
                     self.allowance.give_all_back();
                 }
             }
@@ -189,7 +185,7 @@ impl Stage {
 
     /// About how much more of the disk saving it will take.
     pub fn room_needed(&self) -> u64 {
-        self.seam_bytes + self.allowance.taken_bytes() as u64
+        self.extents.seam_bytes() + self.allowance.taken_bytes() as u64
     }
 
     fn write(&mut self, offset: u64, data: &Bytes) -> Result<()> {
@@ -236,8 +232,8 @@ impl Stage {
     fn take_piece(&mut self) {
         let Some(Stored { offset, saved, is_sequel, cost_bytes }) = self.stream.take() else { return };
         let size = saved.content.size;
-        self.seam_bytes += size.min(if is_sequel { SEQUEL_SEAM_BYTES } else { SEAM_BYTES });
-        self.extents.insert(offset, Extent::Stored(Arc::new(saved), 0..size));
+        let seam_bytes = size.min(if is_sequel { SEQUEL_SEAM_BYTES } else { SEAM_BYTES });
+        self.extents.insert(offset, Extent::Stored(Arc::new(saved), 0..size, seam_bytes));
         self.allowance.give_back(cost_bytes.saturating_sub(if is_sequel { 0 } else { RUN_END_BYTES }));
     }
 
@@ -261,8 +257,7 @@ impl Stage {
         run.into_iter().try_for_each(|data| writer.write(data))?;
         let piece = Saved { fresh: Vec::new(), ..writer.finish()? };
         let size = piece.content.size;
-        self.seam_bytes += size.min(SEAM_BYTES);
-        Ok(Extent::Stored(Arc::new(piece), 0..size))
+        Ok(Extent::Stored(Arc::new(piece), 0..size, size.min(SEAM_BYTES)))
     }
 
     /// Stores the file that this stage makes of `base`, followed by the bytes of `base` from `tail` on.
@@ -277,7 +272,7 @@ impl Stage {
                     for (at, extent) in self.extents.within(range.start - origin..range.end - origin) {
                         let at = at.start + origin..at.end + origin;
                         patches.push(match extent {
-                            Extent::Stored(piece, from) => Patch::Copied(at, piece.content, from.start),
+                            Extent::Stored(piece, from, _) => Patch::Copied(at, piece.content, from.start),
                             _ => Patch::Written(at),
                         });
                     }
@@ -342,7 +337,7 @@ impl Stage {
             let part = &mut buffer[(range.start - offset) as usize..(range.end - offset) as usize];
             match extent {
                 Extent::Memory(data) => part.copy_from_slice(&data),
-                Extent::Stored(piece, from) => {
+                Extent::Stored(piece, from, _) => {
                     self.allowance.store().read_at(piece.content, from.start, part)?;
                 }
                 Extent::Zeros(_) => part.fill(0),

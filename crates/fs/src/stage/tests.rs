@@ -80,7 +80,7 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
             let built = stage.build(store.save(base).unwrap().content, base.len() as u64).unwrap();
             assert_eq!(built.content, store.save(file).unwrap().content, "seed {seed}");
         }
-        spilled += usize::from(stage.seam_bytes > 0);
+        spilled += usize::from(stage.extents.seam_bytes() > 0);
     }
     assert!((100..1900).contains(&spilled), "both memory and disk must be tried, and {spilled} spilled");
 }
@@ -95,9 +95,9 @@ fn stages_share_the_memory_of_the_node_and_give_it_back() {
         stage.apply(&edit).map(|()| stage).unwrap()
     };
     let (first, second) = (staged(), staged());
-    assert!(first.seam_bytes == 0 && second.seam_bytes > 0);
+    assert!(first.extents.seam_bytes() == 0 && second.extents.seam_bytes() > 0);
     drop(first);
-    assert_eq!(staged().seam_bytes, 0);
+    assert_eq!(staged().extents.seam_bytes(), 0);
 }
 
 #[test]
@@ -164,4 +164,16 @@ fn a_file_that_is_written_from_start_to_end_is_stored_only_once() {
     let built = stage.build(Content::EMPTY, 0).unwrap();
     assert!(store.written_bytes() < 40 * MIB as u64 + 200_000, "{} bytes", store.written_bytes());
     assert_eq!(built.content, store.save(&bytes).unwrap().content);
+}
+
+#[test]
+fn a_piece_that_has_been_overwritten_needs_no_room() {
+    let directory = tempfile::tempdir().unwrap();
+    let space = StagingSpace::with_limits(open(&directory, 0), 500, 500);
+    let edit = Edit::Write { offset: 10, data: vec![7; 1000].into() };
+    let mut stage = Stage::new(&space, &edit);
+    for _ in 0..10 {
+        stage.apply(&edit).unwrap();
+        assert_eq!(stage.room_needed(), 1000);
+    }
 }

@@ -259,3 +259,17 @@ async fn the_sticky_bit_protects_a_file_that_the_callers_kernel_did_not_see() {
     node.rename(bob, (dir, b"bobs"), (dir, b"free"), RenameMode::Replace).await.unwrap();
     node.unlink(root, dir, b"hers").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_changes_with_the_write_on_its_own_node_and_with_the_save_on_the_others() {
+    let (_group, [a, b, _]) = site().await;
+    a.put("f", "old").await;
+    let handle = a.open_name("f", UPDATE).await;
+    a.write(handle, 0, "new").await;
+    let written_at = a.stat("f").await.ctime;
+    assert_eq!(b.get("f").await, "old");
+    let read_at = std::time::SystemTime::now().into();
+    a.finish(handle).await;
+    assert_eq!(a.stat("f").await.ctime, written_at);
+    assert!(b.stat("f").await.ctime >= read_at);
+}

@@ -472,3 +472,17 @@ fn rotating_a_log_leaves_its_conflict_copy() {
         assert!(shown.iter().any(|line| line.ends_with(text)), "{shown:?}");
     }
 }
+
+#[test]
+fn an_edit_never_follows_a_drawing_to_its_backup_however_slow_the_program_is() {
+    for program in [Program::Word, Program::AutoCad, Program::Emacs, Program::Vim] {
+        for order in [[SKARV, TERNE], [TERNE, SKARV]] {
+            let story = Story::after(&[write("f.dwg", "old")]).at(TERNE, &[write("f.dwg", "terne")]);
+            let story = program.save("f.dwg", "new").into_iter().fold(story, |it, act| it.at(SKARV, &[act]));
+            let shown = story.commit(&order).0.shown(BERGEN).listing();
+            for text in [".dwg=new", ".dwg=terne"] {
+                assert!(shown.iter().any(|line| line.ends_with(text)), "{program:?}: {shown:?}");
+            }
+        }
+    }
+}

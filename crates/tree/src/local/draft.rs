@@ -172,22 +172,24 @@ impl Tree<'_> {
         for id in self.advance_clock(elapsed_ms) {
             let timer = self.view().draft(id).and_then(|draft| draft.timer);
             match timer.and_then(|timer| Some((timer, timer.vacated.filter(|it| self.has_stalled(*it))?))) {
-                None => self.seal(id, journal),
                 Some((timer, vacated)) if self.may_wait(vacated) => {
                     let (draft, due_ms) = (self.take_draft(id), self.header.clock_ms + RETRY_MS);
                     self.put_draft(id, &Draft { timer: Some(Timer { due_ms, ..timer }), ..draft });
                 }
-                Some(_) => {
-                    let id = self.make_backups(id);
-                    self.seal(id, journal);
-                }
+                _ => self.seal_after_waiting(id, journal),
             }
         }
     }
 
+    /// Seals a draft whose time is up. However long that was, a program may still be between the steps of a save.
+    pub fn seal_after_waiting(&mut self, id: DraftId, journal: &mut dyn Journal) {
+        let id = self.make_backups(id);
+        self.seal(id, journal);
+    }
+
     /// Seals every draft now. Content that is held stays behind.
     pub fn seal_all(&mut self, journal: &mut dyn Journal) {
-        self.advance_clock(REFILL_MS).into_iter().for_each(|draft| self.seal(draft, journal));
+        self.advance_clock(REFILL_MS).into_iter().for_each(|draft| self.seal_after_waiting(draft, journal));
     }
 
     /// Returns the drafts that fall due.

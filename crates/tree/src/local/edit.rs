@@ -29,8 +29,6 @@ pub(super) struct Edit<'t, 'a> {
     /// Drafts that must reach the log first. They are sealed only once the call has had its effect,
     /// since sealing can let through changes from other sites, which the caller has not seen.
     pub follows: BTreeSet<DraftId>,
-    /// The change time of the call's file, if that is not now.
-    pub changed_at: Option<Time>,
     /// What the call's new bytes were made from, as far as that is known.
     pub source: Source,
     /// The numbers that have lost their names, unless the call goes on to keep them as conflict copies.
@@ -73,8 +71,18 @@ impl<'t, 'a> Edit<'t, 'a> {
     pub fn new(tree: &'t mut Tree<'a>, uid: u32) -> Self {
         let by = Stamp { site: tree.header.origin.site, uid, seconds: tree.now.parts().0 };
         let (records, follows, source, unlinked, recalled) = Default::default();
-        let (vacated, saved, urgent, changed_at) = (false, None, false, None);
-        Self { tree, by, records, vacated, saved, urgent, follows, changed_at, source, unlinked, recalled }
+        Self {
+            tree,
+            by,
+            records,
+            vacated: false,
+            saved: None,
+            urgent: false,
+            follows,
+            source,
+            unlinked,
+            recalled,
+        }
     }
 
     /// An edit of a whole draft, as whoever last changed it. There is none if the draft has been sealed.

@@ -26,7 +26,6 @@ pub use plan::Plan;
 pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 
-use crate::record::Record;
 use crate::{Call, CallError, Ino, Item, Save, Tree};
 use edit::Edit;
 
@@ -50,13 +49,7 @@ impl Tree<'_> {
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.mark_unlinked();
-        let changed_at = edit.changed_at;
         edit.finish(journal);
-        if let Some((ctime, id)) =
-            changed_at.zip(ino).and_then(|(at, ino)| Some((at, self.view().owner_of(ino)?)))
-        {
-            self.store(id, Record { ctime, ..self.view().record(id) });
-        }
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))

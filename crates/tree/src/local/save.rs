@@ -30,18 +30,22 @@ impl Edit<'_, '_> {
         if let Some(base) = save.built_on.filter(|_| save.manner != Manner::Rewrite) {
             self.source = Source::Patched(base);
         }
-        let ino = match self.tree.view().thing(save.ino) {
+        let file = self.tree.view().thing(save.ino);
+        let foreign = file.iter().map(Thing::leader).find(|face| face.author.site != self.by.site);
+        let foreign = foreign.map(|face| (face.seen, self.tree.header.serial));
+        let ino = match file {
             Ok(file) => self.save_shown(&file, save)?,
             Err(_) => self.save_unshown(save)?,
         };
         if save.manner != Manner::Append || save.built_on != Some(save.content) {
-            self.note_save(ino, save.manner);
+            self.note_save(ino, save.manner, foreign);
         }
         Ok(ino)
     }
 
-    fn note_save(&mut self, ino: Ino, manner: Manner) {
+    fn note_save(&mut self, ino: Ino, manner: Manner, foreign: Option<(Seen, u64)>) {
         let mut saves = LastSaves { latest: Some(manner), ..self.tree.view().last_saves(ino) };
+        saves.appended_to = foreign.or(saves.appended_to).filter(|_| manner == Manner::Append);
         match manner {
             Manner::Rewrite => saves.rewritten_at = Some(self.tree.now),
             Manner::Patch | Manner::Update => saves.patched_at = Some(self.tree.now),
@@ -62,11 +66,7 @@ impl Edit<'_, '_> {
             Body::Directory => return Err(CallError::IsDirectory),
             Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid),
         }
-        // The file changed when it was written. Git records the change time just before it closes a
-        // file, and would read every one again if closing moved it.
         let slots = self.slots_of(file);
-        self.changed_at =
-            Some(save.mtime).filter(|at| self.record(slots[0]).ctime < *at && *at < self.tree.now);
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
         let stale = self.stale_basis(&slots, &inode, save.basis);

@@ -70,8 +70,17 @@ impl Edit<'_, '_> {
     /// Like [`Self::stale_basis`], for a file whose slots need not show these faces any more.
     pub fn is_unseen(&mut self, file: &[(SlotRef, Face)], inode: &Inode, basis: Option<Seen>) -> bool {
         let site = self.by.site;
-        let foreign = file.iter().all(|&(_, Face { author, seen, .. })| {
-            author.site != site || basis != Some(seen) && self.tree.view().has_returned(seen)
+        // Whoever appends to a version has not seen it by that.
+        let is_unread = |(appended_to, serial): (Seen, u64)| {
+            basis.is_some_and(|read| {
+                read != appended_to && (read.version.origin.site != site || read.version.serial <= serial)
+            })
+        };
+        let foreign = file.iter().all(|&(_, Face { author, seen, ino, .. })| {
+            let view = self.tree.view();
+            author.site != site
+                || basis != Some(seen) && view.has_returned(seen)
+                || view.last_saves(ino).appended_to.is_some_and(is_unread)
         });
         // A version that is still a draft may be half-written, and its writers share its inode.
         let sealed = file

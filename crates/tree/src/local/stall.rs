@@ -63,7 +63,7 @@ impl Tree<'_> {
         load(self.rows(), Table::Meta, key_of(node))
     }
 
-    /// Takes each rename to a backup's name for the first step of a save that was cut off: the file is deleted, and
+    /// Takes each rename to a backup's name for the first step of a save that is slow, or was cut off: the file is deleted, and
     /// the backup is a new one. Sealed as a move, it would take other saves along to a name that is soon deleted.
     pub(super) fn make_backups(&mut self, id: DraftId) -> DraftId {
         let Some(mut edit) = Edit::of_draft(self, id) else { return id };
@@ -76,6 +76,9 @@ impl Tree<'_> {
                     && is_backup_of(&before.place.name, &now.place.name)
             })
         });
+        if renamed.is_empty() {
+            return id;
+        }
         edit.leave_backup(&renamed);
         edit.show().0
     }

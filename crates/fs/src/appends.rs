@@ -1,0 +1,136 @@
+//! Keeps an append whole, and at the end, while other nodes append to the same file.
+//!
+//! The kernel cuts a long write, or one of many parts, into several requests, and does not say that more will follow.
+//! Nor does it pass `RWF_APPEND` on: it sends a write at the size that it last saw. The [system call](SystemCall) says both.
+
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use crate::file::OpenFile;
+use crate::handles::Handle;
+use crate::save::Turn;
+use crate::system_call::SystemCall;
+use crate::{Caller, Edit, FileSystem, HandleId, Result};
+
+/// A request ends after so many pages or parts, so a shorter one is the last of its call.
+const LEAST_CUT_BYTES: usize = 256;
+
+/// The rest of a call never comes if its program is killed, or its buffer is bad.
+const REST_COMES_WITHIN: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// A call whose first requests have been staged. The kernel lets no other write to the file in meanwhile.
+#[derive(Clone, Copy)]
+pub(crate) struct HalfAppended {
+    call: SystemCall,
+    sent_bytes: u64,
+    until: Instant,
+}
+
+/// What is known of how a handle writes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Habit {
+    has_appended_by_flag: bool,
+    /// Where its last write ended.
+    next_offset: u64,
+}
+
+struct WriteCall {
+    call: SystemCall,
+    bytes: u64,
+    appends_by_flag: bool,
+}
+
+impl WriteCall {
+    fn of(thread: u32) -> Option<Self> {
+        let call = SystemCall::of(thread)?;
+        let [_, address, count, _, _, flags] = call.arguments;
+        let bytes = match call.number {
+            libc::SYS_write | libc::SYS_pwrite64 => count,
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                // Each part is an address and a length.
+                let mut parts = vec![0; 2 * size_of::<usize>() * count.min(libc::UIO_MAXIOV as u64) as usize];
+                call.memory()?.read_exact_at(&mut parts, address).ok()?;
+                let lengths = parts.chunks_exact(size_of::<usize>()).skip(1).step_by(2);
+                let length = |word: &[u8]| usize::from_ne_bytes(word.try_into().expect("it has that size"));
+                lengths.map(|word| length(word) as u64).fold(0, u64::saturating_add)
+            }
+            _ => return None,
+        };
+        let appends_by_flag = call.number == libc::SYS_pwritev2 && flags & libc::RWF_APPEND as u64 != 0;
+        Some(Self { call, bytes, appends_by_flag })
+    }
+}
+
+impl FileSystem {
+    /// Like [`Self::edit`], for one request of a program's write. Returns whether that was its last.
+    pub(crate) async fn write_part(
+        &self,
+        caller: Caller,
+        id: HandleId,
+        edit: Edit,
+        drop_set_id: bool,
+    ) -> Result<bool> {
+        let handle = self.0.handles.get(id)?;
+        let write = match self.may_be_more_than_it_says(&handle, &edit).await {
+            true => hawser_site::blocking(move || WriteCall::of(caller.thread)).await,
+            false => None,
+        };
+        let edit = match edit {
+            Edit::Write { data, .. } if write.as_ref().is_some_and(|write| write.appends_by_flag) => {
+                handle.habit.lock().has_appended_by_flag = true;
+                Edit::Append(data)
+            }
+            edit => edit,
+        };
+        let earlier = *handle.file.half_appended.lock();
+        let mut half = None;
+        match (&edit, write) {
+            (Edit::Append(data), Some(WriteCall { call, bytes, .. })) => {
+                let sent_bytes =
+                    earlier.filter(|it| it.call == call).map_or(0, |it| it.sent_bytes) + data.len() as u64;
+                let until = Instant::now() + REST_COMES_WITHIN;
+                half = (sent_bytes < bytes).then_some(HalfAppended { call, sent_bytes, until });
+            }
+            (Edit::Write { .. }, _) => handle.habit.lock().next_offset = edit.reach(0),
+            _ => {}
+        }
+        *handle.file.half_appended.lock() = half.or(earlier);
+        let staged = self.edit(id, edit, drop_set_id).await;
+        *handle.file.half_appended.lock() = half.filter(|_| staged.is_ok());
+        staged.map(|()| half.is_none())
+    }
+
+    /// Asking takes longer than most writes do. So of those at an offset, only the first after each save is
+    /// asked about, and one that jumps to the end of the file.
+    async fn may_be_more_than_it_says(&self, handle: &Handle, edit: &Edit) -> bool {
+        if !self.has_neighbours() {
+            return false;
+        }
+        let habit = *handle.habit.lock();
+        match edit {
+            Edit::Append(data) => data.len() >= LEAST_CUT_BYTES,
+            Edit::Write { offset, .. } => {
+                let state = handle.file.state.lock().await;
+                let is_first = !state.unsaved.as_ref().is_some_and(|it| it.writers.contains_key(&handle.id));
+                let is_at_end = *offset == state.size() && (*offset == 0 || *offset != habit.next_offset);
+                habit.has_appended_by_flag || is_first || is_at_end
+            }
+            _ => false,
+        }
+    }
+}
+
+impl OpenFile {
+    /// The turn, at a moment when no append is half-way.
+    pub async fn turn_to_save(&self) -> Turn<'_> {
+        loop {
+            let turn = self.turn.lock().await;
+            if self.half_appended.lock().is_none_or(|half| half.until <= Instant::now()) {
+                return turn;
+            }
+            drop(turn);
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}

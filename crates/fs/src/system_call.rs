@@ -1,0 +1,44 @@
+//! What a request does not say about the system call behind it, as `/proc` has it.
+//!
+//! Only a node that may trace the caller is told. The caller can forge all of it, so it must grant nothing.
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+/// A thread that has just sent its request may not be asleep yet, and until then `/proc` will not say.
+/// On a busy machine it may first have to wait for a processor.
+const QUICK_TRIES: usize = 100;
+const SLOW_TRIES: usize = 10_000;
+const PAUSE: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SystemCall {
+    thread: u32,
+    pub number: libc::c_long,
+    pub arguments: [u64; 6],
+}
+
+impl SystemCall {
+    /// The call that `thread`, which waits for an answer from this node, is in. It blocks.
+    pub fn of(thread: u32) -> Option<Self> {
+        let read = |tries: usize| {
+            match tries {
+                0 => {}
+                1..QUICK_TRIES => std::thread::yield_now(),
+                _ => std::thread::sleep(PAUSE),
+            }
+            fs::read_to_string(format!("/proc/{thread}/syscall")).ok()
+        };
+        let call = (0..QUICK_TRIES + SLOW_TRIES).map_while(read).find(|call| !call.starts_with("running"))?;
+        let mut words = call.split_whitespace();
+        let number = words.next()?.parse().ok()?;
+        let arguments: Vec<u64> =
+            words.map_while(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect();
+        Some(Self { thread, number, arguments: *arguments.first_chunk()? })
+    }
+
+    /// What its arguments point into.
+    pub fn memory(self) -> Option<File> {
+        File::open(format!("/proc/{}/mem", self.thread)).ok()
+    }
+}
