@@ -166,6 +166,10 @@ impl Packs {
         self.tail.lock().end
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.tail.lock().failed
+    }
+
     pub fn backlog(&self) -> Backlog {
         let bytes = self.tail.lock().unindexed_bytes;
         Backlog { bytes, blobs: self.recent.read().len() }

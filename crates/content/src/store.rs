@@ -304,6 +304,11 @@ impl Store {
         Ok(Space::measure(&self.0.dir, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
     }
 
+    /// Whether a flush has failed. It then stores nothing more until it is opened again.
+    pub fn has_failed(&self) -> bool {
+        self.0.packs.has_failed()
+    }
+
     /// Looks after the part of the reserve that is held in files, among them the journal of the database
     /// in `rows`. Call it a few times a second.
     pub fn tend_reserve(&self, rows: Option<&Path>) -> Result<()> {

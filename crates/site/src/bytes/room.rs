@@ -131,6 +131,9 @@ impl Site {
         let mut has_history = true;
         loop {
             let is_wanted = timeout(LOOK_EVERY, rounds.until_wanted()).await.is_ok();
+            if self.content().has_failed() {
+                self.hand_over_if_pressed().await;
+            }
             // History that is in a bucket takes no room here, so it gives way only when that is full too.
             let bucket = self.content().bucket_state();
             let can_make_room = bucket.is_none_or(|state| state == BucketState::Full);
@@ -355,9 +358,12 @@ impl Site {
         }
     }
 
-    /// The leader is the one that takes in other sites' work, so it should be a node with room.
+    /// The leader is the one that takes in other sites' work, so it should be a node that can store it.
     async fn hand_over_if_pressed(&self) {
-        if !*self.0.leading.borrow() || !self.content().space().is_ok_and(|space| is_pressed(&space)) {
+        let store = self.content();
+        if !*self.0.leading.borrow()
+            || !store.has_failed() && !store.space().is_ok_and(|space| is_pressed(&space))
+        {
             return;
         }
         let request = Bytes::from(codec::encode(&Give::Room));
@@ -367,7 +373,7 @@ impl Site {
             if has_room.await == Ok(Some(true)) && self.0.log.hand_over_to(address.id).await {
                 return tracing::warn!(
                     to = address.address,
-                    "this disk is nearly full; handing the lead over"
+                    "this disk is nearly full, or has failed a write; handing the lead over"
                 );
             }
         }
@@ -377,5 +383,5 @@ impl Site {
 /// The answer to [`Give::Room`]. It asks for more than not being pressed, so that the lead does not
 /// pass to and fro between disks that are about as full.
 pub(super) fn has_room(store: &Store) -> bool {
-    store.space().is_ok_and(|space| space.incoming_bytes > space.headroom_bytes / 2)
+    !store.has_failed() && store.space().is_ok_and(|space| space.incoming_bytes > space.headroom_bytes / 2)
 }
