@@ -271,6 +271,10 @@ impl StateMachine for Machine {
         self.store.sync()
     }
 
+    fn can_sync(&mut self) -> bool {
+        self.store.can_sync()
+    }
+
     fn finish_sync(&mut self) -> Chore {
         let content = self.content.clone();
         Box::new(move || content.sync().map_err(io::Error::other))

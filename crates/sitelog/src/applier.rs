@@ -356,6 +356,11 @@ impl Machine {
         tokio::task::spawn_blocking(rest).await?
     }
 
+    /// See [`StateMachine::can_sync`].
+    pub async fn can_sync(&self) -> bool {
+        self.with(|applier| Ok(applier.machine.can_sync())).await.unwrap_or(true)
+    }
+
     /// See [`StateMachine::checkpoint`].
     pub async fn checkpoint(&self) -> io::Result<()> {
         let chore = self.with(|applier| Ok(applier.machine.checkpoint())).await?;
@@ -372,6 +377,9 @@ impl Machine {
     pub async fn close(&self) -> io::Result<()> {
         self.blocking(|applier| match applier.take() {
             Some(mut applier) if !applier.failed => {
+                if !applier.machine.can_sync() {
+                    return Ok(());
+                }
                 applier.machine.sync().and_then(|()| applier.machine.finish_sync()())
             }
             _ => Ok(()),

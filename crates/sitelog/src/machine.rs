@@ -67,6 +67,11 @@ pub trait StateMachine: Send + 'static {
     /// Makes every commit durable. The log drops no entry that a sync has not covered.
     fn sync(&mut self) -> io::Result<()>;
 
+    /// False while a sync is sure to fail, though commits go on. The log then keeps its entries.
+    fn can_sync(&mut self) -> bool {
+        true
+    }
+
     /// The part of a sync that need not hold up further commands. It runs before any entry is dropped.
     fn finish_sync(&mut self) -> Chore {
         Box::new(|| Ok(()))

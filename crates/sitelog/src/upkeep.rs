@@ -149,7 +149,9 @@ pub(crate) async fn tend(node: &Node, raft: &Raft) -> Infallible {
         } else if node.is_leading() {
             node.finish_change(raft).await;
         }
-        if let Some(index) = node.purgeable() {
+        if let Some(index) = node.purgeable()
+            && node.machine.can_sync().await
+        {
             // The first syncs the state machine. Raft purges only what that covers, so the second
             // may come to nothing until the next round.
             let synced = raft.metrics().borrow_watched().snapshot.index();

@@ -45,6 +45,9 @@ const AMPLE_FREE_BYTES: u64 = 256 << 20;
 /// A commit of this many rows is written on another thread, while the next is worked out.
 const WRITE_BEHIND_ROWS: usize = 1_000;
 
+/// The most bytes of rows that wait in memory for room on the disk. Each commit copies them.
+const MOST_BYTES_BEHIND: usize = 8 << 20;
+
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -85,6 +88,8 @@ pub struct Store {
     writing: Option<JoinHandle<fjall::Result<()>>>,
     /// That commit, until it is known to have been written. Readers have seen it, so a recovery must keep it.
     unwritten: Writes,
+    /// A flush or a compaction has failed, so commits gather in `unwritten` until there is room to recover.
+    is_behind: bool,
     ballast: Ballast,
 }
 
@@ -104,8 +109,8 @@ impl Store {
 
     /// An empty store. What is in `dir` stays untouched until the first write replaces it.
     pub fn blank(dir: &Path) -> Self {
-        let (latest, failed_with_free_bytes, writing, unwritten, ballast) = Default::default();
-        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten, ballast }
+        let (latest, failed_with_free_bytes, writing, unwritten, is_behind, ballast) = Default::default();
+        Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten, is_behind, ballast }
     }
 
     /// Has it release `ballast` rather than refuse a commit for lack of space.
@@ -142,8 +147,16 @@ impl Store {
         self.write(snapshot::unpack(piece)?.into_iter().map(|(key, value)| (key, Some(value))).collect())
     }
 
+    /// False while commits wait in memory for room on the disk. They go on for as long as nobody needs a sync.
+    pub fn can_sync(&mut self) -> bool {
+        !self.is_behind || self.recover().is_ok()
+    }
+
     /// Makes every commit so far durable.
     pub fn sync(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.is_behind) {
+            self.recover()?;
+        }
         self.finish_writing()?;
         let Some((generation, _)) = self.latest.parts() else { return Ok(()) };
         generation.database.persist(PersistMode::SyncAll).map_err(|error| self.fail(error))
@@ -188,7 +201,7 @@ impl Store {
             None => generation::remove_all_but(&self.dir, generation.number),
         }
         self.latest = Snapshot::take(Arc::new(generation), resident);
-        (self.failed_with_free_bytes, self.unwritten) = Default::default();
+        (self.failed_with_free_bytes, self.unwritten, self.is_behind) = Default::default();
         Ok(())
     }
 
@@ -211,15 +224,22 @@ impl Store {
         if self.latest.parts().is_none() {
             self.clear()?;
         }
-        let lengths = rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
-        let bytes = (lengths.sum::<usize>() + (rows.len() + 1) * JOURNAL_BYTES_PER_ROW) as u64;
+        if self.is_behind {
+            match self.recover() {
+                Err(error)
+                    if hawser_reserve::is_full(&error)
+                        && size_of_rows(&self.unwritten) < MOST_BYTES_BEHIND => {}
+                recovered => recovered?,
+            }
+        }
+        let bytes = (size_of_rows(&rows) + (rows.len() + 1) * JOURNAL_BYTES_PER_ROW) as u64;
         let has_room = free_bytes(&self.dir)? >= AMPLE_FREE_BYTES + bytes;
 
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
         rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
         self.finish_writing()?;
-        if !has_room {
+        if !has_room && !self.is_behind {
             // Recovering from a failed write is slow, and needs room of its own.
             Runway::of(generation.path())?.claim(bytes, &self.ballast)?;
         }
@@ -231,9 +251,26 @@ impl Store {
             let unwritten = rows.clone();
             self.writing = Some(thread::Builder::new().spawn(move || generation.write(&rows))?);
             (self.latest, self.unwritten) = (latest, unwritten);
-        } else {
-            generation.write(&rows).map_err(|error| self.fail(error))?;
-            self.latest = Snapshot::take(generation, resident);
+            return Ok(());
+        }
+        match generation.write(&rows) {
+            Ok(()) => self.latest = Snapshot::take(generation, resident),
+            // The database had stopped before, so nothing of this commit is in its journal.
+            Err(error @ fjall::Error::Poisoned)
+                if self.is_behind || self.failed_with_free_bytes.is_none() =>
+            {
+                let error = self.fail(error);
+                if !std::mem::replace(&mut self.is_behind, true) {
+                    tracing::warn!(
+                        "{error}; changes are kept in memory, and in the site log, until there is room"
+                    );
+                }
+                let mut all = BTreeMap::from_iter(self.unwritten.iter().cloned());
+                all.extend(rows);
+                self.unwritten = all.into_iter().collect();
+                self.latest = Snapshot::take_ahead(generation, resident, self.unwritten.clone());
+            }
+            Err(error) => return Err(self.fail(error)),
         }
         Ok(())
     }
@@ -250,6 +287,10 @@ impl Drop for Store {
     fn drop(&mut self) {
         _ = self.finish_writing();
     }
+}
+
+fn size_of_rows(rows: &[(Vec<u8>, Option<Vec<u8>>)]) -> usize {
+    rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
 }
 
 fn free_bytes(dir: &Path) -> io::Result<u64> {

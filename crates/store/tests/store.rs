@@ -302,6 +302,37 @@ fn a_flush_that_meets_a_full_disk_costs_neither_reads_nor_rows_nor_a_restart() {
 }
 
 #[test]
+fn commits_go_on_while_there_is_no_room_to_recover_from_a_failed_flush() {
+    let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(9)) else { return };
+    let (dir, mut model) = (disk.0.path().join("rows"), MemoryRows::default());
+    let mut store = Store::open(&dir).unwrap();
+    let mut commit = |store: &mut Store, model: &mut MemoryRows, key: u8, bytes: usize| {
+        let mut txn = Txn::new(&*model);
+        txn.put(Table::Host, [key], &Vec::from_iter((0..bytes).map(|_| rng.random::<u8>() >> 1)));
+        txn.delete(Table::Host, [key ^ 128]);
+        let changes = txn.into_changes();
+        store.commit(changes.clone(), &note(key.into())).unwrap();
+        model.apply(changes);
+    };
+    (0..31).for_each(|key| commit(&mut store, &mut model, key, 1 << 20));
+    let filler = disk.fill(12 << 20);
+    (31..34).for_each(|key| commit(&mut store, &mut model, key, 1 << 20));
+    let is_behind = (0..12_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        commit(&mut store, &mut model, 40, 1);
+        !store.can_sync()
+    });
+    assert!(is_behind);
+    [41, 128, 129, 41].into_iter().for_each(|key| commit(&mut store, &mut model, key, 10));
+    assert!(all_rows(store.snapshot()) == all_rows(&model) && store.notes()[&0] == "41");
+
+    drop(filler);
+    store.sync().unwrap();
+    drop(store);
+    assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == all_rows(&model));
+}
+
+#[test]
 fn a_large_commit_that_has_been_shown_is_not_taken_back_when_its_write_fails() {
     let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(8)) else { return };
     let dir = disk.0.path().join("rows");
