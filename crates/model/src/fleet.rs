@@ -134,6 +134,8 @@ pub enum FleetChange {
         /// Where its first node is, if the primary says so.
         addresses: Vec<String>,
     },
+    /// The author's site has honoured the token with this id. It is in the log so that it outlives a restore.
+    Claim([u8; 16]),
 }
 
 impl FleetChange {

@@ -1,10 +1,10 @@
 //! The inviting side of a join: issues tokens, and redeems each of them once.
 //!
-//! The site log records which have been used. A site without a majority can record nothing, and may be waiting for
+//! The fleet's log records which have been used. A site without a majority can record nothing, and may be waiting for
 //! the very node that is to join, with a new disk. So a token that it issues is *confined* to one node's memory.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use hawser_model::{FleetChange, Founding, Genesis, Member, SiteName, Tenure, Time, codec};
 use hawser_replica::{Command, FleetError, Refusal};
@@ -17,6 +17,9 @@ use crate::serve::Node;
 
 /// After a hiccup or an election.
 const MAJORITY_BACK_WITHIN: Duration = Duration::from_secs(10);
+
+/// Well within the time for which a joining node waits.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(20);
 
 /// What a joining node sends.
 #[derive(Serialize, Deserialize)]
@@ -73,6 +76,17 @@ impl Node {
         }
     }
 
+    /// A primary that has just started may have been restored, and first hears what the sites within reach have.
+    async fn claim(&self, token: &Token) -> bool {
+        self.site.ready().await;
+        let is_listening = |rows: hawser_site::View| rows.log().is_primary() && !rows.log().is_committing();
+        let began = Instant::now();
+        while is_listening(self.site.view()) && began.elapsed() < CAUGHT_UP_WITHIN {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        self.site.claim(token.id().0).await
+    }
+
     /// Uses a token up, and returns the rows to judge it by.
     async fn spend(&self, token: &Token) -> Result<hawser_site::View, String> {
         let refusal = if token.is_confined() {
@@ -82,7 +96,7 @@ impl Node {
             "the token has already been used, or the node that issued it has restarted"
         } else {
             tokio::select! {
-                is_unused = self.site.claim(token.id().0) => match is_unused {
+                is_unused = self.claim(token) => match is_unused {
                     true => return Ok(self.site.fresh().await),
                     false => "the token has already been used",
                 },

@@ -1,4 +1,4 @@
-//! The commits that have changed the members, the primary or the retention. They are few, and are kept for good.
+//! The commits that have changed the members, the primary or the retention, or used a token. They are few, and are kept for good.
 //!
 //! A site that adopts another's state goes through them, and so takes none of that on the other's word.
 
@@ -35,8 +35,15 @@ impl Charter {
     /// Adds the next commit, if it is one of those.
     pub fn note_commit(txn: &mut Txn, sum: &mut Sum, entry: &Entry) {
         use FleetChange::*;
-        let Some(change @ (Admit(_) | Succession(_) | Retire(_) | Rekey(..) | Retain { .. } | Found { .. })) =
-            &entry.fleet
+        let Some(
+            change @ (Admit(_)
+            | Succession(_)
+            | Retire(_)
+            | Rekey(..)
+            | Retain { .. }
+            | Found { .. }
+            | Claim(_)),
+        ) = &entry.fleet
         else {
             return;
         };

@@ -159,6 +159,9 @@ pub enum FleetError {
     #[error("another node has just founded that site")]
     AlreadyFounded,
     /// See the message.
+    #[error("the token has already been used")]
+    Claimed,
+    /// See the message.
     #[error("that takes another site which is a member of the fleet")]
     NotAnotherMember,
     /// See the message.
@@ -329,6 +332,8 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
         }
         FleetChange::Admit(new) if view.member(new.id).is_some() => return Err(FleetError::AlreadyFounded),
         FleetChange::Admit(_) => false,
+        FleetChange::Claim(token) if view.is_claimed(token) => return Err(FleetError::Claimed),
+        FleetChange::Claim(_) => false,
         FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
         _ => office::check_request(&view, change).map(|()| office::is_under_way(&view, change))?,
     };

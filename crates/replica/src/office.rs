@@ -43,6 +43,7 @@ pub fn is_founding_of(view: &View, site: SiteId, signed: &SignedFounding) -> boo
 pub(crate) fn is_entitled(view: &View, author: SiteId, change: &FleetChange) -> bool {
     match change {
         FleetChange::Addresses(_)
+        | FleetChange::Claim(_)
         | FleetChange::Acknowledge { .. }
         | FleetChange::Succession(Succession::Accept(_)) => true,
         FleetChange::Succession(Succession::TakeOver { tenure, signature, .. }) => {
@@ -111,6 +112,7 @@ pub(crate) fn note(tree: &mut Tree, author: SiteId, lamport: Lamport, change: &F
                 note(tree, *site, lamport, &FleetChange::Addresses(addresses.clone()));
             }
         }
+        FleetChange::Claim(token) => tree.note_claim(token),
         FleetChange::Succession(step) => tree.follow_succession(author, lamport, step),
         FleetChange::Retire(site) => tree.retire(*site),
         FleetChange::Rekey(site, generation) => tree.rekey(*site, *generation),

@@ -136,10 +136,9 @@ impl Site {
         self.submit_and_show(Order::Replica(command), Cargo::default()).await.into_reply()
     }
 
-    /// Whether this is the first time that any node of the site has claimed `key`.
+    /// Whether this is the first time that `key` has been claimed, in all of the fleet's log that this site holds.
     pub async fn claim(&self, key: [u8; 16]) -> bool {
-        self.ready().await;
-        matches!(self.submit(Order::Claim(key)).await, Answer::Claimed)
+        self.execute(Command::Fleet(hawser_model::FleetChange::Claim(key))).await.is_ok()
     }
 
     /// What this node has applied. All of it is durable on a majority, but there may be more.

@@ -44,8 +44,6 @@ pub(crate) enum Order {
     Lease(leases::Step),
     /// Prepares a change of the site's voters.
     Voters(voters::Step),
-    /// Succeeds only the first time.
-    Claim([u8; 16]),
     /// The site has skipped this step. A node that has executed it must not go on.
     ConfirmPoison(StepId),
     /// An administrator has seen the steps that were skipped.
@@ -113,8 +111,7 @@ pub(crate) enum Answer {
     Replica(Result<Reply, Refusal>),
     Granted(Life),
     InTheWay(Lock),
-    Claimed,
-    /// A fenced or unsynced command, a claim, or a step toward new voters was not carried out.
+    /// A fenced or unsynced command, or a step toward new voters was not carried out.
     Refused,
     /// The order never entered the log.
     TooLarge,
@@ -147,8 +144,6 @@ pub(crate) enum Row {
     Life = 2,
     /// Inode → the locks on it.
     Locks = 3,
-    /// The keys that have been claimed.
-    Claimed = 4,
     /// The nodes that may hold a lease.
     Tenants = 5,
     /// The steps that have been skipped.
@@ -287,12 +282,6 @@ impl Executor<'_> {
             Order::Voters(ref step) => {
                 self.live(index, by);
                 if voters::apply(&mut self.txn, by, step) { Answer::Done } else { Answer::Refused }
-            }
-            Order::Claim(key) => {
-                let key = Row::Claimed.key().bytes(&key);
-                let first = self.txn.get(Table::Host, key.as_ref()).is_none();
-                self.txn.put(Table::Host, key, &());
-                if first { Answer::Claimed } else { Answer::Refused }
             }
             Order::ConfirmPoison(id) => {
                 self.effects.misstep = (!poison::confirm(&mut self.txn, id)).then_some(id);

@@ -55,6 +55,10 @@ pub struct Nomination {
     pub accepted: bool,
 }
 
+fn claim_key(token: &[u8; 16]) -> Vec<u8> {
+    [&b"claim"[..], token].concat()
+}
+
 impl Regime {
     pub(crate) fn new(tenure: Tenure) -> Self {
         Self { tenure, heir: None, revocations: 0 }
@@ -125,6 +129,11 @@ impl View<'_> {
     /// The latest life of a site that this one has heard of, unless that is its first.
     pub fn founding_of(&self, site: SiteId) -> Option<SignedFounding> {
         load(self.rows, Table::Meta, founding_key(site).as_slice())
+    }
+
+    /// Whether a token is known to have been used.
+    pub fn is_claimed(&self, token: &[u8; 16]) -> bool {
+        load::<()>(self.rows, Table::Meta, claim_key(token).as_slice()).is_some()
     }
 
     /// For a primary: of the next `limit` objects that are incoming, the operations that take back an
@@ -281,6 +290,11 @@ impl Tree<'_> {
             self.txn.put(Table::Meta, founding_key(site).as_slice(), &new);
         }
         is_news
+    }
+
+    /// Takes note that a token has been used.
+    pub fn note_claim(&mut self, token: &[u8; 16]) {
+        self.txn.put(Table::Meta, claim_key(token).as_slice(), &());
     }
 
     fn change_office(&mut self, change: impl FnOnce(&mut Office, &mut Tenure)) {
