@@ -12,3 +12,4 @@ joined that draft, and the log heard only that a temporary file had gone. A save
 **Test.** `stalls::so_is_the_first_save_under_a_name_although_its_temporary_file_has_reached_the_log`, in the simulator, passes. It was written with the fix.
 
 **Cost.** None known.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -15,3 +15,4 @@ test builds, as they are in releases, since one of them is about bytes read from
 
 **Cost.** A start reads the journals twice. The check knows fjall 3's layout, and those tests fail if that changes. The very first batch that the journals hold has
 nothing before it, so a number that is lowered there is not noticed.
+**Review.** An independent review read the change and found no fault. It ran no variants.

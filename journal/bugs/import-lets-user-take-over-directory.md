@@ -17,3 +17,5 @@ is more open.
 **Cost.** Data format 13: shipments in the site log changed. A change of a directory's rights on the old server must be repeated by hand.
 Directories that an archive never describes stay closed, and are listed. Where contents come before their directory and the tree has that
 directory already, they are in it by the time that a difference is reported.
+**Review.** An independent review tried directories described late or never, `..`, and paths through a symbolic link, which held. A directory that was
+there with another *default* access list was taken for the same, with no error.

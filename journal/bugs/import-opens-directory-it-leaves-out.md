@@ -14,3 +14,5 @@ as such.
 program.
 
 **Cost.** As there.
+**Review.** An independent review tried directories described late or never, `..`, and paths through a symbolic link, which held. A directory that was
+there with another *default* access list was taken for the same, with no error.

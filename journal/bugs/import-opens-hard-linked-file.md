@@ -14,3 +14,4 @@ rights included, and only if that has the fingerprint. Otherwise it is reported.
 program.
 
 **Cost.** An estimated 20 bytes of memory for each file, while a tar stream is imported.
+**Review.** An independent review tried a link to a private file outside the archive, which was refused.

@@ -13,3 +13,5 @@ before.
 `import::an_import_changes_nobodys_rights_and_opens_nothing`.
 
 **Cost.** A second import reports files whose rights have changed on either side.
+**Review.** An independent review forged owners and groups for set-id files through the values and the names of attributes. All were imported as the
+archive meant them.

@@ -18,3 +18,5 @@ cure.
 program.
 
 **Cost.** Archives with such headers are refused, where they used to be misread.
+**Review.** An independent review forged owners and groups for set-id files through the values and the names of attributes. All were imported as the
+archive meant them.

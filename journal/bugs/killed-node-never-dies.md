@@ -12,3 +12,4 @@ open, so the kernel did not fail the reads that nobody would answer. [staging.md
 **Test.** `tests/defects/nodes/killed-node-never-dies.sh` failed before, and passes now. In both runs it had caught a thread in that wait.
 
 **Cost.** One more process. A node that is not root needs `/sys/fs/fuse/connections` to be mounted, as systemd has it, and logs it if it has no watchdog.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -14,3 +14,5 @@ root can open it.
 `sim/tests/all/privacy.rs`.
 **Cost.** One more operation for each save beneath a closed directory. After any change of who may enter such a directory, files in it whose newer
 version is still incoming give others `EACCES` until that lands. The record version and the data format are raised.
+**Review.** An independent review tried `fsync` while open, saves by rename and by delete and create, moving out, and a stranger's `truncate`, append and
+`history --cat`, which held. A file that was still open did not: see [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md).

@@ -18,3 +18,5 @@ then keeps the last whole version, and makes no copy of an empty one. Never publ
 
 **Cost.** Such a close lists the opener's descriptors in `/proc`, and `: > file` takes one more round of the site log. A node that may not read that list
 behaves as before.
+**Review.** An independent review tried `command > file &`, which held, and a parent that hands the descriptor to its child and closes its own, where
+a crash still published an empty file.

@@ -11,3 +11,4 @@ new file. The site was backed up just then, and later restored. It then listed a
 **Test.** `saves::a_save_that_was_given_up_after_its_first_rename_leaves_no_record_when_a_backup_repeats_that`, in the simulator, passes. It was written with the fix.
 
 **Cost.** A rule has changed, so all sites must run this version, as its other changes require anyway. If the restored site's delete is committed *before* its forgotten move, the record is still made.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -11,3 +11,4 @@ had read it, and its node stopped. Every site then had an empty drawing, with th
 **Test.** `open_files::a_stale_editors_unfinished_rewrite_leaves_the_name_to_the_whole_version` failed before, and passes now.
 
 **Cost.** None known.
+**Review.** An independent review read the change and found no fault. It ran no variants.

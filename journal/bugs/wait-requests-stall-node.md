@@ -12,3 +12,4 @@ runtime's (`in_turns` in `node/src/control/socket.rs`).
 `a_users_steps_take_neither_the_runtimes_threads_nor_more_than_the_users_own`.
 
 **Cost.** One user's commands wait for each other while two of them are computing.
+**Review.** An independent review read the change and found no fault. It ran no variants.

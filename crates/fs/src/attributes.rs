@@ -188,18 +188,37 @@ impl FileSystem {
 
     /// New rights are for the bytes that the caller sees. Other nodes must not find them on those that it has overwritten.
     async fn save_before_opening_up(&self, ino: Ino, changes: &[AttrChange]) -> Result<()> {
-        let Some(file) = self.0.files.get(ino) else { return Ok(()) };
-        let state = file.state.lock().await;
-        let mut attrs = state.item.attrs.clone();
-        attrs.apply_all(changes);
-        let opens_up = attrs.no_wider_than(&state.item.attrs) != attrs;
-        let hides_old_bytes = state.progress.change() == Change::Rewritten && state.database.is_none();
-        drop(state);
-        if opens_up && hides_old_bytes {
-            self.save_if_written(&file, &file.turn.lock().await).await
-        } else {
-            Ok(())
+        if self.0.files.is_empty() {
+            return Ok(());
         }
+        let Ok(Item { attrs: before, body, .. }) = self.current(&self.0.site.view(), ino).await else {
+            return Ok(());
+        };
+        let mut attrs = before.clone();
+        attrs.apply_all(changes);
+        let opens_up = if body.is_directory() {
+            before.loses_barrier(&attrs)
+        } else {
+            attrs.no_wider_than(&before) != attrs
+        };
+        if opens_up { self.save_rewrites(ino, body.is_directory()).await } else { Ok(()) }
+    }
+
+    /// Saves, as unfinished, what programs on this node have written over a file, or over any beneath a directory.
+    pub(crate) async fn save_rewrites(&self, ino: Ino, is_directory: bool) -> Result<()> {
+        let path_of = |ino| self.0.site.view().tree().path(ino);
+        let is_beneath =
+            |file| path_of(file).zip(path_of(ino)).is_some_and(|(file, dir)| file.starts_with(&dir));
+        for file in if is_directory { self.0.files.all() } else { Vec::from_iter(self.0.files.get(ino)) } {
+            let state = file.state.lock().await;
+            let hides_old_bytes = state.progress.change() == Change::Rewritten && state.database.is_none();
+            let shown_as = state.item.ino;
+            drop(state);
+            if hides_old_bytes && (!is_directory || is_beneath(shown_as)) {
+                self.save_if_written(&file, &file.turn.lock().await).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn set_attrs(

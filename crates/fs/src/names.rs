@@ -223,6 +223,11 @@ impl FileSystem {
         let process = self.0.threads.process_of(caller.thread);
         let basis = self.0.editors.lock().basis(process, to_key);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
+        if let Ok(source) = &source
+            && self.0.site.view().tree().is_way_out(from.dir, to.dir)
+        {
+            self.save_rewrites(source.ino, source.body.is_directory()).await?;
+        }
         let now = self.0.site.stopwatch();
         let just_closed =
             source.is_ok_and(|source| self.0.writers.lock().has_just_closed(source.ino, caller.thread, now));

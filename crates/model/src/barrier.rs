@@ -52,12 +52,23 @@ impl Barrier {
         found.into_iter().collect()
     }
 
+    /// Whether it is known to admit this user. Of a directory with an access list, the hash does not tell.
+    pub fn surely_admits(self, uid: u32, groups: &[u32]) -> bool {
+        let shared = groups.iter().map(|group| Attrs::new(0o750, uid, *group));
+        shared.chain([Attrs::new(0o700, uid, 0)]).any(|directory| directory.barrier() == Some(self))
+    }
+
     fn hash(what: &impl Serialize) -> Self {
         Self(*blake3::hash(&codec::encode(what)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 
 impl Attrs {
+    /// Whether a directory with these attributes is a barrier, and would not be the same one with `changed`.
+    pub fn loses_barrier(&self, changed: &Self) -> bool {
+        self.barrier().is_some_and(|barrier| changed.barrier() != Some(barrier))
+    }
+
     /// The barrier that a directory with these attributes is, unless it is open to all.
     pub fn barrier(&self) -> Option<Barrier> {
         let (list, nt_list) = (self.xattrs.get(ACCESS_ACL), self.nt_acl());

@@ -122,8 +122,8 @@ pub enum Action {
     Overrule(Keeper),
     /// Undoes a delete, because the version that took the file's place has been lost.
     Reinstate,
-    /// The version is being saved over behind these barriers. A site that goes on showing it, for want of the new
-    /// bytes, must not open it to more people when the barriers go.
+    /// The version is being deleted or saved over behind these barriers. When they go, that must not open it to more
+    /// people: neither in the history, nor at a site that goes on showing it for want of the new bytes.
     Conceal(Barriers),
     /// Leaves a record with a directory of a file in it that has been lost, with nothing to put in its place.
     NoteLoss {

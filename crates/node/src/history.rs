@@ -62,7 +62,7 @@ impl Spot {
     }
 
     pub fn new(caller: &Caller, view: &View, shown: Option<Item>, mut deleted: Vec<Remains>) -> Self {
-        deleted.retain(|remains| may_have(caller, remains));
+        deleted.retain(|remains| may_have(caller, view, remains));
         deleted.sort_by_key(|remains| Reverse(remains.order()));
         let listable = shown.iter().filter(|item| item.body.is_directory() && caller.may_browse(&item.attrs));
         let members = listable.flat_map(|item| view.members_of(item.ino).unwrap_or_default());
@@ -115,10 +115,15 @@ impl Spot {
     }
 }
 
-pub(crate) fn may_have(caller: &Caller, Remains { branch, by, .. }: &Remains) -> bool {
+pub(crate) fn may_have(caller: &Caller, view: &View, Remains { branch, by, .. }: &Remains) -> bool {
     match branch.head.body {
         Body::Directory => caller.may_browse(&branch.attrs),
-        _ => caller.as_reader().may_recover(&branch.attrs, &[branch.head.by.uid, by.uid]),
+        _ => {
+            let (reader, involved) = (caller.as_reader(), [branch.head.by.uid, by.uid]);
+            let is_theirs = caller.uid == branch.attrs.uid || involved.contains(&caller.uid);
+            reader.may_recover(&branch.attrs, &involved)
+                && (is_theirs || view.was_within_reach(&branch.head, branch.place.parent, reader))
+        }
     }
 }
 
@@ -223,7 +228,8 @@ fn unlogged_at(caller: &Caller, view: &View, path: &[Name]) -> Option<HashSet<Ob
 fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (Vec<DeletedReport>, bool) {
     let is_free = |name: &Name| spot.shown_dir().is_none_or(|dir| view.lookup(dir.ino, name).is_err());
     let (mut last, mut complete) = (BTreeMap::<Name, Remains>::new(), true);
-    for remains in spot.dirs.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| may_have(caller, it))
+    for remains in
+        spot.dirs.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| may_have(caller, view, it))
     {
         let name = remains.name().clone();
         if last.get(&name).map_or_else(|| is_free(&name), |other| other.order() < remains.order()) {

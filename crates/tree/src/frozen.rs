@@ -18,14 +18,15 @@
 //! at the end of a command, so a lock that meets no change costs one row.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
-use hawser_model::{Body, Content, ObjectId, Place, VersionId};
+use hawser_model::{Body, Content, Lamport, ObjectId, Place, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Companion, DraftId, Event, Fate, Ino, Item, Tree, View};
+use crate::{Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
 
 const LOCK_ROW: &[u8] = b"l";
 const LEFT_ROW: &[u8] = b"d";
@@ -168,16 +169,18 @@ impl Tree<'_> {
             let shown = record.sealed_faces(id);
             let blank =
                 record.incoming().filter(|branch| shown.iter().all(|face| face.place != branch.place));
-            taken.extend(blank.map(|it| ((self.name_row(&it.place).1, it.arrival.lamport), id)));
+            taken.extend(blank.map(|it| (self.name_row(&it.place).1, (id, it.arrival.lamport))));
         }
         if taken.is_empty() {
             return;
         }
         changed.retain(|id, was| {
             let newcomer = was.iter().find_map(|old| {
-                let deletion = self.view().branch_of(old.seen)?.deletion()?;
-                let is_vacant = self.view().tenants_at(&old.place).is_empty();
-                taken.get(&(self.name_row(&old.place).1, deletion.lamport)).filter(|_| is_vacant)
+                let (view, (newcomer, came_at)) = (self.view(), taken.get(&self.name_row(&old.place).1)?);
+                let went_at = view.branch_of(old.seen)?.deletion()?.lamport;
+                let is_replaced =
+                    view.tenants_at(&old.place).is_empty() && view.was_filled(&old.place, went_at..*came_at);
+                is_replaced.then_some(newcomer)
             });
             !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
         });
@@ -286,6 +289,17 @@ impl View<'_> {
     /// All the files that other sites' changes are kept from.
     pub(crate) fn kept_files(&self) -> Vec<Ino> {
         [LOCK_ROW, LEFT_ROW].map(|row| self.files_with(row)).concat()
+    }
+
+    /// Whether a place has passed straight from one file to the next, from the first of two entries to the second.
+    fn was_filled(&self, place: &Place, Range { start: mut at, end }: Range<Lamport>) -> bool {
+        let stay = |it: Remains| Some((it.branch.arrival.lamport, it.branch.removal()?.lamport));
+        let mut stays: BTreeMap<_, _> =
+            self.remains(place.parent, Some(&place.name)).filter_map(stay).collect();
+        while let Some(left_at) = stays.remove(&at).filter(|_| at != end) {
+            at = left_at;
+        }
+        at == end
     }
 
     fn is_contested(&self, face: &Face) -> bool {

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::object::{Branch, Version};
+use crate::sketch::Slot;
 use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Tree, View};
 
 /// How many of the barriers that a thing has been moved out of are remembered. Forgetting one can only
@@ -147,39 +148,50 @@ impl View<'_> {
         Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
     }
 
-    /// What goes before a save over the version `old`, if that is behind any barrier.
-    pub(crate) fn concealment(&self, old: &Face) -> Option<Action> {
+    /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
+    pub(crate) fn concealment(&self, old: &Face) -> Option<Op> {
         let barriers = old.body.bytes_apart().map(|_| self.barriers(old.place.parent))?;
-        (!barriers.is_empty()).then_some(Action::Conceal(barriers))
+        (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
     }
 
     /// Whether the version that a file shows has been saved over behind a barrier which no longer protects it.
     /// Only its owner and root may open such a file, until the newer version has landed.
     pub fn is_withheld(&self, file: &Item) -> bool {
         let found = self.object(file.seen.object).and_then(|object| self.find(&object, file.seen));
-        found.is_some_and(|found| self.is_exposed(&found.version, file.place.parent))
+        found.is_some_and(|found| !self.fallen_barriers(&found.version, file.place.parent).is_empty())
     }
 
-    /// Whether a version was saved over behind some barrier that is not above `directory`.
-    pub(crate) fn is_exposed(&self, version: &Version, directory: ObjectId) -> bool {
-        !version.concealed_by.is_empty() && !version.concealed_by.is_subset(&self.barriers(directory))
+    /// The barriers behind which a version was deleted or saved over, and which are not above `directory`.
+    pub fn fallen_barriers(&self, version: &Version, directory: ObjectId) -> Barriers {
+        if version.concealed_by.is_empty() {
+            Barriers::new()
+        } else {
+            &version.concealed_by - &self.barriers(directory)
+        }
     }
 
-    /// The drafts that change a file which the log has anywhere beneath one of `directories`.
-    pub(crate) fn drafts_beneath(&self, directories: &[ObjectId]) -> Vec<DraftId> {
+    /// Whether moving something from one directory to the other takes it from behind a barrier.
+    pub fn is_way_out(&self, from: Ino, to: Ino) -> bool {
+        let barriers = |dir| self.owner_of(dir).map(|id| self.barriers(id)).unwrap_or_default();
+        from != to && !barriers(from).is_subset(&barriers(to))
+    }
+
+    /// The slots, with their drafts, of the files that the log has anywhere beneath one of `directories`.
+    pub(crate) fn slots_beneath(&self, directories: &[ObjectId]) -> Vec<(DraftId, Slot)> {
         let mut known = BTreeMap::new();
         let mut is_beneath = |parent: ObjectId| {
             let look = || self.lineage(parent).iter().any(|(above, _)| directories.contains(above));
             *known.entry(parent).or_insert_with(look)
         };
-        let mut drafts = self.all_drafts();
-        drafts.retain(|(_, draft)| {
+        let mut beneath = Vec::new();
+        for (id, draft) in self.all_drafts().into_iter().filter(|(_, draft)| !draft.is_stuck) {
             let sketches = draft.objects.iter().flat_map(|object| self.record(*object).sketch);
-            let mut slots = sketches.flat_map(|sketch| sketch.slots);
-            !draft.is_stuck
-                && slots.any(|slot| slot.shown_before().is_some_and(|it| is_beneath(it.place.parent)))
-        });
-        drafts.into_iter().map(|(id, _)| id).collect()
+            let slots = sketches.flat_map(|sketch| sketch.slots);
+            let slots =
+                slots.filter(|slot| slot.shown_before().is_some_and(|it| is_beneath(it.place.parent)));
+            beneath.extend(slots.map(|slot| (id, slot)));
+        }
+        beneath
     }
 
     /// The branch that a version is on, if the log has it.

@@ -379,6 +379,12 @@ impl Branch {
         self.removal().filter(|removal| !removal.absorbed)
     }
 
+    /// Makes it an ordinary file again.
+    pub(crate) fn undelete(&mut self) {
+        self.dismissed = None;
+        self.head.concealed_by.clear();
+    }
+
     /// Whether one of its versions was at `place` after some entry, and has been moved since.
     pub fn has_left(&self, version: &Version, place: &Place) -> bool {
         let was_there =

@@ -182,7 +182,13 @@ pub fn apply(
             }
             guard(branch, (place, *since, passage), is_inside, context)
         }
-        Action::Delete { from } => Ok(delete(branch, from, &seen.version, context)),
+        Action::Delete { from } => {
+            let outcome = delete(branch, from, &seen.version, context);
+            if branch.head.id == seen.version.id && branch.removal().is_none() {
+                branch.head.concealed_by.clear();
+            }
+            Ok(outcome)
+        }
         Action::Absorb | Action::Keep | Action::Reinstate if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Keep => {
             let Arrival { by, lamport, .. } = context.arrival;
@@ -397,7 +403,7 @@ fn relocate(branch: &mut Branch, Move { from, to, pin, passage, cycle }: Move, c
         return Outcome::MoveMetMove;
     }
     if let Some(removal) = removal {
-        branch.dismissed = None;
+        branch.undelete();
         branch.note(NoteKind::DeleteMetMove, removal.by);
     }
     if cycle {
@@ -478,7 +484,8 @@ fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) 
 /// Undoes the delete of a file, if there has been one. It comes back as a newcomer, with a record of that `kind`.
 fn revive(branch: &mut Branch, kind: NoteKind, context: &Context) -> Outcome {
     let Some(removal) = branch.deletion() else { return Outcome::Applied };
-    (branch.dismissed, branch.arrival) = (None, context.arrival);
+    branch.undelete();
+    branch.arrival = context.arrival;
     branch.note(kind, removal.by);
     Outcome::Revived
 }

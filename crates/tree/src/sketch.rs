@@ -163,6 +163,12 @@ impl Slot {
         }
     }
 
+    /// The version that other sites see, if its bytes have been written over here by a program that has yet to let go.
+    pub fn being_overwritten(&self) -> Option<&Face> {
+        self.hold.as_ref().filter(|hold| hold.is_awaited() || hold.writing.fate == Fate::SetAside)?;
+        self.shown_before().filter(|before| self.now.as_ref().is_some_and(|now| now.body != before.body))
+    }
+
     /// See [`crate::Fate::Kept`].
     pub fn hold_for_no_node(&mut self, hold: Hold) {
         let Some(face) = &mut self.now else { return };

@@ -101,7 +101,7 @@ pub(super) fn contents(
     for mut deleted in by_name.into_values() {
         let (name, count) = (deleted[0].name().clone(), deleted.len());
         let shown = view.lookup(dir.ino, &name).ok();
-        deleted.retain(|remains| may_have(caller, remains));
+        deleted.retain(|remains| may_have(caller, view, remains));
         deleted.sort_by_key(|remains| Reverse(remains.order()));
         // A mere reader of the directory is not told.
         if deleted.len() < count && shown.is_none() && caller.may_add_to(&dir.attrs) {
@@ -234,8 +234,12 @@ pub(super) fn is_directory(remains: &Remains) -> bool {
     remains.branch.head.body.is_directory()
 }
 
-pub(super) fn goods(remains: &Remains) -> Imported {
-    let (head, attrs) = (&remains.branch.head, remains.branch.attrs.clone());
+/// A file whose directory has been opened up since it was deleted comes back for its owner alone.
+pub(super) fn goods(view: &View, remains: &Remains) -> Imported {
+    let (head, mut attrs) = (&remains.branch.head, remains.branch.attrs.clone());
+    if !view.fallen_barriers(head, remains.branch.place.parent).is_empty() {
+        attrs.mode &= !0o077;
+    }
     Imported { name: remains.name().clone(), body: head.body.clone(), mtime: head.mtime, attrs }
 }
 

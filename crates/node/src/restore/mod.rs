@@ -127,7 +127,7 @@ impl Restorer<'_> {
                 return Err("it is not deleted\nhint: give --version, from `hawser history`".into());
             }
             (_, None, Some(last)) if !is_directory(last) => {
-                (goods(last), self.make_way(&trail, path, last).await?)
+                (self.read(|view| goods(view, last)), self.make_way(&trail, path, last).await?)
             }
             (Restore::Deleted { since }, ..) => return self.restore_directory(&trail, path, *since).await,
         };
@@ -238,7 +238,7 @@ impl Restorer<'_> {
         for name in is_shown.into_iter().chain([old.name().clone()]).chain(beside) {
             let path = parent.path_of(&name);
             if self.read(|view| view.lookup(parent.dir.ino, &name).is_err()) {
-                let thing = Imported { name: name.clone(), ..goods(old) };
+                let thing = Imported { name: name.clone(), ..self.read(|view| goods(view, old)) };
                 if let Some((_, excuse)) = self.make(&parent.dir, vec![thing]).await?.pop() {
                     return Err(excuse);
                 }
@@ -260,7 +260,9 @@ impl Restorer<'_> {
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
             left_out.iter().for_each(|(name, excuse)| self.leave_out(&target.path_of(name), excuse));
             for files in files.chunks(FILES_AT_ONCE) {
-                let things = files.iter().map(|(name, old)| Imported { name: name.clone(), ..goods(old) });
+                let things = files
+                    .iter()
+                    .map(|(name, old)| Imported { name: name.clone(), ..self.read(|view| goods(view, old)) });
                 let excuses = self.make(&target.dir, things.collect()).await?;
                 for (name, old) in files {
                     match excuses.iter().find(|(other, _)| other == name) {

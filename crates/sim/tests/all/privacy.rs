@@ -187,3 +187,13 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
 fn what_was_opened_up_before_it_was_saved_over_stays_readable() {
     assert!(is_secret_open_aboard(&opened_up(&[chmod("home", 0o755), write("home/d/f", "newer")])));
 }
+
+#[test]
+fn nor_does_an_old_handle_follow_such_a_file_to_another_directory() {
+    let start = Story::after(&[mkdir("cron"), write("job", "draft"), Act::Chown("job".into(), OLA)]);
+    let story = by(start.step(Step::Permissions(Vec::new())), SKARV, OLA, &[Act::Open("job".into())]);
+    let story =
+        story.at(BERGEN, &[write("new", "root's"), mv("new", "job")]).at(BERGEN, &[mv("job", "cron/job")]);
+    let story = by(story.meet(BERGEN, SKARV), SKARV, OLA, &[Act::Fsync("ola's".into()), Act::Release]);
+    story.settle().shows(BERGEN, &["cron/", "cron/job=root's", "job=ola's"]);
+}

@@ -133,3 +133,13 @@ fn a_name_shows_what_it_did_until_the_file_that_was_moved_over_it_has_landed() {
         .shows(SKARV, &["hull=built"]);
     story.settle().shows(SKARV, &["hull=again"]).ends_with(&["hull=again"], &[]);
 }
+
+#[test]
+fn so_it_does_if_a_second_file_is_moved_over_the_first() {
+    let mut story = Story::after(&[write("hull", "built")]);
+    for text in ["revised", "final"] {
+        story = story.at(BERGEN, &[write("next", text)]).at(BERGEN, &[mv("next", "hull")]);
+        story = story.step(Step::Talk(BERGEN, SKARV)).shows(SKARV, &["hull=built"]);
+    }
+    story.settle().shows(SKARV, &["hull=final"]);
+}

@@ -93,6 +93,9 @@ impl Edit<'_, '_> {
         let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
         let (id, is_due) = self.show();
+        if !self.concealed.is_empty() {
+            journal.append(self.tree, self.by.uid, std::mem::take(&mut self.concealed));
+        }
         self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
         match is_due {
             true if joined.is_empty() && self.follows.is_empty() => self.tree.seal_as_it_is(id, journal),

@@ -6,7 +6,7 @@ use super::Journal;
 use super::edit::{Edit, Inode};
 use super::replace::is_backup_of;
 use super::save::check_attrs;
-use crate::sketch::Hold;
+use crate::sketch::{Hold, Slot};
 use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};
 use crate::{At, Call, CallError, ConflictKind, Ino, RenameMode, Tree};
@@ -113,7 +113,9 @@ impl Edit<'_, '_> {
             _ => self.tree.view().check_move(&source, &from_dir, &to_dir)?,
         }
         target.iter().try_for_each(|target| self.unlink(target, source.is_directory()))?;
-        self.follow_drafts_if_let_out(&source, &to_dir);
+        if self.tree.view().is_way_out(from_dir.ino, to_dir.ino) {
+            self.prepare_to_expose(&source);
+        }
 
         let is_file = !source.is_directory();
         let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
@@ -161,7 +163,9 @@ impl Edit<'_, '_> {
         let mut ends = Vec::new();
         for ((dir, thing), (to_dir, other)) in [(a, b), (b, a)] {
             self.tree.view().check_move(thing, dir, to_dir)?;
-            self.follow_drafts_if_let_out(thing, to_dir);
+            if self.tree.view().is_way_out(dir.ino, to_dir.ino) {
+                self.prepare_to_expose(thing);
+            }
             let slots = if is_save { self.slots_to_save(dir, thing) } else { self.slots_to_move(dir, thing) };
             let others = self.slots_of(other);
             ends.push((dir, thing, slots, self.inode(&others), to_dir, &other.name));
@@ -178,19 +182,20 @@ impl Edit<'_, '_> {
         Ok(())
     }
 
-    /// Whatever has been deleted or saved over in a directory must reach the log before the directory is opened up.
-    pub fn follow_drafts_in(&mut self, thing: &Thing) {
-        if thing.is_directory() {
-            self.follows.extend(self.tree.view().drafts_beneath(&thing.as_directory().members));
-        }
-    }
-
-    /// Likewise if it is moved out from behind a barrier.
-    fn follow_drafts_if_let_out(&mut self, thing: &Thing, to: &Directory) {
-        let (view, from) = (self.tree.view(), thing.leader().place.parent);
-        if thing.is_directory() && !view.barriers(from).is_subset(&view.barriers(to.members[0])) {
-            self.follow_drafts_in(thing);
-        }
+    /// Call it before a directory is opened up, or anything is moved from behind a barrier. What has been deleted or
+    /// saved over there must reach the log first. What is still being written over cannot, and is concealed instead.
+    pub fn prepare_to_expose(&mut self, thing: &Thing) {
+        let slots = if thing.is_directory() {
+            let (drafts, slots): (Vec<_>, _) =
+                self.tree.view().slots_beneath(&thing.as_directory().members).into_iter().unzip();
+            self.follows.extend(drafts);
+            slots
+        } else {
+            Vec::from_iter(self.slots_of(thing).into_iter().map(|slot| self.slot(slot).clone()))
+        };
+        let view = self.tree.view();
+        let overwritten = slots.iter().filter_map(Slot::being_overwritten);
+        self.concealed.extend(overwritten.filter_map(|old| view.concealment(old)));
     }
 
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {

@@ -117,9 +117,17 @@ impl Edit<'_, '_> {
         let attrs = attrs_through_handle(opened, successor.map_or(&branch.attrs, |face| &face.attrs));
         let inode = brought_back(save.ino, with_own_changes(attrs, save), save);
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
-        self.renumber_hidden(branch.place.parent);
+        // It does not follow another user's file to another directory.
+        let left_behind = last.map(|last| &last.place).filter(|place| {
+            let has_gone = |file: &Thing| file.leader().place.parent != place.parent;
+            successor.as_ref().is_some_and(|file| has_gone(file) && !self.may_displace(file, save))
+                && view.object(place.parent).is_some_and(|parent| parent.is_directory())
+        });
+        self.renumber_hidden(left_behind.unwrap_or(&branch.place).parent);
         handles.into_iter().chain([basis]).for_each(|seen| self.reclaim_number(seen, save.ino));
-        if let Some(file) = successor.as_ref().filter(|file| self.may_displace(file, save)) {
+        if let Some(place) = left_behind {
+            self.add(place.clone(), inode, None);
+        } else if let Some(file) = successor.as_ref().filter(|file| self.may_displace(file, save)) {
             let slots = self.slots_of(file);
             // A copy does not go only because somebody who has not seen it saves the same bytes.
             let is_equal_copy =
@@ -200,8 +208,8 @@ impl Edit<'_, '_> {
         if attrs.xattr_bytes() > thing.leader().attrs.xattr_bytes() {
             check_attrs(&attrs)?;
         }
-        if thing.leader().attrs.barrier().is_some_and(|barrier| attrs.barrier() != Some(barrier)) {
-            self.follow_drafts_in(&thing);
+        if thing.is_directory() && thing.leader().attrs.loses_barrier(&attrs) {
+            self.prepare_to_expose(&thing);
         }
         let dir = self.directory_of(&thing);
         // A change of access could make it merge with another thing that wants its name.

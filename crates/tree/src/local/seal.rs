@@ -10,7 +10,7 @@ use super::edit::Edit;
 use super::replace::is_backup_of;
 use super::{Draft, Journal};
 use crate::face::{DRAFT, Face};
-use crate::sketch::{Before, Hold, Sketch, Slot};
+use crate::sketch::{Before, Sketch, Slot};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
 use crate::{DraftId, Note, Tree};
@@ -47,7 +47,6 @@ impl Tree<'_> {
         let draft = self.take_draft(id);
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         let mut kept = Vec::new();
-        ops.extend(self.conceal_moved_over(&draft));
         for object in draft.objects {
             let mut slots = self.view().record(object).sketch.expect("a draft's objects have sketches").slots;
             // A fork begins at its sibling's place, so it must come before any move of that sibling.
@@ -72,26 +71,15 @@ impl Tree<'_> {
         }
     }
 
-    /// Other sites may go on showing a file that another is moved over, just as if it had been saved over.
-    fn conceal_moved_over(&self, draft: &Draft) -> Vec<Op> {
-        let view = self.view();
-        let sketches = draft.objects.iter().flat_map(|object| view.record(*object).sketch);
-        let slots: Vec<Slot> = sketches.flat_map(|sketch| sketch.slots).collect();
-        let is_taken =
-            |old: &&Face| slots.iter().flat_map(|slot| &slot.now).any(|now| now.place == old.place);
-        let removed = slots.iter().filter(|slot| slot.now.is_none()).filter_map(Slot::shown_before);
-        removed
-            .filter(is_taken)
-            .filter_map(|old| Some(Op { seen: old.seen, action: view.concealment(old)? }))
-            .collect()
-    }
-
     /// Adds the operations for one slot, and returns it with the face that they give it.
     fn describe(&mut self, mut slot: Slot, ops: &mut Vec<Op>) -> (Slot, Option<Face>) {
         let Some(mut face) = slot.public() else {
             match slot.shown_before() {
                 Some(before) if slot.absorbed => ops.push(Op { seen: before.seen, action: Action::Absorb }),
-                Some(before) => ops.extend(Op::delete(before.seen, &before.place, &before.keepers)),
+                Some(before) => {
+                    ops.extend(self.view().concealment(before));
+                    ops.extend(Op::delete(before.seen, &before.place, &before.keepers));
+                }
                 None => {}
             }
             return (slot, None);
@@ -142,10 +130,8 @@ impl Tree<'_> {
                 for Note { by, .. } in before.notes.iter().filter(|note| !face.notes.contains(note)) {
                     emit(before.seen, Action::Close { site: by.site, seconds: by.seconds });
                 }
-                let is_closed_anew = slot.hold.as_ref().is_some_and(Hold::is_awaited)
-                    && slot.now.as_ref().is_some_and(|now| now.body != before.body);
-                if before.seen != seen || is_closed_anew {
-                    view.concealment(before).into_iter().for_each(|action| emit(before.seen, action));
+                if before.seen != seen {
+                    view.concealment(before).into_iter().for_each(|op| emit(op.seen, op.action));
                 }
                 let backups = slot.backups.extract_if(.., |_| before.seen != seen);
                 let backups: Vec<Thing> = backups.filter_map(|ino| view.thing(ino).ok()).collect();

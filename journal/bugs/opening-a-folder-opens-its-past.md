@@ -1,0 +1,11 @@
+# Opening a folder opened what had been deleted or saved over in it
+Status: fixed
+
+**How it showed.** While reviewing `restore`: a stranger restored a 0666 file that had been deleted from a 0700 folder before that was opened, and
+root's `restore --since` put such a file in the open.
+**Cause.** The history went by the present permissions of the directories.
+**Fix.** Deletes name their barriers too (`Conceal`). Once one of those has gone, the version is only for its owner, those who saved or deleted it,
+and those whom that barrier is known to have admitted. A restore of a deleted file closes it to all but its owner.
+**Test.** `tests/defects/access/opening-a-folder-opens-its-past.sh` failed before and passes now.
+**Cost.** One more operation for each delete beneath a closed directory. A barrier is only a hash, so after a directory's access list has changed,
+colleagues need the owner or an administrator for its earlier past.
