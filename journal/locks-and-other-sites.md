@@ -141,7 +141,7 @@ About one seed with locks in 6,000 failed after that, none with lost bytes. [The
   The cure is to choose the database first in `keep_locked_names`, and keep only its companions' names.
 - A `-wal` that was copied into one of two merged directories, beside a database in the other, goes with its own when they part, lock or no lock.
 - A connection in WAL mode that has lost its locks with its node makes the others that share its index fail, until it closes.
-- Writes that are kept for lack of room are only in memory. If their node stops first they are lost, like any that were not synced. That goes to the node's log, and raises no alarm.
+- Writes that are kept for lack of room are only in memory. If their node crashes first, or [stops](bugs/stop-loses-commits-that-wait-for-room.md) with more than the reserve can take, they are lost, like any that were not synced. That goes to the node's log, and raises no alarm.
 - When a half-written database is copied in with its journal, another site may land the one before the other, and read it wrongly until that comes. It writes nothing then.
 - If a locked file is deleted elsewhere and the retention passes, a later save to it goes to `Recovered/`.
 - If the database's name was already contested, a reader's recovery claims it like any save there.

@@ -33,9 +33,21 @@ impl Store {
         base: Content,
         size: u64,
         patches: &[Patch],
+        read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> Result<Saved> {
+        self.edit_for(Purpose::Accepted, base, size, patches, read)
+    }
+
+    /// Like [`Self::edit`], with the room that there is for `purpose`.
+    pub fn edit_for(
+        &self,
+        purpose: Purpose,
+        base: Content,
+        size: u64,
+        patches: &[Patch],
         mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> Result<Saved> {
-        let mut writer = self.writer(Purpose::Accepted);
+        let mut writer = self.writer(purpose);
         let mut buffer = Vec::new();
         let mut done = 0;
         for patch in patches {

@@ -50,6 +50,11 @@ impl Reserve {
         if dead_bytes < PIECE_BYTES / 4 {
             return 0;
         }
+        self.spare_ballast(space)
+    }
+
+    /// What the site log can do without.
+    pub fn spare_ballast(&self, space: &Space) -> u64 {
         self.ballast.bytes().saturating_sub(share(space, LOG_BALLAST)) / PIECE_BYTES * PIECE_BYTES
     }
 

@@ -25,6 +25,8 @@ pub enum Purpose {
     /// They make a file of writes that were taken while there was room. That costs a little more than the writes'
     /// own bytes, for lists and for the chunks around them, so it may use a sixteenth of the reserve.
     Accepted,
+    /// Their node is stopping, and they would be lost. They may use the ballast, less the site log's part.
+    Last,
 }
 
 /// The state of the disk.
@@ -78,6 +80,7 @@ impl Space {
                 let overdraft = (self.reserve_bytes / 16).saturating_sub(self.deficit_bytes);
                 (self.free_bytes + overdraft).min(self.available_bytes)
             }
+            Purpose::Last => self.available_bytes / 2,
             Purpose::Repair => {
                 self.free_bytes.max(self.available_bytes.saturating_sub(self.reserve_bytes / 8 * 3))
             }

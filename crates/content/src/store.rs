@@ -286,7 +286,10 @@ impl Store {
         }
         let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
         self.admit(bytes, purpose)?;
-        let backlog = self.0.packs.append(blobs, (purpose == Purpose::Logged).then(|| self.ballast()))?;
+        let backlog = self
+            .0
+            .packs
+            .append(blobs, matches!(purpose, Purpose::Logged | Purpose::Last).then(|| self.ballast()))?;
         self.1.iter().for_each(|flusher| flusher.notice(backlog));
         self.0.written_bytes.fetch_add(bytes, Ordering::Relaxed);
         let mut damaged = self.0.damaged.lock();
@@ -322,6 +325,8 @@ impl Store {
 
     /// Fails with [`Error::Full`] unless `bytes` more may be written to this disk for `purpose`.
     pub fn admit(&self, bytes: u64, purpose: Purpose) -> Result<()> {
-        if self.space()?.room(purpose) >= bytes.max(1) { Ok(()) } else { Err(Error::Full) }
+        let space = self.space()?;
+        let ballast = if purpose == Purpose::Last { self.0.reserve.spare_ballast(&space) } else { 0 };
+        if space.room(purpose).saturating_add(ballast) >= bytes.max(1) { Ok(()) } else { Err(Error::Full) }
     }
 }

@@ -1,7 +1,7 @@
 //! Sizes, modes, owners, times and extended attributes.
 
 use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Time};
-use hawser_site::View;
+use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
 use crate::error::Cause;
@@ -337,12 +337,25 @@ impl FileSystem {
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }
-        if let Some(must_exist) = must_exist
-            && self.current(&self.0.site.fresh().await, ino).await?.attrs.xattrs.contains_key(&name)
-                != must_exist
-        {
-            return Err(if must_exist { Errno::NODATA } else { Errno::EXIST });
+        let Some(must_exist) = must_exist else { return self.put_xattr(caller, ino, name, value).await };
+        // The kernel has such calls take turns on one node. Owner 0 is a save's.
+        let (site, family, mode, owner) = (&self.0.site, Family::RightOfWay, Mode::Exclusive, 1);
+        if self.has_neighbours() {
+            site.lock(Lock { file: ino, place: None, family, owner, pid: 0, uid: 0, range: 1..=1, mode })
+                .await;
         }
+        let set = match self.current(&site.fresh().await, ino).await {
+            Ok(item) if item.attrs.xattrs.contains_key(&name) == must_exist => {
+                self.put_xattr(caller, ino, name, value).await
+            }
+            Ok(_) => Err(if must_exist { Errno::NODATA } else { Errno::EXIST }),
+            Err(error) => Err(error),
+        };
+        site.unlock(ino, family, owner, 1..=1).await;
+        set
+    }
+
+    async fn put_xattr(&self, caller: Caller, ino: Ino, name: Vec<u8>, value: Option<Vec<u8>>) -> Result<()> {
         let changes = vec![AttrChange::Xattr { name, value }];
         // Samba's access lists are ordinary attributes.
         self.save_before_opening_up(ino, &changes).await?;

@@ -39,6 +39,10 @@ pub(crate) struct OpenFile {
     pub releasing: RwLock<()>,
     /// Held while the kernel is being brought up to date with it.
     pub refreshing: Mutex<()>,
+    /// SQLite has locked it as a database.
+    pub is_database: AtomicBool,
+    /// Since when this node has left its index to another, though that was free.
+    pub giving_way: parking_lot::Mutex<Option<Instant>>,
     pub is_autosaving: AtomicBool,
     pub half_appended: parking_lot::Mutex<Option<HalfAppended>>,
     unlinked: AtomicBool,
@@ -162,6 +166,8 @@ impl OpenFile {
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
+            is_database: false.into(),
+            giving_way: Default::default(),
             is_autosaving: false.into(),
             half_appended: None.into(),
             unlinked: false.into(),

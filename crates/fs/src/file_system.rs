@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use crate::autosave::autosave;
 use crate::change_times::ChangeTimes;
 use crate::database::{IndexMemory, clear_up_after_dead_nodes};
+use crate::dead_files::DeadFile;
 use crate::editors::Editors;
 use crate::error::Cause;
 use crate::file::OpenFile;
@@ -71,6 +72,10 @@ pub(crate) struct Shared {
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
     pub threads: Threads,
+    /// What was open on earlier mounts, if the node looked before it gave up root.
+    pub dead_files: Mutex<Option<Vec<DeadFile>>>,
+    /// Who held locks when this node last ended, once it has looked.
+    pub earlier_holders: Mutex<Option<Vec<(u32, DeadFile)>>>,
     /// Who has closed a lock file after losing it, and may yet try to remove it.
     pub lost_names: Mutex<Recent<At, Program>>,
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
@@ -78,6 +83,8 @@ pub(crate) struct Shared {
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
     /// Brings the kernel up to date with an open file.
     pub refresh: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    /// Has the kernel write back what programs have stored in their mappings of a file. It blocks.
+    pub write_back: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
     pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
@@ -101,6 +108,7 @@ impl FileSystem {
             files,
             creating,
             refresh: OnceLock::new(),
+            write_back: OnceLock::new(),
             can_bypass: true.into(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
@@ -110,6 +118,8 @@ impl FileSystem {
             documents: Mutex::default(),
             change_times: Mutex::new(ChangeTimes::new()),
             threads: Threads::new(),
+            dead_files: Mutex::default(),
+            earlier_holders: Mutex::default(),
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),

@@ -111,7 +111,7 @@ pub(crate) struct Handle {
     /// It opened a version that is new to it, and has yet to read that.
     unread: AtomicBool,
     /// Its reads and writes go past the kernel's cache of pages.
-    bypasses_cache: bool,
+    pub bypasses_cache: bool,
     has_written: AtomicBool,
     pub habit: Mutex<Habit>,
     /// It has read or replaced the file, and so knows what is before the bytes that it appends.
@@ -753,6 +753,11 @@ impl Handle {
 
     fn may_have_written(&self) -> bool {
         self.access.write || self.access.truncate
+    }
+
+    /// It has taken a lock, so its program does not go by what it read before.
+    pub fn reads_afresh(&self, state: &State) {
+        self.discards.store(state.discards, Ordering::Relaxed);
     }
 
     /// The handle was opened by no system call, so the kernel dropped no pages for it.

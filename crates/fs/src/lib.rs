@@ -11,6 +11,7 @@ mod attributes;
 mod autosave;
 mod change_times;
 mod database;
+mod dead_files;
 mod editors;
 mod editors_file;
 mod error;

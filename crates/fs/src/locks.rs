@@ -58,6 +58,8 @@ impl FileSystem {
         let database = self.database_indexed_by(&file, &request).await;
         database.map_or(Ok(()), |database| self.check_index(&handle, database))?;
         handle.locks_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
+        file.is_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
+        let is_first = !site.is_locking(file.ino, owner.0, owner.1);
         let held_before = file.lock_owners.lock().insert(owner, handle.id).is_some();
         // The kernel names a handle by its address, which a new one may have before the old one's release is done.
         if !held_before && site.is_locking(file.ino, owner.0, owner.1) {
@@ -97,6 +99,9 @@ impl FileSystem {
         // Nothing may wait from here on: dropped now, the call would fail and keep the lock.
         let Ok(mut state) = file.state.try_lock() else { return Ok(true) };
         state.observe(site, &site.view());
+        if is_first {
+            handle.reads_afresh(&state);
+        }
         handle.dropping_pages.store(state.pages.changes, Ordering::Relaxed);
         Ok(!state.pages.is_current())
     }
@@ -104,16 +109,17 @@ impl FileSystem {
     /// The lock that is in the way of this one, if any.
     pub async fn test_lock(&self, request: LockRequest, mode: Mode) -> Result<Option<Lock>> {
         let handle = self.0.handles.get(request.handle)?;
-        let is_index = self.database_indexed_by(&handle.file, &request).await.is_some();
+        let database = self.database_indexed_by(&handle.file, &request).await;
         let (site, lock) = (&self.0.site, request.on(&handle, mode).await);
+        let Some(database) = database else { return Ok(site.test_lock(lock).await) };
         // SQLite asks a hundred times while another node has the index, and again if that has only just let go.
-        if is_index && !site.lease_left().is_zero() {
-            let held = site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
-            if held.is_some() {
-                return Ok(held);
-            }
-        }
-        Ok(site.test_lock(lock).await)
+        let seen = site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
+        let held = match seen.filter(|_| !site.lease_left().is_zero()) {
+            Some(held) => Some(held),
+            None => site.test_lock(lock.clone()).await,
+        };
+        let gives_way = self.gives_way(&handle.file, database, held.is_none()).await;
+        Ok(held.or(gives_way.then_some(Lock { mode: Mode::Exclusive, ..lock })))
     }
 
     /// Saves the file and gives up a lock. The lock goes even if the save fails.
@@ -173,9 +179,25 @@ impl FileSystem {
         }
     }
 
+    /// The kernel keeps what is stored in a mapping to itself, and the lock's next holder may be on another node.
+    async fn collect_mapped_pages(&self, file: &OpenFile) {
+        if !self.has_neighbours() {
+            return;
+        }
+        let state = file.state.lock().await;
+        // Through a handle that bypasses the cache, a mapping must read its pages first.
+        let may_be_mapped = self.mappers_of(file).iter().any(|it| state.pages.has_any || !it.bypasses_cache);
+        if may_be_mapped && state.index.is_none() {
+            drop(state);
+            let (fs, ino) = (self.clone(), file.ino);
+            hawser_site::blocking(move || fs.0.write_back.get().into_iter().for_each(|ask| ask(ino))).await;
+        }
+    }
+
     /// Other nodes get no lock while writes are [kept](crate::refusals), so those need not be saved.
     /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
     pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
+        self.collect_mapped_pages(file).await;
         let (turn, state) = (file.turn_to_save().await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();

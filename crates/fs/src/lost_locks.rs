@@ -4,11 +4,16 @@
 //! up what it takes for its lock, all its changes are refused, and the writes that it has staged are thrown away.
 //! So are those of the processes that it has started, and of any others that share the descriptor of a `flock`.
 //!
+//! A restart loses the locks too. Their holders are then known by the descriptors that they have on the old mount.
+//!
 //! A file that was created with `O_EXCL` and is not saved yet counts as a lock. It is lost once its name is taken.
 
-use hawser_site::{Cargo, Family, Fence};
+use std::collections::HashSet;
+
+use hawser_site::{Cargo, Family, Fence, LostLock};
 use hawser_tree::{At, Call, CallError, Ino, Item};
 
+use crate::dead_files::{DeadFile, dead_files};
 use crate::error::broken;
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
@@ -93,8 +98,7 @@ impl FileSystem {
 
     /// Whether the file has writes that were made, or are being kept, under a lock that is known to be lost.
     pub(crate) fn has_unlocked_writes(&self, file: Ino, state: &State) -> bool {
-        let is_kept_under =
-            |lost: &hawser_site::LostLock| (lost.family, lost.owner) == (Family::Unsaved, file.0);
+        let is_kept_under = |lost: &LostLock| (lost.family, lost.owner) == (Family::Unsaved, file.0);
         state.unsaved.as_ref().is_some_and(|unsaved| self.is_stopped(unsaved.programs.iter().copied(), None))
             || state.kept_under.is_some() && self.0.site.lost_locks().iter().any(is_kept_under)
     }
@@ -187,7 +191,35 @@ impl FileSystem {
             let maker = file.maker.lock().as_ref().map(|maker| maker.program);
             holders.extend(maker.map(|program| Holder { program, file: file.ino, shared: None }));
         }
+        if self.0.device.get().is_some() {
+            let mut earlier = self.0.earlier_holders.lock();
+            let earlier = earlier.get_or_insert_with(|| self.holders_before_restart());
+            earlier.retain(|(_, file)| file.is_still_open());
+            holders.extend(earlier.iter().map(|(uid, file)| Holder {
+                program: Program { uid: *uid, id: file.pid },
+                file: Ino(file.inode),
+                shared: None,
+            }));
+        }
         holders
+    }
+
+    /// Each with its user.
+    fn holders_before_restart(&self) -> Vec<(u32, DeadFile)> {
+        let (locks, found_as_root) = (self.0.site.locks_lost_earlier(), self.0.dead_files.lock().take());
+        if locks.is_empty() {
+            return Vec::new();
+        }
+        let files = found_as_root.unwrap_or_else(dead_files);
+        let open: HashSet<_> = files.iter().map(|file| (file.pid, file.inode)).collect();
+        let holder = |file: DeadFile| {
+            // Whoever took a `flock` may have ended, and left it to those who share its descriptor.
+            let is_handed_on =
+                |lock: &LostLock| lock.family == Family::Flock && !open.contains(&(lock.pid, file.inode));
+            let mut on_it = locks.iter().filter(|lock| lock.file.0 == file.inode);
+            Some((on_it.find(|lock| lock.pid == file.pid || is_handed_on(lock))?.uid, file))
+        };
+        files.into_iter().filter_map(holder).collect()
     }
 }
 

@@ -16,7 +16,9 @@ pub(crate) struct PageCache {
     pub dropped_after: u64,
     /// The kernel may have old pages or an old size, and no call of its own will tell it.
     pub needs_refresh: bool,
-    /// The kernel has read pages since the last write that went past them.
+    /// It has read pages since the file was opened.
+    pub has_any: bool,
+    /// It has read pages since the last write that went past them.
     was_read: bool,
     /// Bytes that were written past the cache, and that the kernel has not read since.
     ///
@@ -27,8 +29,8 @@ pub(crate) struct PageCache {
 
 impl PageCache {
     pub fn new(is_current: bool) -> Self {
-        let (dropped_after, needs_refresh, was_read, bypassed) = Default::default();
-        Self { changes: (!is_current).into(), dropped_after, needs_refresh, was_read, bypassed }
+        let (dropped_after, needs_refresh, has_any, was_read, bypassed) = Default::default();
+        Self { changes: (!is_current).into(), dropped_after, needs_refresh, has_any, was_read, bypassed }
     }
 
     pub fn is_current(&self) -> bool {
@@ -52,7 +54,7 @@ impl PageCache {
 
     /// The kernel is reading `range` into its cache.
     pub fn read(&mut self, range: &Range<u64>) {
-        self.was_read = true;
+        (self.has_any, self.was_read) = (true, true);
         self.renew(range);
     }
 

@@ -11,7 +11,9 @@
 
 use std::sync::Arc;
 
+use hawser_content::Purpose;
 use hawser_site::{Family, Lock, Mode};
+use hawser_tree::Companion;
 
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
@@ -89,6 +91,35 @@ impl FileSystem {
             // If it is refused again, they are still kept.
             let _ = self.save_if_written(file, &turn).await;
         }
+    }
+
+    /// Like [`Self::save_all`], for when this node or its majority is about to go. Writes that are refused then
+    /// could never be saved, so they may use the disks' reserves.
+    pub async fn save_all_for_the_last_time(&self) -> Result<()> {
+        if self.save_all().await.is_ok() {
+            return Ok(());
+        }
+        let mut files = Vec::new();
+        for file in self.0.files.all() {
+            let state = file.state.lock().await;
+            let is_companion = Companion::of(&state.item.place.name).is_some();
+            files.push(((!state.is_built_on(), !is_companion), file.clone()));
+        }
+        // There may not be room for all. Programs have built on some, and a database needs its journal.
+        files.sort_by_key(|(rank, _)| *rank);
+        let mut outcome = Ok(());
+        for (_, file) in files {
+            let (turn, mut state) = (file.turn_to_save().await, file.state.lock().await);
+            if state.refused_close.is_some() && !state.is_built_on() {
+                continue;
+            }
+            if let Some(stage) = state.unsaved.as_mut().and_then(|unsaved| Arc::get_mut(&mut unsaved.stage)) {
+                stage.purpose = Purpose::Last;
+            }
+            drop(state);
+            outcome = outcome.and(self.save_if_written(&file, &turn).await);
+        }
+        outcome
     }
 
     /// The caller has the file's turn, and its writes have been saved or thrown away.

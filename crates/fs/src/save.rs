@@ -130,6 +130,7 @@ impl FileSystem {
         let _base_pin = site.content().pin(base);
         drop(state);
 
+        let is_last = stage.purpose == Purpose::Last;
         let built = match self.build(base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
@@ -147,7 +148,11 @@ impl FileSystem {
         let cargo = site.cargo(content);
         let apart = built.as_ref().filter(|_| cargo.is_none());
         if let Some(built) = apart.filter(|_| !file.is_unlinked(site)) {
-            site.secure(built).await.map_err(Cause::errno)?;
+            let secured = match is_last {
+                true => site.secure_all(&[content], Purpose::Last).await,
+                false => site.secure(built).await,
+            };
+            secured.map_err(Cause::errno)?;
         }
 
         // Held until the answer is in: a reader must not find the new base with the old stage on top.
@@ -183,7 +188,8 @@ impl FileSystem {
         drop(state);
         if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
             // The save has taken effect, so it is too late to refuse it.
-            let secure = async || site.secure_all(&[content], Purpose::Save).await;
+            let purpose = if is_last { Purpose::Last } else { Purpose::Save };
+            let secure = async || site.secure_all(&[content], purpose).await;
             while let Err(error) = secure().await {
                 if error != BytesError::Full {
                     return Err(error.errno());

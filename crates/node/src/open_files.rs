@@ -82,7 +82,7 @@ impl Node {
         }
         // If it is stopping too, it has paused them for good.
         let paused = timeout(ANSWER_LIMIT, fs.pause_writes()).await;
-        let _ = fs.save_all().await;
+        let _ = fs.save_all_for_the_last_time().await;
         let site = self.site.clone();
         tokio::spawn(async move {
             sleep(GONE_AFTER).await;

@@ -154,6 +154,8 @@ pub(crate) enum Row {
     Losses = 8,
     /// Directory → the new files in it that were dropped with their nodes.
     Dropped = 9,
+    /// Node → the last locks that it has lost.
+    Released = 10,
 }
 
 impl Row {
@@ -369,7 +371,7 @@ impl Executor<'_> {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
             voters::release(&mut self.txn, node);
-            losses::note(&mut self.txn, node, |_| {});
+            losses::note_release(&mut self.txn, node);
             let held = self.held_by(node);
             let _ = self.run(at, &Command::NodeGone(node));
             for (file, place) in held {

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_site::Family;
@@ -21,6 +22,9 @@ use crate::{Edit, Errno, FileSystem, LockRequest, Result};
 const IN_USE_BYTE: u64 = 128;
 /// Its transactions lock the bytes from here up to that one.
 const FIRST_LOCK_BYTE: u64 = 120;
+
+/// SQLite's pauses between its tries for an index grow to a third of a second.
+const GIVE_WAY_FOR: Duration = Duration::from_millis(600);
 
 /// For each user on a node. That is enough for logs of over 100 GB.
 const USER_BYTES: u64 = 256 << 20;
@@ -92,6 +96,19 @@ impl FileSystem {
         }
         let role = self.role_of(&file.state.lock().await.item);
         role.database.filter(|_| role.companion == Some(Companion::Index))
+    }
+
+    /// Whether to tell SQLite that an index which `is_free` is not, because a program on another node has waited longer.
+    ///
+    /// SQLite only tries now and then, for ten seconds, so a node whose programs come back at once would keep the
+    /// index to itself. Each takes its lock on the database first, and those locks are the queue.
+    pub(crate) async fn gives_way(&self, index: &OpenFile, database: Ino, is_free: bool) -> bool {
+        let (site, is_in_use) = (&self.0.site, index.state.lock().await.index.is_some());
+        let is_behind = site.view().first_to_lock(database).is_some_and(|first| first != site.node());
+        let Some(database) = self.0.files.get(database) else { return false };
+        let mut since = database.giving_way.lock();
+        *since = (is_free && is_behind && !is_in_use).then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() < GIVE_WAY_FOR)
     }
 
     /// Call it once `request` has been granted. Unless a program here has kept the index in use all along,

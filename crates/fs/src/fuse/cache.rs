@@ -14,6 +14,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
@@ -21,7 +22,7 @@ use std::{io, thread};
 use fuser::{INodeNo, Notifier};
 use hawser_model::MAX_NAME_BYTES;
 use hawser_site::{Cache, Change, Site};
-use hawser_tree::{Event, Ino};
+use hawser_tree::{Companion, Event, Ino};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use tokio::runtime::Handle;
@@ -65,7 +66,13 @@ impl KernelCache {
     /// Catches `file` up with the site, and then the kernel with it if need be.
     pub fn refresh(&self, file: Arc<OpenFile>) {
         // A save keeps the state while it waits for the other nodes, so those must not wait for it.
-        let ended = file.state.try_lock().is_ok().then(|| self.begin_refresh());
+        // Nor need they for SQLite, which saves often, and asks for a file's size before it maps any of it.
+        let is_awaited = file.state.try_lock().is_ok_and(|state| {
+            let is_sqlites =
+                file.is_database.load(Relaxed) || Companion::of(&state.item.place.name).is_some();
+            state.pages.has_any || !is_sqlites
+        });
+        let ended = is_awaited.then(|| self.begin_refresh());
         let (site, notifier) = (self.fs.0.site.clone(), self.notifier.get().cloned());
         let path = self.by_number.join(file.ino.0.to_string());
         self.runtime.spawn(async move {

@@ -5,9 +5,11 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
+use parking_lot::Mutex;
 use rustix::mount::MountFlags;
 
 use super::{MountError, clear_dead_mounts, read_ahead_setting};
+use crate::dead_files::{DeadFile, dead_files};
 use crate::locate::SUBTYPE;
 
 /// A mount that nothing serves yet. Calls on it wait, and fail once this process has ended.
@@ -16,6 +18,8 @@ pub struct EarlyMount {
     device: File,
     /// It can be opened only by root, and set only once the mount is served.
     read_ahead: Option<File>,
+    /// Only root can find other users'.
+    pub(super) dead_files: Mutex<Option<Vec<DeadFile>>>,
 }
 
 impl EarlyMount {
@@ -23,6 +27,7 @@ impl EarlyMount {
     pub fn new(mountpoint: &Path, data_dir: &Path, uid: u32, gid: u32) -> Result<Self, MountError> {
         let source = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir.into(), error))?;
         clear_dead_mounts(mountpoint)?;
+        let dead_files = Mutex::new(Some(dead_files()));
         let mount = || {
             fs::create_dir_all(mountpoint)?;
             let device = File::options().read(true).write(true).open("/dev/fuse")?;
@@ -33,7 +38,7 @@ impl EarlyMount {
             let flags = MountFlags::NOATIME | MountFlags::NOSUID | MountFlags::NODEV;
             let options = std::ffi::CString::new(options)?;
             rustix::mount::mount(&source, mountpoint, format!("fuse.{SUBTYPE}"), flags, Some(&*options))?;
-            Ok(Self { device, read_ahead: read_ahead_setting(mountpoint).ok() })
+            Ok(Self { device, dead_files, read_ahead: read_ahead_setting(mountpoint).ok() })
         };
         mount().map_err(|error| MountError::Mount(mountpoint.into(), error))
     }

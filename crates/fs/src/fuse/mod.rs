@@ -87,6 +87,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let MountOptions { mountpoint, data_dir, early } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
+    *fs.0.dead_files.lock() = early.as_ref().and_then(|early| early.dead_files.lock().take());
     let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
     let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
@@ -94,6 +95,10 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     fs.0.refresh.get_or_init(|| {
         Box::new(move |ino| _ = kernel.upgrade().zip(files.get(ino)).map(|(cache, file)| cache.refresh(file)))
     });
+    let kernel = Arc::downgrade(&cache);
+    // It fails only if the mount is gone.
+    fs.0.write_back
+        .get_or_init(|| Box::new(move |ino| _ = kernel.upgrade().map(|it| it.drop_pages(INodeNo(ino.0)))));
     let adapter = Adapter {
         fs: fs.clone(),
         calls: Calls::new(fs.clone()),
@@ -153,7 +158,7 @@ impl Mount {
             drop(spawn_blocking(move || cache.drop_pages(id)).await);
         }
         std::mem::forget(fs.pause_writes().await);
-        fs.save_all().await
+        fs.save_all_for_the_last_time().await
     }
 
     /// Detaches the tree, even if programs are using it. What has not been saved by then is lost.

@@ -92,6 +92,8 @@ pub(crate) struct Stage {
     has_offsets: bool,
     /// The file reaches at least this offset.
     end: u64,
+    /// Whose room on the disk its save may use.
+    pub purpose: Purpose,
     stream: Stream,
     allowance: Allowance,
 }
@@ -107,6 +109,7 @@ impl Stage {
             cut: None,
             has_offsets: false,
             end: 0,
+            purpose: Purpose::Accepted,
             stream: Stream::default(),
             allowance: space.allowance(),
         }
@@ -284,7 +287,7 @@ impl Stage {
         patches.extend((end < size).then_some(Patch::Copied(end..size, base, tail)));
         let read =
             |offset, buffer: &mut [u8]| self.read(base.size, offset, buffer).map_err(std::io::Error::other);
-        self.allowance.store().edit(base, size, &patches, read)
+        self.allowance.store().edit_for(self.purpose, base, size, &patches, read)
     }
 
     /// Whether the result is the same on any base.

@@ -8,7 +8,10 @@ use hawser_tree::storage::{Rows, Table, Txn, load};
 use hawser_tree::{At, Ino, View};
 use serde::{Deserialize, Serialize};
 
+use super::{LostLock, table};
 use crate::order::Row;
+
+const REMEMBERED_LOCKS: usize = 4096;
 
 /// Counts the occasions on which a node has lost something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,10 +37,25 @@ pub(crate) fn of(rows: &dyn Rows, node: NodeId) -> Losses {
 }
 
 /// Counts a loss.
-pub(crate) fn note(txn: &mut Txn, node: NodeId, change: impl FnOnce(&mut Vec<Ino>)) {
+fn note(txn: &mut Txn, node: NodeId, change: impl FnOnce(&mut Vec<Ino>)) {
     let Losses { fence: Fence(count), mut names } = of(txn, node);
     change(&mut names);
     txn.put(Table::Host, Row::Losses.key().number(node.0), &Losses { fence: Fence(count + 1), names });
+}
+
+/// Call it before the node's locks are released. If it is restarted, its programs live on, and only this remembers them.
+pub(crate) fn note_release(txn: &mut Txn, node: NodeId) {
+    note(txn, node, |_| {});
+    let mut locks = table::held_on(txn, node);
+    if !locks.is_empty() {
+        locks.extend(released(txn, node));
+        locks.truncate(REMEMBERED_LOCKS);
+        txn.put(Table::Host, Row::Released.key().number(node.0), &locks);
+    }
+}
+
+pub(crate) fn released(rows: &dyn Rows, node: NodeId) -> Vec<LostLock> {
+    load(rows, Table::Host, Row::Released.key().number(node.0)).unwrap_or_default()
 }
 
 fn dropped_in(rows: &dyn Rows, dir: Ino) -> Vec<Dropped> {

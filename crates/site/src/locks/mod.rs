@@ -36,7 +36,8 @@ pub enum Family {
     Unsaved,
     /// Stands for a mapping that is shared and writable. It is only ever shared.
     Mapping,
-    /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it.
+    /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it. So does
+    /// one that sets an attribute depending on whether it is there, on another byte.
     RightOfWay,
 }
 
@@ -83,7 +84,7 @@ pub struct Holder {
 
 /// A lock that was released when this node was given up for dead, and that its owner has yet to give up.
 /// Taking more does not make up for it: the program still trusts what it read under the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostLock {
     /// On what.
     pub file: Ino,
@@ -238,6 +239,11 @@ impl Site {
             Some(LostLock { file, family, owner, pid, uid })
         };
         beliefs.filter_map(lost).collect()
+    }
+
+    /// The last locks that this node has lost, also before it was started. Their owners may be long gone.
+    pub fn locks_lost_earlier(&self) -> Vec<LostLock> {
+        losses::released(&self.view(), self.node())
     }
 
     /// The files that this node had created and not saved when it was given up, and whose names have been taken since.

@@ -7,7 +7,7 @@ use hawser_tree::storage::{Rows, Table, Txn, load};
 use hawser_tree::{Companion, Ino};
 use serde::{Deserialize, Serialize};
 
-use super::{Family, Holder, Lock, Mode};
+use super::{Family, Holder, Lock, LostLock, Mode};
 use crate::order::Row;
 
 /// All that one owner holds of one file.
@@ -157,6 +157,20 @@ pub(crate) fn replace(
     Ok([file].into_iter().chain(entry.successor).map(replace_in).collect())
 }
 
+/// The locks that programs on `node` hold.
+pub(crate) fn held_on(rows: &dyn Rows, node: NodeId) -> Vec<LostLock> {
+    let entries = Row::Locks.all::<Vec<Entry>>(rows).into_iter().flat_map(|(_, entries)| entries);
+    let of_programs = entries.filter(|it| it.holding.node == node && it.holding.family <= Family::Flock);
+    let lock = |Entry { file, holding: Holding { family, owner, pid, uid, .. }, .. }| LostLock {
+        file,
+        family,
+        owner,
+        pid,
+        uid,
+    };
+    of_programs.map(lock).collect()
+}
+
 /// Releases every lock that was taken on `node`. Returns what [`replace`] does.
 pub(crate) fn release_all(txn: &mut Txn, node: NodeId) -> Vec<(Ino, bool)> {
     let mut affected = Vec::new();
@@ -169,6 +183,11 @@ pub(crate) fn release_all(txn: &mut Txn, node: NodeId) -> Vec<(Ino, bool)> {
 }
 
 impl crate::View {
+    /// The node whose `fcntl` lock on `file` has gone unchanged for longest.
+    pub fn first_to_lock(&self, file: Ino) -> Option<NodeId> {
+        entries(self, file).iter().find(|it| it.holding.family == Family::Posix).map(|it| it.holding.node)
+    }
+
     /// The programs that hold locks on `file`, each once.
     pub fn lock_holders(&self, file: Ino) -> Vec<Holder> {
         let holdings = entries(self, file).into_iter().map(|entry| entry.holding);
