@@ -362,21 +362,19 @@ fn commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_t
         commit(&mut writer);
         writer
     });
+    // The node saves a log some seconds after its oldest commit, and takes no more if that is refused.
+    lab.wait("vessel", &[], PATIENCE).unwrap();
     // This node has room, so it takes the writes, and learns only at a save that no majority will.
     full.iter().for_each(|node| fill_from_outside(&lab, node));
     let large = "insert into t select randomblob(30000) from t limit 40";
-    let mut kept = [1, 1];
-    for ((writer, (mode, _)), kept) in writers.iter_mut().zip(modes).zip(&mut kept) {
-        // On a slow machine the node may try to save the log before the commit is whole, and then takes no more.
-        let is_taken = attempt(writer, large) == "[]";
-        assert!(is_taken || mode == "wal", "{mode}");
-        *kept += u64::from(is_taken);
+    for (writer, (mode, _)) in writers.iter_mut().zip(modes) {
+        assert_eq!(attempt(writer, large), "[]", "{mode}");
         if mode == "wal" {
             writer.run("try: os.fsync(os.open('wal-wal', os.O_RDONLY))\nexcept OSError: pass");
             assert_eq!(attempt(writer, large), "refused");
         }
         writer.run("db.close()");
-        assert_eq!(commits(&lab, "shore-1", mode), *kept, "{mode}");
+        assert_eq!(commits(&lab, "shore-1", mode), 2, "{mode}");
     }
     let mut neighbour = Program::start(lab.mount("shore-2"));
     for (mode, _) in modes {
@@ -385,9 +383,9 @@ fn commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_t
     }
     drop(neighbour);
     full.iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
-    assert_eq!(modes.map(|(mode, _)| commits(&lab, "shore-2", mode)), kept);
+    assert_eq!(modes.map(|(mode, _)| commits(&lab, "shore-2", mode)), [2, 2]);
     converge(&lab);
-    assert_eq!(modes.map(|(mode, _)| commits(&lab, "vessel", mode)), kept);
+    assert_eq!(modes.map(|(mode, _)| commits(&lab, "vessel", mode)), [2, 2]);
     assert!(lab.conflicts("shore").unwrap().is_empty());
 }
 
