@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::fs::{CWD, FallocateFlags, FlockOperation, OFlags, RenameFlags};
+use rustix::io::Errno;
 
 use super::Post;
 use super::arbiter::Record;
@@ -31,8 +32,9 @@ struct Handle {
     path: String,
     opened: Micros,
     writes: bool,
-    /// It has taken a lock, or has made its file with `O_EXCL`.
-    locks: bool,
+    is_exclusive: bool,
+    /// Whether it has taken an `fcntl` lock, and a `flock`.
+    locks: [bool; 2],
 }
 
 /// The files that one process has open.
@@ -47,8 +49,12 @@ impl Fuzzer {
         let mut calls = || {
             let directory = wander(session, rng);
             for _ in 0..rng.random_range(1..6) {
-                let locks = self.0.iter().filter(|handle| handle.locks).map(|handle| handle.opened);
-                session.locked_since = locks.chain(session.lost_lock_of).min();
+                let locks = self
+                    .0
+                    .iter()
+                    .filter(|handle| handle.is_exclusive || handle.locks.contains(&true))
+                    .map(|handle| handle.opened);
+                session.locked_since = locks.min();
                 if !self.0.is_empty() && rng.random_ratio(2, 5) {
                     self.on_handle(session, rng);
                 } else {
@@ -93,7 +99,8 @@ impl Fuzzer {
                         path: path.clone(),
                         opened: now,
                         writes,
-                        locks: flags.contains(OFlags::EXCL),
+                        is_exclusive: flags.contains(OFlags::EXCL),
+                        locks: [false; 2],
                     });
                     Ok(())
                 });
@@ -203,7 +210,9 @@ impl Fuzzer {
             17 => on(Lock, &format!("fcntl {lock:?}"), &|file| Ok(rustix::fs::fcntl_lock(file, lock)?)),
             _ => on(Lock, &format!("flock {lock:?}"), &|file| Ok(rustix::fs::flock(file, lock)?)),
         };
-        handle.locks |= worked && kind >= 17;
+        if worked && kind >= 17 {
+            handle.locks[usize::from(kind > 17)] = lock != FlockOperation::Unlock;
+        }
         if worked || rng.random() { self.0.push(handle) } else { handle.close(session) }
     }
 }
@@ -211,9 +220,11 @@ impl Fuzzer {
 impl Handle {
     fn close(self, session: &mut Session) {
         let how = format!("close (open since {})", self.opened);
-        let close = |_: &Path| close(self.file).map_err(|error| error.since(self.opened));
-        if !session.change(Op::Fuzz(self.path, Write, how), close) && self.locks {
-            session.lost_lock_of.get_or_insert(self.opened);
+        let close =
+            |_: &Path| close(self.file).map(|()| Outcome::Done).map_err(|error| error.since(self.opened));
+        let outcome = session.call(Op::Fuzz(self.path.clone(), Write, how), close);
+        if self.is_exclusive && matches!(outcome, Outcome::Failed(error) if error.is(&[Errno::IO])) {
+            session.lost_names.push((self.path, self.opened));
         }
     }
 }

@@ -16,7 +16,9 @@ use serde::de::DeserializeOwned;
 use super::Post;
 use super::content::{Content, recognise};
 use super::patterns::Saving;
-use crate::history::{Error, Micros, Op, Outcome, Pattern, Recorder, Save, Seen, UNDER_A_LOCK, Version};
+use crate::history::{
+    Error, Micros, Op, Outcome, Pattern, Recorder, Save, Seen, Syscall, UNDER_A_LOCK, Version,
+};
 use crate::layout::{FLEET_FILE, Fleet, ROOT, index_of, site_of};
 
 pub const STATE_ATTRIBUTE: &str = "user.hawser.state";
@@ -29,8 +31,8 @@ pub struct Session {
     pub recorder: Recorder,
     /// When the oldest file was opened that this process has a lock on. Losing that stops it in every file.
     pub locked_since: Option<Micros>,
-    /// The same for the first such file whose close failed: the process may not remove that name.
-    pub lost_lock_of: Option<Micros>,
+    /// The `O_EXCL` files whose close gave `EIO`, and when each was opened. The process may not remove those names.
+    pub lost_names: Vec<(String, Micros)>,
     /// While a node is down its mount point is a plain directory, which paths must never reach.
     top: Option<File>,
 }
@@ -62,7 +64,7 @@ impl Session {
             rng,
             recorder,
             locked_since: None,
-            lost_lock_of: None,
+            lost_names: Vec::new(),
             top: None,
         })
     }
@@ -97,6 +99,13 @@ impl Session {
     /// Makes and records one call, given the top directory. Makes none once the mount has gone.
     pub fn call(&mut self, op: Op, work: impl FnOnce(&Path) -> Result<Outcome, Error>) -> Outcome {
         let Some(top) = self.top.as_ref().map(through) else { return Outcome::Unknown };
+        if let Op::Fuzz(path, Syscall::Remove | Syscall::Rename, _) = &op {
+            // Its directory may have been renamed since.
+            let is_meant =
+                |(lost, _): &&(String, _)| Path::new(lost).file_name() == Path::new(path).file_name();
+            let lost = self.lost_names.iter().filter(is_meant).map(|(_, opened)| *opened);
+            self.locked_since = lost.chain(self.locked_since).min();
+        }
         self.recorder.begin(op);
         self.finish(work(&top), 0)
     }
