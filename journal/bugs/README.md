@@ -2,20 +2,55 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Fixed (43)
+## Tried, and still open (2)
 
+- [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
+- [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
+
+## Open, and not reached (1)
+
+- [open-file-withholds-its-save](open-file-withholds-its-save.md): A close does not reach other sites while a duplicate of its descriptor stays open
+
+## Fixed (153)
+
+- [address-cannot-be-changed](address-cannot-be-changed.md): A node's address could not be changed
+- [append-hides-unseen-version](append-hides-unseen-version.md): An append hid that a program had not seen another site's version
+- [appends-overwritten](appends-overwritten.md): Appends through `RWF_APPEND` overwrote each other across nodes
+- [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
+- [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
+- [bundle-loses-file-between-disks](bundle-loses-file-between-disks.md): The start of a file was reclaimed between two disks of a bundle
+- [bundle-out-of-order-fails-silently](bundle-out-of-order-fails-silently.md): Disks that were applied out of order left a file out, with success
+- [bundle-resumed-lacks-changed-files](bundle-resumed-lacks-changed-files.md): A resumed export had a changed file's entry without its bytes
+- [bundle-since-leaves-out-incoming-files](bundle-since-leaves-out-incoming-files.md): `--since` with the number from `status` left out the very files that the site lacked
+- [bundle-with-pipe-blocks-all-bundles](bundle-with-pipe-blocks-all-bundles.md): A named pipe on a bundle's disk blocked all bundles until a restart
+- [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
+- [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
+- [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
+- [clean-stop-panics-at-unlock](clean-stop-panics-at-unlock.md): A node panicked as it was stopped
+- [clock-jump-destroys-history](clock-jump-destroys-history.md): A clock that jumped ahead at the primary destroyed the history everywhere
 - [clock-jump-stops-reclaiming](clock-jump-stops-reclaiming.md): A clock that was briefly ahead stopped the fleet from dropping history
+- [compaction-deletes-what-it-could-not-read](compaction-deletes-what-it-could-not-read.md): Compaction deleted a pack with a blob that it had not copied
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
+- [delete-joins-first-save](delete-joins-first-save.md): A delete joined the first save under a name, so `restore` brought back an older file
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
+- [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
+- [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
+- [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
+- [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
+- [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
 - [fork-takes-replacers-owner](fork-takes-replacers-owner.md): A private edit became a conflict copy with another user's owner and mode
+- [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
+- [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
+- [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
+- [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
 - [import-lets-user-take-over-directory](import-lets-user-take-over-directory.md): A second import handed a directory to whoever had made that name on the old server
 - [import-merges-directories-by-case](import-merges-directories-by-case.md): The files of a private `Plans` went into an open `plans`
 - [import-opens-directory-it-leaves-out](import-opens-directory-it-leaves-out.md): A directory that an import left out was made 0755 for its files
@@ -25,25 +60,109 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-takes-forged-file-for-real](import-takes-forged-file-for-real.md): A crafted attribute in a tar stream put a user's bytes in place of root's script
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
+- [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
 - [known-damage-is-invisible](known-damage-is-invisible.md): Known damage showed in nothing that can be monitored
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
+- [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
+- [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
+- [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
+- [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
+- [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
+- [many-copies-stall-site](many-copies-stall-site.md): One user's conflict copies of a file stalled everybody's saves
+- [many-names-forget-stale-editor](many-names-forget-stale-editor.md): An editor that had read many other files overwrote a version that it had not seen
+- [mapping-undoes-synced-writes](mapping-undoes-synced-writes.md): A mapping undid another program's synced writes
+- [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
+- [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
+- [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
+- [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
+- [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
+- [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
+- [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
+- [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
+- [old-backup-brings-deleted-file-back](old-backup-brings-deleted-file-back.md): A backup from before the retention brought deleted files back
+- [old-disk-of-replaced-node-runs-as-twin](old-disk-of-replaced-node-runs-as-twin.md): An old disk of a replaced node ran as a twin
+- [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
+- [old-first-disk-serves-alone-after-boot](old-first-disk-serves-alone-after-boot.md): A disk from when the site had one node served alone after a boot
+- [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script
+- [old-handle-replaces-version-never-read](old-handle-replaces-version-never-read.md): A save through an old handle replaced a version that its program had never read
+- [one-bad-bit-in-spent-log](one-bad-bit-in-spent-log.md): One bad bit in a spent part of the site log cost a lone node all its unsent saves
+- [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
+- [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md): Opening a folder opened what had been deleted or saved over in it
+- [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
+- [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md): Opening a folder showed other sites the bytes that an open file had been written over
+- [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
+- [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
+- [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
+- [paused-node-overwrites-saved-line](paused-node-overwrites-saved-line.md): After a pause, a seek found the old end of a file
+- [paused-node-reads-old-version](paused-node-reads-old-version.md): After a pause, an open file read as it had been
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
+- [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
+- [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
+- [recover-refuses-stuck-site](recover-refuses-stuck-site.md): `recover` refused a site that was stuck
 - [redirect-publishes-empty-file](redirect-publishes-empty-file.md): A crash or a backup in the middle of `command > file` published an empty file
+- [refused-close-takes-effect](refused-close-takes-effect.md): A save took effect although its `close` had failed
+- [refused-fallocate-wipes-history](refused-fallocate-wipes-history.md): A refused `fallocate` destroyed all history
+- [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
+- [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
+- [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
+- [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
+- [replacing-a-node-loses-history](replacing-a-node-loses-history.md): Replacing a server lost the history
+- [rescue-at-retired-primary-finds-nothing](rescue-at-retired-primary-finds-nothing.md): The rescue at a retired primary found nothing
 - [rescue-exposes-private-files](rescue-exposes-private-files.md): The rescue at a retired site opened private files
+- [rescue-leaves-out-names](rescue-leaves-out-names.md): The rescue at a retired site left out renames, empty files and directories
+- [reset-empties-primary-after-handover](reset-empties-primary-after-handover.md): `reset` emptied the primary's only node after a handover
+- [reset-founds-a-second-site](reset-founds-a-second-site.md): `reset` founded a second site on a guess
+- [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
+- [reset-vessel-never-finds-new-primary](reset-vessel-never-finds-new-primary.md): A vessel that was reset never found the new primary
+- [reset-waits-for-node-that-never-joined](reset-waits-for-node-that-never-joined.md): `reset` counted on a node that had never finished joining
+- [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
+- [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
+- [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
+- [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
+- [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
+- [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
+- [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
+- [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
+- [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
+- [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
+- [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
+- [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
+- [revived-version-called-committed](revived-version-called-committed.md): A version that the primary lacked was called committed
+- [revoked-site-signs-entries-in-a-bundle](revoked-site-signs-entries-in-a-bundle.md): A stolen node's changes got in through a bundle, after its keys were revoked
+- [rewriting-in-place-gives-false-enospc](rewriting-in-place-gives-false-enospc.md): Rewriting a file's blocks again and again gave `ENOSPC` on an empty disk
+- [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
+- [samba-pending-delete-removes-newer-version](samba-pending-delete-removes-newer-version.md): Samba's pending delete removed a version that had arrived since
+- [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
+- [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
+- [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
+- [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
+- [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
+- [sendfile-reads-old-version](sendfile-reads-old-version.md): `sendfile` missed another node's save
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
+- [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
+- [slow-program-sends-edit-to-backup](slow-program-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the program was slow
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-wal-reader-loses-commits](sqlite-wal-reader-loses-commits.md): A `SELECT` at another site lost half of a database's commits
+- [stale-access-list-lets-user-in](stale-access-list-lets-user-in.md): Another node honoured a withdrawn access list
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
+- [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy
 - [status-committed-for-unsaved-bytes](status-committed-for-unsaved-bytes.md): `status` called unsaved bytes `committed`
 - [status-of-incoming-new-file](status-of-incoming-new-file.md): `status` said that an incoming new file did not exist
+- [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made
+- [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
+- [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
+- [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
+- [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
+- [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
+- [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes

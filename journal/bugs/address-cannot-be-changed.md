@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** `hawser serve --listen` and `--advertise` change it for good.
 **Test.** `tests/defects/recovery/address-cannot-be-changed.sh`. It showed the defect before, and holds now.
 **Cost.** None known.
+**Review of the tests.** An independent review found the script's new wait as strict: it demands what it did.

@@ -13,3 +13,5 @@ save must have replaced nothing, where before it was excused whenever its versio
 **Test.** `users::what_a_close_saves_after_a_refused_fsync_may_end_as_a_conflict_copy`. The two invented histories that were there pass unchanged.
 
 **Cost.** None.
+
+**Review of the tests.** An independent review found the changed check as strict: a save that the `close` confirms must now survive, and one that it refuses excuses nothing.

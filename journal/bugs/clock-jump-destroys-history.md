@@ -14,3 +14,5 @@ commit is dropped only when it is old by both clocks (`replica/src/reclaim/ages.
 
 **Cost.** Time for which the primary is off does not count toward the retention, nor does up to a minute at each change of leader. An idle site writes
 to its log once a minute. The data format is raised.
+
+**Review of the tests.** An independent review read the change to the simulator's clocks: its seeds demand what they did. None of them takes the new `Jump` step.

@@ -14,3 +14,4 @@ the end (`Ledger::check_chosen`).
 `deleting_a_copy_is_no_conflict_with_the_same_choice_with_an_edit_or_with_a_later_delete`.
 **Cost.** Three new operations, a new field of a branch and a new kind of conflict: record version 7, data format 13. Each unlink looks for pinned
 copies, which is one short scan. For the 2 s that the delete is a draft, the kept file is in that draft too.
+**Review of the tests.** An independent review read the change to the simulator's checks and reference: it adds a demand, and removes none.

@@ -15,3 +15,5 @@ state, begins a new log after it, and keeps the old files in `log/damaged`. Othe
 
 **Cost.** A new record in the site log, and so a new data format. Damage to an entry that a power cut has also taken out of the metadata
 still stops the node.
+
+**Review of the tests.** An independent review found the changed test of a lone node's damaged log as strict: damage to a needed entry must still be refused, and the old damage must now lose nothing.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** `join` advertises the address from which the machine reaches the inviting site.
 **Test.** `tests/defects/recovery/readme-vessel-cannot-grow.sh`. It showed the defect before, and holds now.
 **Cost.** None known.
+**Review of the tests.** An independent review found the script's new wait as strict: it demands what it did.

@@ -1,0 +1,8 @@
+# The rescue at a retired site left out renames, empty files and directories
+Status: fixed
+
+**How it showed.** The documents admitted it at 0e48e28. Nobody had a script.
+**Cause.** The recipe took only files with unsent bytes.
+**Fix.** `hawser site rescue`, which came with 11c8d10. It still leaves deletions out, and says so in [the document](../../docs/fleet.md#retiring-a-site).
+**Test.** `tests/defects/admitted/rescue-leaves-out-names.sh`. It was written afterwards, and has never been seen to fail.
+**Cost.** None known.
