@@ -84,8 +84,8 @@ impl S3 {
         url: String,
         range: Option<Range<u64>>,
         body: Option<&[u8]>,
+        deadline: Duration,
     ) -> Result<Option<Vec<u8>>, ureq::Error> {
-        let deadline = if range.is_some() { BLOB_DEADLINE } else { PACK_DEADLINE };
         let mut request = Request::builder().method(method).uri(url);
         if let Some(range) = &range {
             request = request.header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
@@ -114,18 +114,42 @@ impl S3 {
 impl hawser_content::Bucket for S3 {
     fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
         let url = self.sign(self.bucket.put_object(Some(&self.credentials), key));
-        let stored = self.send(Method::PUT, url, None, Some(bytes)).map_err(ureq::Error::into_io)?;
+        let stored =
+            self.send(Method::PUT, url, None, Some(bytes), PACK_DEADLINE).map_err(ureq::Error::into_io)?;
         stored.map(drop).ok_or_else(|| ErrorKind::NotFound.into())
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let url = self.sign(self.bucket.get_object(Some(&self.credentials), key));
-        self.send(Method::GET, url, range, None).map_err(ureq::Error::into_io)
+        let deadline = if range.is_some() { BLOB_DEADLINE } else { PACK_DEADLINE };
+        self.send(Method::GET, url, range, None, deadline).map_err(ureq::Error::into_io)
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        let mut objects: Vec<(String, u64)> = Vec::new();
+        loop {
+            // The bucket itself, with these parameters, is `ListObjectsV2`.
+            let mut action = self.bucket.get_object(Some(&self.credentials), "");
+            action.query_mut().insert("list-type", "2");
+            action.query_mut().insert("prefix", prefix);
+            if let Some((last, _)) = objects.last() {
+                action.query_mut().insert("start-after", last.clone());
+            }
+            let page = self.send(Method::GET, self.sign(action), None, None, BLOB_DEADLINE);
+            let page = page.map_err(ureq::Error::into_io)?.unwrap_or_default();
+            let unreadable = || io::Error::other("the server's list of objects cannot be read");
+            let (found, has_more) = parse_list(&String::from_utf8_lossy(&page)).ok_or_else(unreadable)?;
+            let is_last = found.is_empty() || !has_more;
+            objects.extend(found);
+            if is_last {
+                return Ok(objects);
+            }
+        }
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
         let url = self.sign(self.bucket.delete_object(Some(&self.credentials), key));
-        self.send(Method::DELETE, url, None, None).map(drop).map_err(ureq::Error::into_io)
+        self.send(Method::DELETE, url, None, None, PACK_DEADLINE).map(drop).map_err(ureq::Error::into_io)
     }
 }
 
@@ -140,6 +164,18 @@ fn parse(address: &str, region: String) -> Option<rusty_s3::Bucket> {
     rusty_s3::Bucket::new(server.parse().ok()?, UrlStyle::Path, name.to_owned(), region).ok()
 }
 
+/// The text of the first such element. A node's keys have nothing that XML would escape.
+fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+    Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
+}
+
+/// The objects in one page of a list, and whether another follows.
+fn parse_list(xml: &str) -> Option<(Vec<(String, u64)>, bool)> {
+    let object = |xml| Some((element(xml, "Key")?.to_owned(), element(xml, "Size")?.parse().ok()?));
+    let objects = xml.split("<Contents>").skip(1).map(object).collect::<Option<_>>()?;
+    Some((objects, element(xml, "IsTruncated")? == "true"))
+}
+
 fn seconds(time: SystemTime) -> i64 {
     Timestamp::try_from(time).unwrap_or_default().as_second()
 }
@@ -150,8 +186,7 @@ fn interpret(status: StatusCode, is_ranged: bool, body: Vec<u8>) -> io::Result<O
         return Ok(Some(body));
     }
     let text = String::from_utf8_lossy(&body[..body.len().min(4096)]);
-    let code =
-        text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
+    let code = element(&text, "Code").unwrap_or_default();
     if matches!(code, "NoSuchKey" | "InvalidRange") {
         return Ok(None);
     }

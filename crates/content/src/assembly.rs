@@ -297,6 +297,19 @@ impl Assembly {
         Ok(())
     }
 
+    /// Goes on without a needed chunk that nobody can supply. It counts as damaged from then on.
+    /// Does nothing for a list, or the top of the file.
+    pub fn do_without(&mut self, id: BlobId) -> Result<()> {
+        if self.needs.get(&id).is_none_or(|need| need.level != Some(0)) {
+            return Ok(());
+        }
+        if !self.store.is_stored(id)? {
+            self.store.append(&[Blob::stand_in(id)], self.purpose)?;
+            self.store.note_damage(id);
+        }
+        self.stored(id)
+    }
+
     /// Stores a blob whose children are here, and then each parent that was waiting only for it.
     fn store_upward(&mut self, blob: &Blob, node: &Node) -> Result<()> {
         if let Some(Need { state: State::Waiting { memory_bytes, .. }, .. }) = self.needs.get_mut(&blob.id) {

@@ -117,6 +117,17 @@ thread_local! {
 }
 
 impl Blob {
+    /// What is stored in place of a chunk that no node can read, so that the lists above it can be. It
+    /// reads as damaged, until a good copy replaces it.
+    pub(crate) fn stand_in(id: BlobId) -> Self {
+        Self { id, level: 0, compressed: false, data: Bytes::new() }
+    }
+
+    /// No real chunk is empty.
+    pub(crate) fn is_stand_in(&self) -> bool {
+        self.data.is_empty()
+    }
+
     /// Compresses `plain`, if that makes it smaller.
     pub(crate) fn seal(id: BlobId, level: u8, plain: &[u8]) -> Self {
         Self::compress(id, level, plain).unwrap_or_else(|| Self {

@@ -8,7 +8,8 @@
 //! Two rules hold everything together:
 //!
 //! - **A list is stored only while all that is under it is stored.** So "do we hold this file?" is
-//!   one lookup, and a transfer skips every subtree whose top it finds.
+//!   one lookup, and a transfer skips every subtree whose top it finds. A chunk that is lost counts as
+//!   stored and damaged, so that it does not take the rest of its file with it.
 //! - **Whatever is under a [`Pin`] stays.** Anything else stays only if the caller of
 //!   [`Store::sweep`] names it.
 //!

@@ -243,7 +243,12 @@ impl Packs {
         // Asked again, since the pack may have moved just then.
         let range = u64::from(at.offset)..u64::from(at.offset) + u64::from(bytes);
         let record = local.or_else(|| fetch(self.remote_of(at.pack)?, range));
-        Ok(record.and_then(|record| record::decode(&record.into(), at)))
+        Ok(record.and_then(|record| record::decode(&record.into(), at)).filter(|blob| !blob.is_stand_in()))
+    }
+
+    /// The name and level in the header of a record on this disk that cannot be read, if it has one.
+    pub fn claim_at(&self, Location { at, bytes, .. }: Location) -> io::Result<Option<(BlobId, u8)>> {
+        Ok(self.read_file(at, bytes)?.and_then(|record| record::claim(&record)))
     }
 
     fn read_file(&self, at: Position, bytes: u32) -> io::Result<Option<Vec<u8>>> {

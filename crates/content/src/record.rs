@@ -16,6 +16,7 @@ use crate::{Blob, BlobId, MAX_BLOB_BYTES};
 const START: [u8; 4] = *b"\xb1Hb\x01";
 const CHECKED_BYTES: usize = 42;
 const HEADER_BYTES: usize = CHECKED_BYTES + 4;
+pub const MAX_BYTES: u32 = (HEADER_BYTES + MAX_BLOB_BYTES) as u32;
 
 /// Numbers the packs in the order in which they were begun.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +69,12 @@ pub fn decode(bytes: &Bytes, at: Position) -> Option<Blob> {
     let id = BlobId(checked[10..].try_into().ok()?);
     let blob = || Blob { id, level: header[4], compressed: header[5] == 1, data: bytes.slice_ref(data) };
     (checksum(at, checked, data) == sum).then(blob)
+}
+
+/// The name and level that the start of `bytes` claims. Nothing is checked.
+pub fn claim(bytes: &[u8]) -> Option<(BlobId, u8)> {
+    let header = bytes.get(..CHECKED_BYTES).filter(|header| header.starts_with(&START))?;
+    Some((BlobId(header[10..].try_into().ok()?), header[4]))
 }
 
 /// Every sound record in `bytes`, which were read from `at`.

@@ -1,5 +1,6 @@
 //! Bringing the index up to date with the packs: after a crash, or from nothing after damage.
 
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,8 +11,8 @@ use parking_lot::RwLock;
 use crate::blob::Node;
 use crate::index::Index;
 use crate::packs::Packs;
-use crate::record::{Location, PackId, Position};
-use crate::{BlobId, Error, RemoteOptions, Result, list};
+use crate::record::{self, Location, PackId, Position};
+use crate::{BlobId, Error, RemoteOptions, Result, list, remote};
 
 /// More than the index's journal takes for one entry, or for the frame around a batch.
 const JOURNAL_BYTES_PER_ENTRY: u64 = 128;
@@ -39,12 +40,23 @@ impl Mended {
         remote: Option<RemoteOptions>,
     ) -> Result<(Self, Packs)> {
         let index_dir = dir.join("index");
+        let start = if index_dir.exists() { Start::Checkpoint } else { Start::Nothing };
         let opened = Index::open(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
+        let found = remote.as_ref().map(|remote| remote::find_forgotten(remote, &dir.join("packs")));
+        // Noted before the packs are taken in, so that a crash cannot leave them unindexed.
+        let opened = opened.and_then(|(checkpoint, index)| {
+            let first = found.iter().flatten().map(|it| Position { pack: it.pack, offset: 0 }).min();
+            let Some(first) = first.filter(|first| *first < checkpoint) else {
+                return Ok((checkpoint, index));
+            };
+            index.insert(&[], Some(first)).and_then(|()| index.persist()).map(|()| (first, index))
+        });
+        found.iter().flatten().try_for_each(|forgotten| forgotten.take_in(&dir.join("packs")))?;
         let packs = Packs::open(dir.join("packs"), pack_bytes, used, remote)?;
         let caught_up = opened
             .map_err(Error::from)
-            .and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint).map(|()| index));
+            .and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint, start).map(|()| index));
         let index = match caught_up {
             Ok(index) => index,
             Err(Error::Full) => return Err(Error::Full),
@@ -145,35 +157,89 @@ fn rebuild(dir: &Path, packs: &Packs, cause: &Error) -> Result<Index> {
         _ => {}
     }
     let index = Index::open(dir)?;
-    catch_up(&index, packs, Position::default())?;
+    catch_up(&index, packs, Position::default(), Start::Nothing)?;
     Ok(index)
 }
 
-/// Indexes every sound record from `checkpoint` on, except a list that lacks a child: a disk that
-/// loses power may keep a later write and drop an earlier one.
-fn catch_up(index: &Index, packs: &Packs, checkpoint: Position) -> Result<()> {
+/// What the index had before it caught up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Start {
+    /// All but the last writes, of which a disk that loses power may keep a later and drop an earlier one.
+    Checkpoint,
+    /// Nothing, so a record that cannot be read has probably rotted.
+    Nothing,
+}
+
+/// Indexes every sound record from `checkpoint` on, except a list that lacks a child.
+///
+/// From nothing, a stretch that cannot be read is taken to hold the blob that its header names, and the missing
+/// chunks of any list that has a record beside it. They then count as damaged, and the rest of the file stays.
+fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) -> Result<()> {
     let end = packs.end();
-    let mut lists: Vec<(BlobId, Location)> = Vec::new();
+    let (mut lists, mut gaps) = (Vec::<(BlobId, Location)>::new(), HashMap::new());
     for pack in packs.list().into_iter().filter(|&pack| pack >= checkpoint.pack) {
-        let records = packs.scan(Position { pack, offset: 0 }.max(checkpoint))?;
-        let (chunks, more): (Vec<_>, Vec<_>) =
-            records.map(|(location, blob)| (blob.id, location)).partition(|(_, at)| at.level == 0);
+        let from = Position { pack, offset: 0 }.max(checkpoint);
+        let records = Vec::from_iter(packs.scan(from)?.map(|(location, blob)| (blob.id, location)));
+        if start == Start::Nothing {
+            gaps.extend(beside_gaps(from, &records, packs.length(pack)?));
+        }
+        let (chunks, more): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, at)| at.level == 0);
         index.insert(&chunks, None)?;
         lists.extend(more);
+    }
+    let children = |location| -> Result<Option<Vec<BlobId>>> {
+        let Some(Ok(Node::List(list))) = packs.read(location)?.map(|blob| blob.open()) else {
+            return Ok(None);
+        };
+        Ok(Some(
+            list.children().iter().map(|child| child.id).filter(|&id| list::zeros(id).is_none()).collect(),
+        ))
+    };
+    let sound = HashSet::<BlobId>::from_iter(lists.iter().map(|(id, _)| *id).filter(|_| !gaps.is_empty()));
+    for &gap in gaps.values() {
+        if let Some((id, level)) = packs.claim_at(gap)?
+            && !sound.contains(&id)
+            && index.get(id)?.is_none()
+        {
+            index.insert(&[(id, Location { level, ..gap })], None)?;
+        }
+    }
+    for &(id, location) in lists.iter().filter(|(_, location)| location.level == 1 && !gaps.is_empty()) {
+        let chunks = children(location)?.unwrap_or_default();
+        let Some(&gap) = chunks.iter().chain([&id]).find_map(|id| gaps.get(id)) else { continue };
+        for chunk in chunks {
+            if index.get(chunk)?.is_none() {
+                index.insert(&[(chunk, gap)], None)?;
+            }
+        }
     }
     // Compaction moves records, so the order of the packs does not put children first.
     lists.sort_by_key(|(_, location)| location.level);
     for (id, location) in lists {
-        let Some(Ok(Node::List(list))) = packs.read(location)?.map(|blob| blob.open()) else { continue };
+        let Some(children) = children(location)? else { continue };
         let mut whole = true;
-        for child in list.children().iter().filter(|child| list::zeros(child.id).is_none()) {
-            whole &= index.get(child.id)?.is_some();
+        for child in children {
+            whole &= index.get(child)?.is_some();
         }
         if whole {
             index.insert(&[(id, location)], None)?;
         }
     }
     Ok(index.insert(&[], Some(end))?)
+}
+
+/// Those of a pack's `records` that lie next to a stretch with no sound record, each with that stretch.
+fn beside_gaps(from: Position, records: &[(BlobId, Location)], length: u64) -> Vec<(BlobId, Location)> {
+    let (mut found, mut at, mut before) = (Vec::new(), from, None);
+    for record in records.iter().map(Some).chain([None]) {
+        let bytes =
+            record.map_or(length as u32, |(_, location)| location.at.offset).saturating_sub(at.offset);
+        let (gap, id) =
+            (Location { at, bytes: bytes.min(record::MAX_BYTES), level: 0 }, record.map(|it| it.0));
+        found.extend(before.into_iter().chain(id).filter(|_| bytes > 0).map(|id| (id, gap)));
+        (before, at.offset) = (id, record.map_or(0, |(_, location)| location.at.offset + location.bytes));
+    }
+    found
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::record::PackId;
+use crate::record::{self, Location, PackId, Position};
 
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -33,6 +33,8 @@ pub trait Bucket: Debug + Send + Sync {
     fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()>;
     /// An object or a part of it, or `None` if there is no such thing.
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>>;
+    /// The key and length of every object whose key begins with `prefix`.
+    fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>>;
     /// Removes an object, if it is there.
     fn delete(&self, key: &str) -> io::Result<()>;
 }
@@ -72,6 +74,56 @@ pub(crate) fn parse_stub(name: &str) -> Option<(PackId, u64)> {
     Some((PackId(pack.parse().ok()?), length.parse().ok()?))
 }
 
+fn stub_path(dir: &Path, pack: PackId, length: u64) -> PathBuf {
+    dir.join(format!("{:010}.{length}.remote", pack.0))
+}
+
+/// A pack that the bucket has, and of which this disk knows nothing or only the beginning. That is so
+/// when the disk has been put back from a backup, and compaction may have moved old files there since.
+pub(crate) struct Forgotten {
+    pub pack: PackId,
+    length: u64,
+}
+
+/// Finds none while the bucket does not answer. [`Remote::put`] overwrites none, so a later start will.
+pub(crate) fn find_forgotten(options: &RemoteOptions, dir: &Path) -> Vec<Forgotten> {
+    let find = || -> io::Result<_> {
+        let (prefix, mut found) = (format!("{}/", options.prefix), Vec::new());
+        for (key, length) in options.bucket.list(&prefix)? {
+            let name = key.strip_prefix(&prefix).unwrap_or_default();
+            let Some(pack) = name.strip_suffix(".pack").and_then(|it| it.parse().ok()).map(PackId) else {
+                continue;
+            };
+            let is_forgotten = match fs::read(dir.join(name)) {
+                Ok(here) => {
+                    let continues = |there: Vec<u8>| there.starts_with(&here);
+                    length > here.len() as u64 && options.bucket.get(&key, None)?.is_some_and(continues)
+                }
+                Err(error) => {
+                    error.kind() == io::ErrorKind::NotFound && !stub_path(dir, pack, length).exists()
+                }
+            };
+            found.extend(is_forgotten.then_some(Forgotten { pack, length }));
+        }
+        Ok(found)
+    };
+    find().inspect_err(|error| tracing::warn!(%error, "cannot list the bucket")).unwrap_or_default()
+}
+
+impl Forgotten {
+    pub fn take_in(&self, dir: &Path) -> io::Result<()> {
+        tracing::warn!(
+            pack = self.pack.0,
+            "taking in a pack that the bucket has and this disk had forgotten"
+        );
+        File::create(stub_path(dir, self.pack, self.length))?.sync_all()?;
+        match fs::remove_file(dir.join(format!("{:010}.pack", self.pack.0))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => File::open(dir)?.sync_all(),
+        }
+    }
+}
+
 impl Remote {
     pub fn new(options: RemoteOptions, dir: &Path, lengths: BTreeMap<PackId, u64>) -> Self {
         Self { options, dir: dir.to_owned(), lengths: RwLock::new(lengths), state: BucketState::Up.into() }
@@ -90,11 +142,7 @@ impl Remote {
     }
 
     pub fn stub(&self, pack: PackId) -> Option<PathBuf> {
-        self.length(pack).map(|length| self.stub_path(pack, length))
-    }
-
-    fn stub_path(&self, pack: PackId, length: u64) -> PathBuf {
-        self.dir.join(format!("{:010}.{length}.remote", pack.0))
+        self.length(pack).map(|length| stub_path(&self.dir, pack, length))
     }
 
     fn key(&self, pack: PackId) -> String {
@@ -136,15 +184,27 @@ impl Remote {
     /// On success the pack's file is needed no more, even after a power cut.
     pub fn put(&self, pack: PackId, bytes: &[u8]) -> io::Result<()> {
         let (bucket, key) = (&self.options.bucket, self.key(pack));
+        // What an earlier try garbled may be replaced, but no record that these bytes lack.
+        let is_another = |there: Vec<u8>| {
+            let mut records = record::scan(there.into(), Position { pack, offset: 0 });
+            records.any(|(Location { at, .. }, blob)| {
+                let here = bytes.get(at.offset as usize..).unwrap_or_default();
+                !here.starts_with(&record::header(&blob, at))
+            })
+        };
+        if self.note(self.find_marker().and_then(|()| bucket.get(&key, None)))?.is_some_and(is_another) {
+            return Err(io::Error::other(format!(
+                "the bucket has other content as {key}, so that pack stays here"
+            )));
+        }
         let copy = || {
-            self.find_marker()?;
             bucket.put(&key, bytes)?;
             let is_intact = bucket.get(&key, None)?.is_some_and(|stored| stored == bytes);
             is_intact.then_some(()).ok_or_else(|| io::Error::other(format!("{key} does not read back")))
         };
         self.note(copy())?;
         *self.state.lock() = BucketState::Up;
-        let stub = self.stub_path(pack, bytes.len() as u64);
+        let stub = stub_path(&self.dir, pack, bytes.len() as u64);
         File::create(&stub)?.sync_all()?;
         File::open(&self.dir)?.sync_all()?;
         self.lengths.write().insert(pack, bytes.len() as u64);

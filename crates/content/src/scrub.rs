@@ -1,11 +1,13 @@
 //! Reading everything now and then, so that rot is found while there is still a good copy elsewhere.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use hawser_model::Content;
 
+use crate::blob::Node;
 use crate::read::Step;
-use crate::{BlobId, Error, Result, Store};
+use crate::{BlobId, Error, Result, Store, list};
 
 const PAGE_ENTRIES: usize = 64;
 
@@ -51,6 +53,36 @@ impl Store {
             }
         }
         Ok(done)
+    }
+
+    /// Reads the records of a content that is held, and returns the blobs that are bad. They are among
+    /// [`Self::damaged`] too. It leaves alone what has moved to a bucket, which may not answer.
+    pub fn find_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
+        let (mut bad, mut lists) = (Vec::new(), HashSet::new());
+        let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| BlobId::from(content)));
+        while let Some(id) = stack.pop() {
+            let is_sound = match self.locate(id)? {
+                _ if list::zeros(id).is_some() => true,
+                None => false,
+                Some(location) if self.0.packs.is_remote(location.at.pack) => true,
+                Some(location) if location.level == 0 => self.has_sound_copy(id)?,
+                Some(_) if !lists.insert(id) => true,
+                Some(_) => match self.load(id) {
+                    Ok(Node::List(list)) => {
+                        stack.extend(list.children().iter().rev().map(|child| child.id));
+                        true
+                    }
+                    Ok(Node::Chunk(_)) => true,
+                    Err(Error::Missing(_) | Error::Damaged(_)) => false,
+                    Err(error) => return Err(error),
+                },
+            };
+            if !is_sound {
+                self.note_damage(id);
+                bad.push(id);
+            }
+        }
+        Ok(bad)
     }
 
     /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use hawser_model::Content;
 use hawser_reserve::Ballast;
@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     reserve_bytes: Option<u64>,
     written_bytes: AtomicU64,
     damage_found: AtomicU64,
+    has_forgotten_damage: AtomicBool,
     /// Locked against other processes; last, so that it is let go after the index is closed.
     dir: File,
 }
@@ -112,6 +113,7 @@ impl Store {
             reserve,
             written_bytes: AtomicU64::new(0),
             damage_found: AtomicU64::new(0),
+            has_forgotten_damage: false.into(),
             dir: handle,
         });
         Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into())))
@@ -198,7 +200,9 @@ impl Store {
 
     pub(crate) fn note_damage(&self, id: BlobId) -> Error {
         let mut damaged = self.0.damaged.lock();
-        if damaged.len() < MAX_KNOWN_DAMAGED && damaged.insert(id) {
+        if damaged.len() >= MAX_KNOWN_DAMAGED {
+            self.0.has_forgotten_damage.store(true, Ordering::Relaxed);
+        } else if damaged.insert(id) {
             self.0.damage_found.fetch_add(1, Ordering::Relaxed);
             tracing::warn!(blob = %id, "stored content is damaged; looking for another copy");
         }
@@ -223,6 +227,11 @@ impl Store {
     /// The blobs that have been found damaged and not yet replaced.
     pub fn damaged(&self) -> Vec<BlobId> {
         self.0.damaged.lock().iter().copied().collect()
+    }
+
+    /// Whether more damage has been met, since the last call, than [`Self::damaged`] had room for.
+    pub fn take_forgotten_damage(&self) -> bool {
+        self.0.has_forgotten_damage.swap(false, Ordering::Relaxed)
     }
 
     /// How many blobs have joined [`Self::damaged`] since the store was opened. Repairs do not lower it, so

@@ -78,8 +78,12 @@ impl Node {
                 let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
                 count(child, &|it| it.tentative += 1);
             });
+        let is_newest = |want: &hawser_tree::Want| {
+            let object = view.object(want.seen.object);
+            object.is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == want.seen.version))
+        };
         let all_incoming = view.totals().incoming_files == 0
-            || within_limit(view.wants(None), |want| {
+            || within_limit(view.wants(None).filter(is_newest), |want| {
                 count(climber.child_above(want.place), &|it| {
                     it.incoming_files += 1;
                     it.incoming_bytes = it.incoming_bytes.saturating_add(want.content.size);

@@ -84,6 +84,9 @@ pub enum Command {
     Discard(Vec<ObjectId>),
     /// No node of this site has the bytes of these versions, which are [doubted](hawser_tree::View::doubted).
     Lack(Vec<Seen>),
+    /// No node of this site has the bytes of these versions any more, though they had landed. Each comes
+    /// with the newest earlier one whose bytes are durable here.
+    Lose(Vec<(Seen, Option<Seen>)>),
     /// Does a slice of whatever [`crate::Log::chore`] found to do.
     Reclaim {
         /// See [`EFFORT`].
@@ -300,6 +303,12 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);
+        }
+        Command::Lose(versions) => {
+            for (seen, earlier) in versions {
+                let missing = tree.lose(*seen, *earlier);
+                writer.write_all(tree, &missing);
+            }
         }
         Command::Lack(versions) => {
             for seen in versions {

@@ -44,6 +44,8 @@ pub(crate) enum Order {
     Lease(leases::Step),
     /// Prepares a change of the site's voters.
     Voters(voters::Step),
+    /// These voters have all that the site shows, or it has said what it lacks.
+    Holders(Vec<NodeId>),
     /// The site has skipped this step. A node that has executed it must not go on.
     ConfirmPoison(StepId),
     /// An administrator has seen the steps that were skipped.
@@ -156,6 +158,8 @@ pub(crate) enum Row {
     Dropped = 9,
     /// Node → the last locks that it has lost.
     Released = 10,
+    /// See [`Order::Holders`].
+    Holders = 11,
 }
 
 impl Row {
@@ -284,6 +288,10 @@ impl Executor<'_> {
             Order::Voters(ref step) => {
                 self.live(index, by);
                 if voters::apply(&mut self.txn, by, step) { Answer::Done } else { Answer::Refused }
+            }
+            Order::Holders(ref voters) => {
+                self.txn.put(Table::Host, Row::Holders.key(), voters);
+                Answer::Done
             }
             Order::ConfirmPoison(id) => {
                 self.effects.misstep = (!poison::confirm(&mut self.txn, id)).then_some(id);

@@ -38,6 +38,24 @@ impl View<'_> {
         })
     }
 
+    /// The versions that `seen` was made from and that have not been deleted, newest first, with their bytes.
+    pub fn earlier_versions(&self, seen: Seen) -> Vec<(Seen, Content)> {
+        let Some(object) = self.object(seen.object) else { return Vec::new() };
+        let Some(later) = self.find(&object, seen) else { return Vec::new() };
+        let mut earlier =
+            Vec::from_iter(self.superseded(seen.object).filter_map(|old| self.find(&object, old)));
+        earlier.retain(|old| {
+            old.version.id != seen.version
+                && object.descends(later.position(), old.position())
+                && !object.is_dismissed(old.position())
+        });
+        earlier.sort_by_key(|old| std::cmp::Reverse(old.version.depth));
+        let bytes = |old: OldVersion| {
+            Some((Seen { version: old.version.id, ..seen }, old.version.body.bytes_apart()?))
+        };
+        earlier.into_iter().filter_map(bytes).collect()
+    }
+
     fn duty(&self, record: &Record, branch: &Branch) -> Option<Duty> {
         let site = self.site();
         let earlier = record.earlier_version(branch);
@@ -116,6 +134,22 @@ impl Tree<'_> {
                 false => self.txn.delete(Table::Doubted, Key::of(object)),
             }
         }
+    }
+
+    /// Makes a version that had landed incoming again, and shows `earlier` meanwhile. A primary gets the operations
+    /// that take back its word that it holds it. It does nothing while a draft or a lock holds the file.
+    pub fn lose(&mut self, seen: Seen, earlier: Option<Seen>) -> Vec<Op> {
+        let mut record = self.view().record(seen.object);
+        let landed = record.landed.iter().position(|landed| landed.version == seen.version);
+        let Some(landed) = landed.filter(|_| record.draft().is_none() && record.frozen.is_none()) else {
+            return Vec::new();
+        };
+        record.landed.remove(landed);
+        record.sketch = None;
+        self.store(seen.object, record);
+        earlier.and_then(|earlier| self.land(earlier));
+        let view = self.view();
+        if view.is_primary() { view.missing_of(seen.object, &view.record(seen.object)) } else { Vec::new() }
     }
 
     /// The operations that follow from this site's lacking a version. Any that they make is here.

@@ -93,10 +93,9 @@ impl Tree<'_> {
         // An earlier version may land by another way than the one that is fetching it.
         let has_new_base = new.incoming().next().is_some()
             && !old.landed.iter().map(version).eq(new.landed.iter().map(version));
-        let is_heir = self.header.regime.heir == Some(self.header.origin.site);
         if has_new_base
             || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
-            || is_heir && !old.owed_fallbacks().eq(new.owed_fallbacks())
+            || !old.owed_fallbacks().eq(new.owed_fallbacks())
         {
             self.touched.add(Event::Wants(id));
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {

@@ -144,7 +144,7 @@ impl View<'_> {
 
     /// The older versions count too, since other sites may still show them. Even one that is not stored
     /// may be about to be, by an earlier primary's word that has yet to be committed.
-    fn missing_of(&self, object: ObjectId, record: &Record) -> Vec<Op> {
+    pub(crate) fn missing_of(&self, object: ObjectId, record: &Record) -> Vec<Op> {
         let mut versions: BTreeSet<VersionId> = record.owed().collect();
         if !versions.is_empty() {
             let older = self.superseded(object).filter_map(|seen| self.old_version(seen));

@@ -33,8 +33,8 @@ async fn settle(site: &Site, doubted: &[(Seen, Content)]) -> usize {
         let pin = site.content().pin(content);
         match site.hold(content).await {
             Ok(()) if site.secure_all(&[content], Purpose::Incoming).await.is_ok() => found.push((seen, pin)),
-            Err(BytesError::Lost) => lacked.push(seen),
-            Ok(()) | Err(BytesError::Full) => {}
+            Err(BytesError::Lost) if site.lacks(content).await => lacked.push(seen),
+            Ok(()) | Err(_) => {}
         }
     }
     let dealt_with = found.len() + lacked.len();

@@ -31,7 +31,7 @@ pub enum Waiting {
     /// This site's nodes.
     #[default]
     Majority,
-    /// A change of this site's nodes waits for this, in words.
+    /// What follows from a change of this site's nodes, in words.
     Nodes(String),
     /// These sites have not said what they have saved.
     Answers(Vec<SiteName>),
@@ -102,6 +102,8 @@ impl Wan {
         let rows = self.0.site.fresh().await;
         let me = rows.tree().site();
         drop(rows);
+        let search = || Waiting::Nodes("this site to find out whether files went with a node".to_owned());
+        self.until(progress, |_| self.0.site.may_have_lost_bytes().then(search)).await;
         // A site that has just joined may know of no member but the founder, which may be gone.
         self.until(progress, |rows| {
             rows.tree().member(rows.tree().primary()).is_none().then_some(Waiting::Entries)

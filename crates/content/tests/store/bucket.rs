@@ -20,6 +20,7 @@ struct Map {
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Garbles,
+    DoesNotList,
     Full,
 }
 
@@ -28,7 +29,7 @@ impl Bucket for Map {
         let bytes = match *self.fault.lock() {
             Some(Fault::Full) => return Err(io::ErrorKind::StorageFull.into()),
             Some(Fault::Garbles) => bytes.iter().map(|byte| !byte).collect(),
-            None => bytes.to_vec(),
+            Some(Fault::DoesNotList) | None => bytes.to_vec(),
         };
         self.objects.lock().insert(key.into(), bytes);
         Ok(())
@@ -38,6 +39,15 @@ impl Bucket for Map {
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let part = |bytes: &Vec<u8>| bytes[start as usize..bytes.len().min(end as usize)].to_vec();
         Ok(self.objects.lock().get(key).map(part))
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        if let Some(Fault::DoesNotList) = *self.fault.lock() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let objects = self.objects.lock();
+        let objects = objects.iter().filter(|(key, _)| key.starts_with(prefix));
+        Ok(objects.map(|(key, bytes)| (key.clone(), bytes.len() as u64)).collect())
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
@@ -110,4 +120,30 @@ fn the_wrong_bucket_is_waited_out_and_not_taken_for_a_loss() {
 
     bucket.objects.lock().retain(|key, _| !key.ends_with(".pack"));
     assert!(matches!(store.read(content, 0, 1), Err(hawser_content::Error::Damaged(_))));
+}
+
+#[test]
+fn a_disk_from_a_backup_takes_in_the_later_packs_and_overwrites_none() {
+    let (dir, backup, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+    drop(open_on(dir.path(), &bucket));
+    let copy = std::process::Command::new("cp").arg("-aT").args([dir.path(), backup.path()]).status();
+    assert!(copy.unwrap().success());
+    let store = open_on(dir.path(), &bucket);
+    let later = store.save(&noise(1, 3 * MIB)).unwrap().content;
+    store.offload().unwrap();
+    drop(store);
+
+    *bucket.fault.lock() = Some(Fault::DoesNotList);
+    let (store, before) = (open_on(backup.path(), &bucket), bucket.objects.lock().clone());
+    let new = store.save(&noise(2, MIB)).unwrap().content;
+    assert!(store.offload().is_err() && *bucket.objects.lock() == before);
+    drop(store);
+
+    *bucket.fault.lock() = None;
+    assert_reads(&open_on(backup.path(), &bucket), new, &noise(2, MIB));
+    for path in packs(backup.path()) {
+        fs::remove_file(path).unwrap();
+    }
+    fs::remove_dir_all(backup.path().join("index")).unwrap();
+    assert_reads(&open_on(backup.path(), &bucket), later, &noise(1, 3 * MIB));
 }

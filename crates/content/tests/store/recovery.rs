@@ -129,3 +129,56 @@ fn a_second_opening_is_refused() {
     let error = Store::open(dir.path(), Options::default()).err().unwrap();
     assert!(error.to_string().contains("in use"), "{error}");
 }
+
+#[test]
+fn an_index_that_is_made_again_keeps_the_rest_of_a_file_with_a_bad_chunk() {
+    let (dir, store) = new_store();
+    let bytes = noise(8, 5 * MIB);
+    let content = store.save(&bytes).unwrap().content;
+    drop(store);
+    let pack = packs(dir.path()).remove(0);
+    flip(&pack, 300 * KIB);
+    fs::remove_dir_all(dir.path().join("index")).unwrap();
+    let store = open(dir.path());
+    assert_eq!(store.find_damage_in(content).unwrap().len(), 1);
+    assert!(store.read(content, MIB as u64, usize::MAX).unwrap() == bytes[MIB..]);
+    flip(&pack, 300 * KIB);
+    assert_reads(&store, content, &bytes);
+}
+
+#[test]
+fn a_copy_does_without_a_chunk_that_nobody_has_until_it_is_repaired() {
+    let ((_a, from), (dir, store)) = (new_store(), new_store());
+    let bytes = noise(9, 2 * MIB);
+    let saved = from.save(&bytes).unwrap();
+    let (lost, mut copy) = (saved.fresh[0], Assembly::new(&store, saved.content, Purpose::Save).unwrap());
+    while let [id] = copy.request(1, u64::MAX)[..] {
+        if id == lost { copy.do_without(id) } else { copy.accept(&from.get(id).unwrap()) }.unwrap();
+    }
+    drop((copy, store));
+    fs::remove_dir_all(dir.path().join("index")).unwrap();
+    let store = open(dir.path());
+    assert!(matches!(store.get(lost), Err(Error::Damaged(_))));
+    assert!(store.read(saved.content, MIB as u64, MIB).unwrap() == bytes[MIB..]);
+    feed(&mut Assembly::repair(&store, lost).unwrap(), &from, usize::MAX);
+    assert_reads(&store, saved.content, &bytes);
+}
+
+#[test]
+fn an_index_that_is_made_again_keeps_what_is_under_a_list_that_cannot_be_read() {
+    let (dir, store) = new_store();
+    let bytes = noise(10, MIB);
+    let content = store.save(&bytes).unwrap().content;
+    drop(store);
+    let flip_the_top = || flip(&packs(dir.path())[0], pack_bytes(dir.path()) - 1);
+    flip_the_top();
+    fs::remove_dir_all(dir.path().join("index")).unwrap();
+    let store = open(dir.path());
+    let name = |keep: &mut dyn FnMut(Content)| {
+        keep(content);
+        Ok(())
+    };
+    store.sweep(hawser_content::Effort::Thorough, name).unwrap_err();
+    flip_the_top();
+    assert_reads(&store, content, &bytes);
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{Purpose, Store};
+use hawser_content::{BlobId, Purpose, Store};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::Service;
 use hawser_tree::{Event, Need};
@@ -135,6 +135,14 @@ impl Site {
         let goals = Vec::from_iter(self.content().damaged().into_iter().map(Goal::Repair));
         if !goals.is_empty() {
             let _ = self.pull_durably(goals, Vec::new(), None).await;
+        }
+    }
+
+    /// Only the leader asks other sites, and it may lack the whole file, and so see no damage of its own.
+    pub(super) async fn have_leader_fetch(&self, blob: BlobId) {
+        if let Some(leader) = self.leader().filter(|leader| leader.id != self.node()) {
+            let request = codec::encode(&Give::Repair(blob)).into();
+            let _ = timeout(ANSWER_DEADLINE, self.ask::<()>(&leader, Service::Content, request)).await;
         }
     }
 
@@ -384,11 +392,10 @@ impl Site {
         if filled != Filled::Unreadable {
             return filled;
         }
-        // The neighbour may only have reclaimed one meanwhile.
+        // The neighbour may only have reclaimed one meanwhile. If not, most of it can be saved.
         let left = self.with_store(move |store| lacking(store, contents.into_iter().chain(coming))).await;
         match self.on_neighbours(&left).await {
-            Some(left) if left.is_empty() => Filled::Whole,
-            Some(_) => Filled::Unreadable,
+            Some(left) => self.get(left.into_iter().map(|it| Goal::Salvage(it, purpose)).collect()).await,
             None => Filled::Interrupted,
         }
     }

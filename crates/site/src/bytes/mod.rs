@@ -11,6 +11,7 @@ mod cargo;
 mod damage;
 mod fill;
 mod history;
+mod missing;
 mod pull;
 mod reach;
 mod room;
@@ -161,12 +162,16 @@ impl Site {
 
     /// Has what a [read](Self::read) could not find fetched from another site.
     pub async fn report_loss(&self, content: Content, offset: u64, length: usize) {
-        let note = move |store: &Store| {
-            if let Err(content::Error::Missing(blob)) = store.read(content, offset, length) {
+        let note = move |store: &Store| match store.read(content, offset, length) {
+            Err(content::Error::Missing(blob) | content::Error::Damaged(blob)) => {
                 store.note_loss(blob);
+                Some(blob)
             }
+            _ => None,
         };
-        self.with_store(note).await;
+        if let Some(blob) = self.with_store(note).await {
+            self.have_leader_fetch(blob).await;
+        }
     }
 
     /// Makes this node hold all of `content`, replacing any blobs that have been found damaged.
@@ -179,6 +184,12 @@ impl Site {
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    /// Whether every node has said that it cannot supply some of `content`. A store that fails has said nothing.
+    pub async fn lacks(&self, content: Content) -> bool {
+        let pulled = self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await;
+        matches!(pulled, Err(Trouble::Nowhere))
     }
 
     /// Copies blobs of unfinished files to the neighbours in the background, children before their

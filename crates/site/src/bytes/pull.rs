@@ -29,10 +29,15 @@ const BORROW_DEADLINE: Duration = Duration::from_secs(1);
 
 const BLOBS_PER_REQUEST: usize = 1024;
 
+/// A node reads all of a file of up to this size before it vouches for it.
+const ALWAYS_READ_BYTES: u64 = 4 << 20;
+
 /// Something that this node should have.
 #[derive(Clone, Copy)]
 pub(super) enum Goal {
     Hold(Content, Purpose),
+    /// Likewise, but the chunks that no neighbour can read are left out, and count as damaged.
+    Salvage(Content, Purpose),
     Repair(BlobId),
 }
 
@@ -78,6 +83,7 @@ impl From<content::Error> for Trouble {
 /// Many files on their way in, sharing round trips.
 struct Pull {
     assemblies: Vec<Assembly>,
+    is_salvage: bool,
     /// What is being asked for, and the assemblies that wait for each.
     asked: Vec<BlobId>,
     waiting: HashMap<BlobId, Vec<usize>>,
@@ -85,10 +91,14 @@ struct Pull {
 
 impl Pull {
     fn begin(store: &Store, goals: &[Goal], offered: &[Blob]) -> content::Result<Self> {
-        let mut pull = Self { assemblies: Vec::new(), asked: Vec::new(), waiting: HashMap::new() };
+        let is_salvage = goals.iter().all(|goal| matches!(goal, Goal::Salvage(..)));
+        let mut pull =
+            Self { assemblies: Vec::new(), is_salvage, asked: Vec::new(), waiting: HashMap::new() };
         for goal in goals {
             let mut assembly = match *goal {
-                Goal::Hold(content, purpose) => Assembly::new(store, content, purpose)?,
+                Goal::Hold(content, purpose) | Goal::Salvage(content, purpose) => {
+                    Assembly::new(store, content, purpose)?
+                }
                 Goal::Repair(blob) => Assembly::repair(store, blob)?,
             };
             assembly.offer(offered)?;
@@ -122,6 +132,15 @@ impl Pull {
         }
     }
 
+    /// Goes on without the chunks that are being asked for.
+    fn do_without(mut self) -> content::Result<Self> {
+        for (&id, waiting) in &self.waiting {
+            waiting.iter().try_for_each(|&number| self.assemblies[number].do_without(id))?;
+        }
+        self.skip();
+        Ok(self)
+    }
+
     /// Leaves unfinished the files that need what is being asked for, and turns to the rest.
     fn skip(&mut self) {
         self.asked.clear();
@@ -136,7 +155,7 @@ struct Pulling<'a>(&'a Keeper, Vec<Content>);
 impl<'a> Pulling<'a> {
     fn new(keeper: &'a Keeper, goals: &[Goal]) -> Self {
         let contents = goals.iter().filter_map(|goal| match goal {
-            Goal::Hold(content, _) => Some(*content),
+            Goal::Hold(content, _) | Goal::Salvage(content, _) => Some(*content),
             Goal::Repair(_) => None,
         });
         let (contents, mut pulling) = (Vec::from_iter(contents), keeper.pulling.lock());
@@ -169,6 +188,45 @@ impl Site {
         Ok(pins)
     }
 
+    /// Holds `contents` durably, in order to count toward their majority. A copy that was here already may have
+    /// rotted unseen, so it is read first. Of a large file that a neighbour has changed, the old parts are not.
+    pub(super) async fn vouch(
+        &self,
+        contents: &[Content],
+        purpose: Purpose,
+        offered: Vec<Blob>,
+        from: NodeId,
+    ) -> Result<Vec<Pin>, Trouble> {
+        // A save has read whatever it reuses of what it wrote.
+        let mut doubtful =
+            if from == self.node() && purpose == Purpose::Save { Vec::new() } else { contents.to_vec() };
+        if doubtful.iter().any(|content| content.size > ALWAYS_READ_BYTES) {
+            doubtful = self
+                .with_store(move |store| {
+                    doubtful.retain(|&it| it.size <= ALWAYS_READ_BYTES || store.holds(it).unwrap_or(true));
+                    doubtful
+                })
+                .await;
+        }
+        let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
+        let pins = self.pull(goals, offered, Some(from)).await?;
+        let check = move |store: &Store| {
+            let bad = doubtful.into_iter().map(|content| store.find_damage_in(content));
+            store.sync().and_then(|()| bad.collect::<content::Result<Vec<_>>>())
+        };
+        let repairs = Vec::from_iter(self.with_store(check).await?.concat().into_iter().map(Goal::Repair));
+        if !repairs.is_empty() {
+            match self.pull_durably(repairs, Vec::new(), Some(from)).await {
+                // The file had that damage before it was changed, and the change should not be refused for it.
+                Err(Trouble::Nowhere | Trouble::Unlikely) if purpose == Purpose::Save => {}
+                // Another site has it, so there is no need to wait for a node that is down.
+                Err(Trouble::Unlikely) => return Err(Trouble::Nowhere),
+                repaired => drop(repaired?),
+            }
+        }
+        Ok(pins)
+    }
+
     /// Gets as much of `goals` as can be had, asking `first` first. Succeeds if that was all.
     pub(super) async fn pull(
         &self,
@@ -185,12 +243,17 @@ impl Site {
             };
             match self.ask_any(first, &Give::Blobs(pull.asked.clone()), useful).await {
                 Ok(blobs) => pull = blocking(move || pull.accept(&blobs)).await?,
+                Err(Trouble::Nowhere | Trouble::Unlikely) if pull.is_salvage => {
+                    pull = blocking(move || pull.do_without()).await?;
+                }
                 Err(why) => {
                     trouble = Some(trouble.map_or(why, |earlier: Trouble| earlier.or(why)));
                     pull.skip();
                 }
             }
         }
+        let trouble =
+            trouble.or((!pull.assemblies.iter().all(Assembly::is_complete)).then_some(Trouble::Nowhere));
         trouble.map_or_else(|| Ok(pull.assemblies.into_iter().map(Assembly::finish).collect()), Err)
     }
 

@@ -153,6 +153,11 @@ impl Site {
         let (mut least, mut since) = (u64::MAX, Instant::now());
         loop {
             join_all((0..nodes.len()).map(&advance)).await;
+            // A node with more damage than it could remember goes round again.
+            if progress.borrow().iter().any(|(_, scrub)| scrub.is_reading()) {
+                join_all((0..nodes.len()).map(&read)).await;
+                least = u64::MAX;
+            }
             if unmended() < least {
                 (least, since) = (unmended(), Instant::now());
             }
@@ -196,7 +201,11 @@ impl Site {
             Stage::Files(after) => self.check_files(&mut scrub, after).await,
             Stage::Mending => {
                 self.mend().await;
-                Ok(if self.content().damaged().is_empty() { Stage::Done } else { Stage::Mending })
+                Ok(match self.content().damaged().is_empty() {
+                    false => Stage::Mending,
+                    true if self.content().take_forgotten_damage() => Stage::Blobs(None),
+                    true => Stage::Done,
+                })
             }
             Stage::Blaming(after) => self.blame(&mut scrub, after).await,
         };

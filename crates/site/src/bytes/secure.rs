@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::pull::Goal;
 use super::serve::{self, Keep};
 use super::{BytesError, RETRY};
 use crate::voters::Proposal;
@@ -196,8 +195,7 @@ impl Site {
     ) -> Result<(), BytesError> {
         loop {
             let reply = if node.id == self.node() {
-                let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
-                Some(self.pull_durably(goals, Vec::new(), None).await.map(drop))
+                Some(self.vouch(contents, purpose, Vec::new(), node.id).await.map(drop))
             } else {
                 self.ask(node, Service::Site, request.clone()).await
             };

@@ -51,6 +51,8 @@ pub(super) enum Give {
     Unnamed,
     /// Prepare for this proposal. The reply is [`Filling`](super::Filling).
     Filling(u64),
+    /// To the leader: no node has a good copy of this, so get it from another site. The reply is `()`.
+    Repair(BlobId),
 }
 
 impl Site {
@@ -70,14 +72,12 @@ impl Site {
         let pins = match decoded {
             Ok(Keep::Whole { contents, purpose, offered }) => {
                 let bytes = contents.iter().fold(0, |sum, content| content.size.saturating_add(sum));
-                let goals: Vec<_> =
-                    contents.into_iter().map(|content| Goal::Hold(content, purpose)).collect();
-                let mut pulled = self.pull_durably(goals.clone(), offered, Some(from)).await;
+                let mut pulled = self.vouch(&contents, purpose, offered, from).await;
                 let mut room = self.search_for_room(bytes);
                 while let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose)
                     && room.find().await
                 {
-                    pulled = self.pull_durably(goals.clone(), Vec::new(), Some(from)).await;
+                    pulled = self.vouch(&contents, purpose, Vec::new(), from).await;
                 }
                 pulled
             }
@@ -128,6 +128,10 @@ impl Site {
             Ok(Give::Unpinned(mut ids)) => {
                 ids.retain(|&id| !store.is_pinned(id));
                 codec::encode(&ids)
+            }
+            Ok(Give::Repair(id)) => {
+                store.note_loss(id);
+                codec::encode(&())
             }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),

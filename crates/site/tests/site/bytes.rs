@@ -147,3 +147,12 @@ async fn a_node_that_has_no_tree_yet_waits_for_it_before_it_looks_for_room() {
     group.restart(2).await;
     assert!(soon(finding).await);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_neighbour_does_not_vouch_for_a_save_with_a_copy_that_has_rotted() {
+    let group = Group::start(2).await;
+    let (content, bytes) = save(&group.site(0), "a", 6 << 20).await;
+    flip_a_stored_byte(&group, 1, 500_000);
+    soon(group.site(0).secure(&group.site(0).content().save(&bytes).unwrap())).await.unwrap();
+    assert_eq!(group.site(1).content().verify(content).unwrap(), []);
+}

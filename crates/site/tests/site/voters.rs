@@ -66,3 +66,15 @@ async fn the_last_node_mends_its_unseen_damage_before_the_other_goes() {
     remove(&group, 1, group.site(0).node()).await;
     assert_eq!(group.site(1).content().verify(content).unwrap(), []);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_copies_the_rest_of_a_file_with_a_bad_chunk() {
+    let mut group = Group::start(1).await;
+    let (content, bytes) = save(&group.site(0), "a", 3 << 20).await;
+    flip_a_stored_byte(&group, 0, 500_000);
+    let node = group.add_node().await;
+    remove(&group, node, group.site(0).node()).await;
+    assert!(
+        soon(group.site(node).read(content, 1 << 20, usize::MAX >> 1)).await.unwrap() == bytes[1 << 20..]
+    );
+}

@@ -68,7 +68,7 @@ impl View<'_> {
         self.scan_after(Table::Incoming, after).flat_map(|(id, _)| self.wants_of(id))
     }
 
-    /// The versions of one object that are incoming: one at most, unless it has forked.
+    /// The versions of one object that are incoming: the newest of each fork, and the newest that the primary holds.
     pub fn wants_of(&self, id: ObjectId) -> Vec<Want> {
         let record = self.record(id);
         let base = record.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last();
@@ -82,16 +82,15 @@ impl View<'_> {
                 place: branch.place.clone(),
             })
         });
-        // An heir needs all that the primary has stored, even under a newer version that is out of reach.
-        let inherited = record.owed_fallbacks().take_while(|_| self.regime().heir == Some(self.site()));
-        let inherited = inherited.filter_map(|version| {
+        // What the primary has stored is wanted even under a newer version, which may stay out of reach for weeks.
+        let stored = record.owed_fallbacks().filter_map(|version| {
             let (seen, object) = (Seen { object: id, version }, record.object.as_ref()?);
             let found = self.find(object, seen)?;
             let (content, place) =
                 (found.version.body.bytes_apart()?, object.branches[found.branch].place.clone());
             Some(Want { seen, content, base, author: self.primary(), stored: true, place })
         });
-        inherited.chain(wants).collect()
+        stored.chain(wants).collect()
     }
 
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.

@@ -75,6 +75,8 @@ pub struct Job {
     pub started_at: Duration,
     /// When it was taken on, or a blob last arrived.
     pub advanced_at: Duration,
+    /// The disk space that it has taken.
+    pub fetched_bytes: u64,
     /// Whether anything has been asked for yet. Until then a newer version simply replaces it.
     pub begun: bool,
     /// Its file may yet turn out to be temporary, so no chunk is asked for.
@@ -104,6 +106,7 @@ impl Job {
             turn: 0,
             started_at: Duration::ZERO,
             advanced_at: Duration::ZERO,
+            fetched_bytes: 0,
             begun: false,
             settling: false,
             outdated: false,

@@ -2,9 +2,10 @@
 //! the site log. Whatever arrives during one round goes in the next, so batches size themselves.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser_content::Purpose;
+use hawser_content::{Purpose, Store};
+use hawser_site::{BytesError, blocking};
 use tokio::sync::mpsc;
 
 use super::Shared;
@@ -15,11 +16,20 @@ use super::puller::Arrival;
 const MAX_BATCH: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// The longest that a version waits for a repair before all of it is read again.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(60);
+
 pub async fn run(shared: Arc<Shared>, mut arrivals: mpsc::UnboundedReceiver<Arrival>) {
     let mut batch = Vec::new();
     while arrivals.recv_many(&mut batch, MAX_BATCH).await > 0 {
         let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
-        match shared.site.secure_all(&contents, Purpose::Incoming).await {
+        let mut secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
+        if secured == Err(BytesError::Lost) {
+            put_off_the_damaged(&shared, &mut batch).await;
+            let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
+            secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
+        }
+        match secured {
             Ok(()) => {
                 let versions: Vec<_> = batch.iter().map(|arrival| arrival.wanted.seen).collect();
                 if let Err(refusal) = shared.site.land(&versions).await {
@@ -34,5 +44,29 @@ pub async fn run(shared: Arc<Shared>, mut arrivals: mpsc::UnboundedReceiver<Arri
             }
         }
         shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
+    }
+}
+
+/// Takes out the versions that reuse a blob which has turned out to be damaged. They wait for its repair
+/// without holding the others up.
+async fn put_off_the_damaged(shared: &Arc<Shared>, batch: &mut Vec<Arrival>) {
+    let is_damaged = async |store: Store, content| blocking(move || store.has_damage_in(content)).await;
+    for arrival in std::mem::take(batch) {
+        let (store, content) = (shared.site.content().clone(), arrival.wanted.content);
+        if !is_damaged(store, content).await.unwrap_or(false) {
+            batch.push(arrival);
+            continue;
+        }
+        let (shared, began) = (Arc::downgrade(shared), Instant::now());
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                let Some(shared) = shared.upgrade() else { return };
+                let is_waiting = is_damaged(shared.site.content().clone(), content).await.unwrap_or(false);
+                if !is_waiting || began.elapsed() > REPAIR_PATIENCE {
+                    return shared.tell(Input::Landed(vec![arrival.wanted]));
+                }
+            }
+        });
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use hawser_content::{Assembly, Blob, Purpose};
+use hawser_content::{Assembly, Blob, BlobId, Purpose};
 use hawser_model::ObjectId;
 
 use super::{Puller, Wants};
@@ -48,9 +48,11 @@ pub(super) struct Intake {
     settling: VecDeque<(Duration, ObjectId)>,
     urgent: VecDeque<ObjectId>,
     /// Begun, and without a source for now.
-    suspended: HashMap<Key, Job>,
+    pub suspended: HashMap<Key, Job>,
     sweeps: ByClass<Sweep>,
     repairs: Sweep,
+    /// What the present walk of the damaged blobs has yet to find room for.
+    damaged: Vec<BlobId>,
 }
 
 impl Puller {
@@ -93,6 +95,7 @@ impl Puller {
     }
 
     pub(super) fn admit(&mut self, now: Duration, wants: &dyn Wants) {
+        self.take_back_what_fits(wants);
         while self.has_room(Class::Urgent)
             && let Some(object) = self.intake.urgent.pop_front()
         {
@@ -124,7 +127,9 @@ impl Puller {
     }
 
     fn has_room(&self, class: Class) -> bool {
-        self.active[class] < class.max_jobs()
+        // Large files that have once crowded each other out would do so again.
+        self.active[class]
+            < if class == Class::Large && self.cramp.has_set_aside() { 1 } else { class.max_jobs() }
     }
 
     /// Brings the jobs for `object` into line with what is wanted of it now.
@@ -258,7 +263,7 @@ impl Puller {
             job.outdated |= !job.is_for(&wanted);
             return;
         }
-        if self.landing.contains_key(&key) {
+        if self.landing.contains_key(&key) || class != Class::Urgent && self.cramp.keeps_out(&wanted) {
             return;
         }
         // Only the author is sure to have a version that has been superseded.
@@ -305,19 +310,21 @@ impl Puller {
     }
 
     fn take_on_repairs(&mut self, now: Duration) {
-        if self.intake.repairs.poll(now).is_none() {
-            return;
+        if self.intake.damaged.is_empty() && self.intake.repairs.poll(now).is_some() {
+            self.intake.repairs.advance(None);
+            self.intake.damaged = self.store.damaged();
         }
-        self.intake.repairs.advance(None);
-        for id in self.store.damaged() {
+        while self.has_room(Class::Urgent)
+            && let Some(id) = self.intake.damaged.pop()
+        {
             if self.jobs.contains_key(&Key::Repair(id)) {
                 continue;
             }
             match Assembly::repair(&self.store, id) {
-                Ok(assembly) if self.has_room(Class::Urgent) => {
-                    self.start(now, Key::Repair(id), Class::Urgent, Job::new(None, id.into(), assembly));
+                Ok(assembly) => {
+                    self.start(now, Key::Repair(id), Class::Urgent, Job::new(None, id.into(), assembly))
                 }
-                _ => self.intake.repairs.handle_miss(now),
+                Err(_) => self.intake.repairs.handle_miss(now),
             }
         }
     }

@@ -75,6 +75,7 @@ impl Puller {
                 Ok(()) => {
                     job.route.tried.clear();
                     job.advanced_at = now;
+                    job.fetched_bytes += blob.len() as u64;
                     if job.wanted.is_some_and(|wanted| wanted.class() == Class::Large) {
                         self.actions.to_share.push(blob.id);
                     }
@@ -158,6 +159,7 @@ impl Puller {
         };
         let asked_bytes: u64 = self.peers.values().map(|peer| peer.asked_bytes()).sum();
         let mut disk_bytes = space.incoming_bytes.saturating_sub(asked_bytes + MAX_BLOB_BYTES as u64);
+        self.make_room(now, disk_bytes == 0 && asked_bytes == 0);
         let sites: Vec<SiteId> = self.peers.keys().copied().collect();
         for class in Class::ALL {
             for &site in &sites {

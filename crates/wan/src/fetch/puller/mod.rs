@@ -8,6 +8,7 @@
 
 mod admit;
 mod ask;
+mod cramp;
 mod recall;
 mod relay;
 
@@ -75,6 +76,7 @@ pub struct Puller {
     /// Whom each blob has been asked of, and for which jobs. Files that share one ask for it once.
     in_flight: HashMap<BlobId, (SiteId, Vec<Key>)>,
     intake: admit::Intake,
+    cramp: cramp::Cramp,
     parked: relay::Parked,
     /// Recalls that no peer could supply, and when that was found.
     unrecalled: HashMap<Key, Duration>,
@@ -96,6 +98,7 @@ impl Puller {
             active: ByClass::default(),
             in_flight: HashMap::new(),
             intake: admit::Intake::default(),
+            cramp: cramp::Cramp::default(),
             parked: relay::Parked::default(),
             unrecalled: HashMap::new(),
             paused_until: Duration::ZERO,

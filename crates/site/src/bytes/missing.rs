@@ -1,0 +1,137 @@
+//! Finding out what went with a voter.
+//!
+//! After a recovery, the rows may show a version whose bytes no node that is left has. So whenever the site
+//! has lost a voter, its leader looks for such versions, and makes them incoming again. They are then
+//! fetched and waited for like any other, or abandoned if no site has them.
+//!
+//! It does so at no other time, and only on the word of every node: bytes that are missing then may come back.
+
+use std::time::Duration;
+
+use hawser_content::{Purpose, Store};
+use hawser_model::{Content, NodeId, ObjectId};
+use hawser_replica::Command;
+use hawser_tree::Need;
+use hawser_tree::storage::{Table, load};
+use tokio::time::sleep;
+
+use super::blocking;
+use super::serve::Give;
+use crate::order::{Order, Row};
+use crate::{Site, View};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const OBJECTS_PER_PAGE: usize = 512;
+
+/// The voters that the site had when it last knew that it has what it shows.
+fn holders(view: &View) -> Vec<NodeId> {
+    load(view, Table::Host, Row::Holders.key()).unwrap_or_default()
+}
+
+impl Site {
+    /// Whether the site has lost a voter, and has yet to find out whether any bytes went with it.
+    pub fn may_have_lost_bytes(&self) -> bool {
+        let voters = self.voters();
+        holders(&self.view()).iter().any(|holder| !voters.contains(holder))
+    }
+
+    fn voters(&self) -> Vec<NodeId> {
+        self.nodes().iter().filter(|node| node.voter).map(|node| node.member.id).collect()
+    }
+
+    /// For the leader.
+    pub(crate) async fn watch_for_missing_bytes(&self) {
+        self.ready().await;
+        loop {
+            let (voters, holders) = (self.voters(), holders(&self.view()));
+            if holders.iter().any(|holder| !voters.contains(holder)) {
+                self.find_missing().await;
+            }
+            if voters != holders {
+                self.submit(Order::Holders(voters)).await;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn find_missing(&self) {
+        let mut after = None;
+        loop {
+            let view = self.view();
+            let page = blocking(move || {
+                Vec::from_iter(view.tree().retained(after).take(OBJECTS_PER_PAGE).map(|(object, _)| object))
+            });
+            let objects = page.await;
+            let Some(&last) = objects.last() else { return };
+            while self.report_missing(&objects).await.is_none() {
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+            after = Some(last);
+        }
+    }
+
+    /// `None` unless it has found that all that is shown of `objects` is on some node. A version that is in a
+    /// draft is reported at a later call, once that is sealed.
+    async fn report_missing(&self, objects: &[ObjectId]) -> Option<()> {
+        let (view, objects) = (self.view(), objects.to_vec());
+        let rows = view.clone();
+        let absent = self.with_store(move |store| absent(&rows, store, &objects)).await?;
+        let lost = self.on_no_neighbour(&Vec::from_iter(absent.iter().map(|(_, content)| *content))).await?;
+        let mut versions = Vec::new();
+        for (object, content) in absent.into_iter().filter(|(_, content)| lost.contains(content)) {
+            let rows = view.clone();
+            let find = move || {
+                let mut shown = rows.tree().readable_of(object).into_iter();
+                let (seen, _) = shown.find(|(_, bytes)| *bytes == content)?;
+                Some((seen, rows.tree().earlier_versions(seen)))
+            };
+            let Some((seen, earlier)) = blocking(find).await else { continue };
+            let mut kept = None;
+            for (version, content) in earlier {
+                let pin = self.content().pin(content);
+                if self.hold(content).await.is_ok()
+                    && self.secure_all(&[content], Purpose::Save).await.is_ok()
+                {
+                    kept = Some((version, pin));
+                    break;
+                }
+            }
+            versions.push((seen, kept));
+        }
+        if !versions.is_empty() {
+            tracing::warn!(files = versions.len(), "no node that is left has some files; asking other sites");
+            let lost =
+                versions.iter().map(|(seen, kept)| (*seen, kept.as_ref().map(|(version, _)| *version)));
+            self.execute_remote(Command::Lose(lost.collect())).await.ok()?;
+        }
+        lost.is_empty().then_some(())
+    }
+
+    /// `None` if a node that may have one does not say.
+    async fn on_no_neighbour(&self, contents: &[Content]) -> Option<Vec<Content>> {
+        if contents.is_empty() {
+            return Some(Vec::new());
+        }
+        let replies: Vec<Vec<bool>> = self.ask_all(&Give::Census(contents.to_vec())).await?;
+        let is_lacked = |number: &usize| replies.iter().all(|has| has.get(*number) == Some(&false));
+        let lost = Vec::from_iter((0..contents.len()).filter(is_lacked).map(|number| contents[number]));
+        (lost.is_empty() || replies.len() + 1 == self.nodes().len()).then_some(lost)
+    }
+}
+
+/// What is shown of `objects`, and is not on this node. `None` if its store cannot say.
+fn absent(view: &View, store: &Store, objects: &[ObjectId]) -> Option<Vec<(ObjectId, Content)>> {
+    let mut absent = Vec::new();
+    for &object in objects {
+        for (content, need) in view.tree().retained_of(object) {
+            if need == Need::Shown
+                && absent.last() != Some(&(object, content))
+                && !store.is_stored(content.into()).ok()?
+            {
+                absent.push((object, content));
+            }
+        }
+    }
+    Some(absent)
+}

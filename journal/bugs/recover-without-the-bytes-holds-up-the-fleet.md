@@ -1,0 +1,13 @@
+# A site recovered without a save's bytes held up the fleet
+Status: fixed
+
+**How it showed.** The one survivor of three had a save's entry and not its bytes. The file gave `EIO` aboard, and stayed incoming ashore.
+
+**Cause.** The rows said that the version had landed, and nothing could take that back.
+
+**Fix.** The version is abandoned, and the one before it comes back with a record. See
+[recovered-site-never-fetches-missing-files](recovered-site-never-fetches-missing-files.md).
+
+**Test.** `tests/defects/bytes/recover-without-the-bytes-holds-up-the-fleet.sh` failed before, and passes now.
+
+**Cost.** As there.
