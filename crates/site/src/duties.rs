@@ -51,7 +51,12 @@ impl Site {
     async fn lead(&self) {
         self.submit(Order::Nothing).await;
         self.0.leading.send_replace(true);
-        tokio::join!(self.tick_drafts(), self.publish_addresses(), self.do_chores(), self.watch_for_missing_bytes());
+        tokio::join!(
+            self.tick_drafts(),
+            self.publish_addresses(),
+            self.do_chores(),
+            self.watch_for_missing_bytes()
+        );
     }
 
     async fn tick_drafts(&self) {

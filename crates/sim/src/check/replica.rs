@@ -63,15 +63,20 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
 
 /// What status and history look up agrees with the objects that it is derived from.
 pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
-    // The heir to the primary's office also fetches older versions, which nobody is waiting to see.
+    // A site also fetches the primary's version under a newer one. That is not counted as incoming.
     let is_newest = |seen: Seen| {
         view.object(seen.object)
             .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
     };
-    for site in view.members().into_iter().map(|member| member.id) {
-        let wants = view.wants(None).filter(|want| {
-            want.author == site && (is_newest(want.seen) || view.regime().heir != Some(view.site()))
+    for want in view.wants(None).filter(|want| !is_newest(want.seen)) {
+        let is_fallback = view.object(want.seen.object).is_some_and(|it| {
+            let mut unstored = it.branches.iter().filter(|branch| !branch.head.stored);
+            unstored.any(|branch| branch.fallback.is_some_and(|(_, version)| version == want.seen.version))
         });
+        ensure!(is_fallback, Promise::Reference, "{want:?} is wanted, though it is superseded, in {tree}");
+    }
+    for site in view.members().into_iter().map(|member| member.id) {
+        let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));
         let wanted: u64 = wants.map(|want| want.content.size).sum();
         ensure!(
             view.awaited_from(site) == wanted,
