@@ -15,3 +15,7 @@ the end (`Ledger::check_chosen`).
 **Cost.** Three new operations, a new field of a branch and a new kind of conflict: record version 7, data format 13. Each unlink looks for pinned
 copies, which is one short scan. For the 2 s that the delete is a draft, the kept file is in that draft too.
 **Review of the tests.** An independent review read the change to the simulator's checks and reference: it adds a demand, and removes none.
+
+**Review.** An independent review settled in eight more ways: three sites that each kept another of three sides, `mv` or `cp` over the
+original, `resolve` against `rm`, a copy that was renamed before or after its original went, and `rm -r` at a third site. A version was left
+each time, and all sites agreed.

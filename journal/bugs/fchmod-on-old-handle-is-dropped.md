@@ -6,3 +6,6 @@ Status: fixed
 **Fix.** The open file keeps such changes, and its next save carries them (`LastShown::changes`).
 **Test.** `tests/defects/saves/fchmod-on-old-handle-is-dropped.sh` failed before and passes now.
 **Cost.** The record version and the data format are raised.
+
+**Review.** An independent review changed the mode twice through an old handle, and saved three times. The copy had the last mode, less the
+set-user-id bit that a write clears.

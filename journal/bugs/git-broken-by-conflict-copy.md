@@ -8,3 +8,6 @@ branch, which can be merged.
 **Test.** `tests/defects/saves/git-broken-by-conflict-copy.sh` failed before and passes now.
 **Cost.** Deriving a conflict name reads up to 16 directories above it. A bare repository whose name does not end in `.git` is not recognised. `git
 status` at two sites still leaves a harmless copy of `index`.
+
+**Review.** An independent review made a conflict under `refs/heads` of a bare repository, and deleted one side at each site. Both came
+back, under names without spaces.

@@ -7,3 +7,6 @@ Status: fixed
 **Test.** `tests/defects/admitted/move-over-a-file-hides-its-name.sh` failed before and passes now. Also
 `a_name_shows_what_it_did_until_the_file_that_was_moved_over_it_has_landed`.
 **Cost.** `hawser wait --site` also waits for such a newcomer, whichever site saved it.
+
+**Review.** An independent review followed the move with a delete, a move away, `rm -r` and an opened folder, and with an edit, a delete and
+a move aboard. Nothing was lost, and the sites agreed. It found that the name is still missing for a while after two moves over it in a row.

@@ -11,3 +11,7 @@ nobody more rights: no set-id bit, group, access list or capability comes from t
 `an_old_handle_does_not_take_the_name_from_a_file_that_its_user_could_not_write` in `sim/tests/all/privacy.rs`.
 **Cost.** If colleagues save by replacement, and so change the owner, a save through an old handle now becomes the copy instead of the original. The
 record version and the data format are raised.
+
+**Review.** An independent review tried a `chown`, a delete and a new file, three saves in a row, and `fchmod 4755`. Root's file kept its
+name each time. It found that the copy follows the successor into a directory that its writer cannot write. A file that root only deleted
+comes back by the edit-delete rule, even if the directory has been closed since.
