@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::nt_acl::{NT_ACL, without_time};
-use crate::{ACCESS_ACL, Time, codec};
+use crate::{ACCESS_ACL, DEFAULT_ACL, Time, codec};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
@@ -65,9 +65,10 @@ impl Attrs {
             && self.nt_acl() == other.nt_acl()
     }
 
-    /// Equal for two that have the [same access](Self::same_access), and for no others.
+    /// Equal for two that have the [same access](Self::same_access) and hand the same on to what is made in them.
     pub fn access_hash(&self) -> [u8; 16] {
-        let access = (self.mode, self.uid, self.gid, self.xattrs.get(ACCESS_ACL), self.nt_acl());
+        let lists = [ACCESS_ACL, DEFAULT_ACL].map(|name| self.xattrs.get(name));
+        let access = (self.mode, self.uid, self.gid, lists, self.nt_acl());
         *blake3::hash(&codec::encode(&access)).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 

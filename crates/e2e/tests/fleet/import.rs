@@ -242,6 +242,9 @@ fn an_import_changes_nobodys_rights_and_opens_nothing() {
     fails("$import pay --to open", "whom the destination lets in");
     assert_eq!(sh(&tree, "stat -c '%u %a' a/pay; find -name list"), "0 700\n");
 
+    sh(&tree, "install -d -m 750 -o 7001 d/pay; setfacl -m u:7002:---,d:u:7003:r d/pay");
+    fails("$import . --to d", "pay: the tree has it with another owner");
+
     // A directory that the archive leaves out is closed until one describes it, even in a later import.
     let partial = run("tar c pay/list | $import - --to c");
     assert!(partial.status.success() && errors(&partial).contains("c/pay"), "{}", errors(&partial));

@@ -356,6 +356,19 @@ fn nothing_is_restored_into_a_directory_that_only_has_the_same_name() {
 }
 
 #[test]
+fn another_users_file_with_the_same_bytes_does_not_pass_for_the_restored_one() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen"]);
+    for step in ["mkdir -m 777 p; echo 1 > p/terms", "rm p/terms", "guest sh -c 'echo 1 > p/terms'"] {
+        run(&lab, "bergen", step);
+        seal(&lab, "bergen");
+    }
+    run(&lab, "bergen", "refused 'left out p/terms' hawser restore p --since 1h");
+}
+
+#[test]
 fn a_restore_brings_back_all_that_wanted_one_name_or_says_what_it_left_out() {
     if !privileged() {
         return;

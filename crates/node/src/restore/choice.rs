@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Kind, Lamport, Name, ObjectId, Time};
+use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, Time};
 use hawser_tree::{Branch, Imported, Item, Page, Remains, View, attributed_name};
 
 use super::DENIED;
@@ -211,10 +211,16 @@ fn was_replaced(gone: &Remains, shown: Option<&Branch>) -> bool {
 
 /// Whether `item` is `file` brought back, perhaps with later changes.
 fn has_held(caller: &Caller, view: &View, item: &Item, file: &Remains) -> bool {
-    let body = &file.branch.head.body;
-    item.body == *body
+    // Anybody else's file is another, whatever it holds.
+    let is_it = |body: &Body, attrs: &Attrs| {
+        *body == file.branch.head.body && [file.branch.attrs.uid, caller.uid].contains(&attrs.uid)
+    };
+    is_it(&item.body, &item.attrs)
         || item.seen.object != file.seen.object
-            && view.versions(item.seen, caller.as_reader()).iter().any(|past| past.version.body == *body)
+            && view
+                .versions(item.seen, caller.as_reader())
+                .iter()
+                .any(|past| is_it(&past.version.body, &past.attrs))
 }
 
 /// Other names for it, which are the same at every site and on every run.

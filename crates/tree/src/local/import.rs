@@ -146,7 +146,7 @@ impl Loader<'_, '_> {
         let attrs = &there.leader().attrs;
         if !there.is_directory() || there.name != thing.name || *attrs != placeholder(self.owner, &thing.name)
         {
-            return require(attrs.same_access(&thing.attrs), CallError::OtherAccess);
+            return require(attrs.access_hash() == thing.attrs.access_hash(), CallError::OtherAccess);
         }
         let call = Call::SetAttrs { ino: there.ino(), changes: attrs.changes_to(&thing.attrs), atime: None };
         self.flush();
