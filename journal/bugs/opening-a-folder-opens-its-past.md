@@ -9,3 +9,6 @@ and those whom that barrier is known to have admitted. A restore of a deleted fi
 **Test.** `tests/defects/access/opening-a-folder-opens-its-past.sh` failed before and passes now.
 **Cost.** One more operation for each delete beneath a closed directory. A barrier is only a hash, so after a directory's access list has changed,
 colleagues need the owner or an administrator for its earlier past.
+
+**Review.** In an independent review a stranger could not restore a file from the opened folder, or from a deleted directory in it. They
+could restore a symbolic link, and learn the names of deleted directories and of the files in them.

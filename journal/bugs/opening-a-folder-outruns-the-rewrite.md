@@ -9,3 +9,7 @@ closed folder, kept it open, and opened the folder. Other sites showed the old b
 **Test.** `tests/defects/access/opening-a-folder-outruns-the-rewrite.sh` failed before and passes now.
 **Cost.** Such a call takes those saves' time. If the rewrite is then broken off, the old version stays closed to others until its owner saves it
 again.
+
+**Review.** An independent review ran its first stories again, and opened the folder by `setfacl` and by `chown`. Those held. It found the
+old bytes still readable after stores into a shared mapping that were not synced, and after writes that were staged on another node than the
+one that opened the folder.
