@@ -13,7 +13,7 @@ learns it from Raft, and no election among older nodes outranks it.
 |---|---|
 | `join --rebuild`, decided in the primary's log | Above all that the primary knows |
 | `recover` | Above all that the survivors know |
-| The site's first gaining a second node | Above its own disks from before, which can run alone |
+| Each step from one voter to more | Above its own disks from before, which can run alone |
 | `reset` of its only node | Just above that node's own, so that resetting an old disk outranks nothing else |
 
 The site signs its founding and logs it. Both ends of a link first say theirs (`wan/src/founding.rs`), and an earlier one is traded no entry.
@@ -42,7 +42,7 @@ listens for neighbours at its next start before it founds the site again.
 
 ## What it costs
 
-- **A whole site that is restored to before its last rebuild, recovery or reset, or to when it had only ever had one node, needs `hawser recover`.** It used to rejoin
+- **A whole site that is restored to before its last rebuild, recovery or reset, or to when it had one node and has since had more, needs `hawser recover`.** It used to rejoin
   by itself. Nothing tells it from a twin.
 - A site's only node that is wiped needs `join --rebuild`, even at the same address. That waits until the primary's link to the old node has ended.
 - A one-node site takes 2.1 s longer to restart, and 2.5 s longer at its first start after a reset.

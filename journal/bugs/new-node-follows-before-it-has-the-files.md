@@ -11,3 +11,5 @@ Status: fixed
 `a_new_node_votes_only_with_what_was_saved_while_it_filled`, `a_new_node_votes_only_with_what_was_secured_and_is_not_yet_named`.
 
 **Cost.** As there.
+
+**Review.** An independent review replaced a lone node on a slow network, under saves, with an early removal and two power cuts of the newcomer. Every save and the history were kept.

@@ -18,3 +18,5 @@ what it has secured; if it comes back and names that, it holds the bytes itself,
 **Cost.** A change of voters takes a walk of the tree on each node. Meanwhile a save may wait for the new node: 2 s if that dies, 30 s at most if it
 is slow. A change is refused while too many of the other disks are full. After a recovery the other survivors vote again only by the same steps. The
 data format and the calls between nodes change.
+
+**Review.** An independent review replaced a lone node on a slow network, under saves, with an early removal and two power cuts of the newcomer. Every save and the history were kept.

@@ -11,3 +11,5 @@ gives up history only for bytes that have been written, oldest first, as far as 
 **Test.** `tests/defects/bytes/refused-fallocate-wipes-history.sh` failed before, and passes now.
 
 **Cost.** `fallocate` is refused if it needs more than `df` shows, even where history could have made way.
+
+**Review.** An independent review tried allocations that just fit, `fallocate -n` and `-z`, a truncation to twice the free room and a write far out. The history stayed.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** A new node copies more before it votes. One with no room for the history votes without it, and a removal that would then drop history is
 refused.
+
+**Review.** An independent review replaced a lone node on a slow network, under saves, with an early removal and two power cuts of the newcomer. Every save and the history were kept.

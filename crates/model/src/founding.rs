@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 /// One life of a site. Of two, the fleet trades only with the greater.
 ///
 /// It is one number, because the site log keeps it in the upper bits of its terms. From the top, it counts the
-/// rebuilds and recoveries, says whether the site has since had a second node, and counts the resets of its only
-/// node. That count starts at random, which tells two recoveries apart that knew nothing of each other.
+/// rebuilds and recoveries, the times that the site has gone from one voter to more, and the resets of its only
+/// node. The last count starts at random, which tells two recoveries apart that knew nothing of each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Founding(pub u64);
 
-const NUMBER_SHIFT: u32 = 16;
-const GROWN: u64 = 1 << 15;
+const NUMBER_SHIFT: u32 = 26;
+const GROWTH: u64 = 1 << 14;
 
 impl Founding {
     /// How often the site has been rebuilt or recovered.
@@ -21,12 +21,12 @@ impl Founding {
 
     /// That of a rebuild or a recovery after this one.
     pub fn next(self, random: u64) -> Self {
-        Self(((self.number() + 1) << NUMBER_SHIFT) | (random % (GROWN / 2)))
+        Self(((self.number() + 1) << NUMBER_SHIFT) | (random % (GROWTH / 2)))
     }
 
-    /// This one, once the site has had a second node. A disk from before that can run alone, and must count as older.
-    pub fn grown(self) -> Self {
-        Self(self.0 | GROWN)
+    /// This one, after so many steps from one voter to more. A disk from before one can run alone, and must count as older.
+    pub fn grown(self, times: u64) -> Self {
+        Self(self.0.saturating_add(times * GROWTH))
     }
 
     /// That after a reset of the site's only node. If that node's disk was an old copy, this is still older than the site's.
@@ -36,7 +36,7 @@ impl Founding {
 
     /// Whether a site log can hold it, and the next.
     pub fn is_valid(self) -> bool {
-        self.number() < 1 << 19
+        self.number() < 1 << 13
     }
 }
 
@@ -56,7 +56,14 @@ mod tests {
     #[test]
     fn a_reset_of_an_old_disk_does_not_outrank_the_site() {
         let first = Founding::default().next(u64::MAX);
-        let lives = [first, first.after_reset(), first.grown(), first.grown().after_reset(), first.next(0)];
+        let lives = [
+            first,
+            first.after_reset(),
+            first.grown(1),
+            first.grown(1).after_reset(),
+            first.grown(2),
+            first.next(0),
+        ];
         assert!(lives.is_sorted_by(|a, b| a < b));
     }
 }

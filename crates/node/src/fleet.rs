@@ -33,6 +33,7 @@ type Plan = (FleetChange, String);
 impl Node {
     /// Says what `order` does, and does it if it is `confirmed`.
     pub(crate) async fn order_fleet(&self, order: FleetOrder, confirmed: bool) -> Result<String, String> {
+        self.require_current().await?;
         let (rows, contact) = (self.fresh().await?, self.wan.contact().await.unwrap_or_default());
         let (change, plan) = block_in_place(|| {
             let reached = [contact.connected, contact.on_demand].concat();
@@ -45,6 +46,14 @@ impl Node {
             self.site.execute(Command::Fleet(change)).await.map_err(|refusal| refusal.to_string())?;
         }
         Ok(plan)
+    }
+
+    /// Fails at a site that has been superseded, which no longer speaks for anybody.
+    pub(crate) async fn require_current(&self) -> Result<(), String> {
+        self.site
+            .superseded_by()
+            .await
+            .map_or(Ok(()), |_| Err(hawser_tree::CallError::Superseded.to_string()))
     }
 
     /// This node's keys, with the fleet's authority if the log has brought that to its site.

@@ -44,6 +44,8 @@ pub(crate) struct Members {
     pub roster: Roster,
     /// Former members, which must not come back: eight bytes for each node that the site ever lost.
     pub removed: BTreeSet<u64>,
+    /// How often the site has gone from one voter to more.
+    growths: u64,
 }
 
 /// A node's last batch in one lane. It has one in flight at most, so this is all that must be remembered. The
@@ -83,8 +85,7 @@ impl Progress {
 
     pub fn founding(&self) -> Founding {
         let founding = self.applied.map(|applied| founding_of(applied.leader_id)).unwrap_or_default();
-        let has_grown = self.members.roster.voter_ids().count() > 1 || !self.members.removed.is_empty();
-        if has_grown { founding.grown() } else { founding }
+        founding.grown(self.members.growths)
     }
 }
 
@@ -206,7 +207,8 @@ impl Applier {
     }
 
     fn change_members(&mut self, log_id: LogId, membership: Membership) {
-        let Members { roster, removed } = Arc::make_mut(&mut self.state.members);
+        let Members { roster, removed, growths } = Arc::make_mut(&mut self.state.members);
+        *growths += u64::from(roster.voter_ids().count() == 1 && membership.voter_ids().count() > 1);
         removed.extend(roster.nodes().map(|(id, _)| *id).filter(|id| membership.get_node(id).is_none()));
         self.state.sessions.retain(|id, _| membership.get_node(id).is_some());
         *roster = Roster::new(Some(log_id), membership);

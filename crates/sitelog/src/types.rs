@@ -22,7 +22,7 @@ pub(crate) type Roster = alias::StoredMembershipOf<Types>;
 
 /// The lower bits of a term count elections, and the upper are the site's [`Founding`]. So no election among
 /// the nodes of an earlier one can outrank it.
-const ELECTION_BITS: u32 = 28;
+const ELECTION_BITS: u32 = 24;
 
 pub(crate) fn first_term(founding: Founding) -> u64 {
     founding.0 << ELECTION_BITS

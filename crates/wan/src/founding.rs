@@ -41,7 +41,11 @@ impl Said {
         let Some(known) = site.view().tree().founding_of(peer) else { return Ok(()) };
         let said = self.0.wait_for(Option::is_some).await.map(|said| *said).map_err(|_| LinkClosed)?;
         // It may have grown since it spoke.
-        if said.map(Founding::grown) < Some(known.founding) { Err(LinkError::Superseded) } else { Ok(()) }
+        if said.map(|said| said.grown(1)) < Some(known.founding) {
+            Err(LinkError::Superseded)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -26,6 +26,8 @@ fn await_superseded(lab: &Lab, node: &str) {
     });
     let refused = fs::write(lab.mount(node).join("too late"), "lines").unwrap_err();
     assert_eq!(refused.kind(), ErrorKind::ReadOnlyFilesystem);
+    let site = node.split_once('-').unwrap().0;
+    assert_refused(run(lab, node, &format!("invite --site {site}")), "superseded");
 }
 
 #[test]

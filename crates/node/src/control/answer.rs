@@ -73,6 +73,7 @@ pub(super) async fn answer(
             console.ok_or(none)?.address().map(Response::Console)
         }
         Request::Invite { site, lifetime } => {
+            opened()?.require_current().await?;
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),

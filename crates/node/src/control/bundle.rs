@@ -39,9 +39,7 @@ pub(super) async fn work(
         return Err(ADMINISTRATORS_ONLY.to_owned());
     }
     let node = serving(node)?;
-    if node.site.superseded_by().await.is_some() {
-        return Err(hawser_tree::CallError::Superseded.to_string());
-    }
+    node.require_current().await?;
     let notes = node.data.join(NOTES_DIR);
     let outcome = match work {
         BundleWork::Apply(dirs) => {

@@ -179,3 +179,16 @@ fn a_node_that_the_survivor_had_never_heard_of_is_removed_too() {
     site.write(1).wait();
     site.check();
 }
+
+#[test]
+fn each_step_from_one_voter_to_two_begins_a_later_founding() {
+    let mut site = Site::of(1);
+    for (old, new) in [(1, 2), (2, 3)] {
+        let alone = site.log(old).founding();
+        site.start(new);
+        site.settle();
+        remove(&site, new, old).unwrap();
+        site.kill(old);
+        assert!(site.log(new).founding() > alone.after_reset());
+    }
+}
