@@ -8,7 +8,7 @@ that we made of it, where the record names the save: a redirection. After a plai
 **Cause.** A shell empties the file, duplicates the descriptor and closes the first. The node took that close for the end of a save, and the site publishes
 such a save if the node dies within the next second.
 
-**Fix.** A close that leaves a file emptied is not the end of its rewrite while the opener has another descriptor for it (`fs/src/handles.rs`). The site
+**Fix.** A close that leaves a file emptied is not the end of its rewrite while the opener, or a process that it started, has another descriptor for it (`fs/src/handles.rs`). The site
 then keeps the last whole version, and makes no copy of an empty one. Never publishing an emptied file would have been simpler, but a crash just after
 `truncate -s 0` had returned would then undo it.
 
@@ -19,4 +19,5 @@ then keeps the last whole version, and makes no copy of an empty one. Never publ
 **Cost.** Such a close lists the opener's descriptors in `/proc`, and `: > file` takes one more round of the site log. A node that may not read that list
 behaves as before.
 **Review.** An independent review tried `command > file &`, which held, and a parent that hands the descriptor to its child and closes its own, where
-a crash still published an empty file.
+a crash still published an empty file. Descendants are now searched too: `nor_one_that_a_program_has_emptied_and_left_to_its_child` failed before that, and passes.
+A child that has outlived the opener is not found, so for a second after the opener's end a crash still publishes the empty file.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -16,6 +17,9 @@ use crate::recent::Recent;
 const REMEMBERED_THREADS: usize = 256;
 
 const LONGEST_LINEAGE: usize = 256;
+
+/// How many of a process and its descendants are searched for a descriptor.
+const MOST_RELATIVES: usize = 64;
 
 /// One life of one process, whichever of its threads is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,9 +94,21 @@ impl Process {
         Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
     }
 
-    /// Whether it is seen to have a descriptor for that inode on `device`. This can wait for a process in `exec`.
+    /// Whether it, or a process that it has started, is seen to have a descriptor for that inode on `device`.
+    /// This can wait for a process in `exec`.
     pub fn has_open(self, device: (u32, u32), inode: u64) -> bool {
-        has_open(self.pid, device, inode)
+        let (mut family, mut next) = (vec![self.pid], 0);
+        while let Some(&pid) = family.get(next).filter(|_| next < MOST_RELATIVES) {
+            if has_open(pid, device, inode) {
+                return true;
+            }
+            for thread in entries(pid, "task") {
+                let children = std::fs::read_to_string(thread.join("children")).unwrap_or_default();
+                family.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+            }
+            next += 1;
+        }
+        false
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
@@ -102,12 +118,11 @@ impl Process {
     }
 }
 
-/// See [`Process::has_open`].
+/// Like [`Process::has_open`], for that one process.
 pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> bool {
-    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // With these flags the kernel asks no file system, and so not this one.
-    descriptors
-        .filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
+    entries(pid, "fd")
+        .filter_map(|it| statx(CWD, it, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
         .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
 }
 
@@ -121,6 +136,10 @@ pub(crate) fn lineage(thread: u32) -> Vec<u32> {
         || Pid::from_raw(thread as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
     let process = number(thread, "Tgid:").or_else(|| has_ended().then_some(thread));
     std::iter::successors(process, parent).take(LONGEST_LINEAGE).collect()
+}
+
+fn entries(pid: u32, directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
+    std::fs::read_dir(format!("/proc/{pid}/{directory}")).into_iter().flatten().flatten().map(|it| it.path())
 }
 
 /// The start of the file, which is where the fields that matter are.

@@ -130,6 +130,21 @@ fn a_crash_does_not_publish_a_file_that_a_shell_has_emptied_for_a_command() {
 }
 
 #[test]
+fn nor_one_that_a_program_has_emptied_and_left_to_its_child() {
+    if !privileged() {
+        return;
+    }
+    let (lab, mut program) = fleet_with_a_plan();
+    program.run("import subprocess; output = open('plan', 'w')");
+    program.run("child = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=output); output.close()");
+    lab.kill("vessel").unwrap();
+    drop(program);
+    lab.start("vessel").unwrap();
+    converge(&lab);
+    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nwhole\n");
+}
+
+#[test]
 fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_no_empty_copy() {
     if !privileged() {
         return;
