@@ -13,6 +13,7 @@ use hawser_tree::{Companion, Ino};
 use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
+use crate::database::Backoff;
 use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
@@ -118,6 +119,7 @@ pub(crate) struct Handle {
     knows_content: AtomicBool,
     /// SQLite has locked it as a database.
     pub locks_database: AtomicBool,
+    pub backoff: Mutex<Backoff>,
     /// The kernel has written pages of a mapping back through it.
     pub wrote_back: AtomicBool,
     /// The kernel was last told through this handle to drop its pages after this many changes.
@@ -254,6 +256,7 @@ impl FileSystem {
             habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),
+            backoff: Mutex::default(),
             wrote_back: false.into(),
             dropping_pages: state.pages.changes.into(),
             discards: state.discards.into(),

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_site::{Family, Lock, Mode};
 use tokio::time::timeout;
@@ -54,6 +54,9 @@ impl FileSystem {
         if !site.has_room_for(&lock, false).await {
             return Err(Errno::NOLCK);
         }
+        if !wait && self.is_database_busy(&handle, &lock).await {
+            return Err(Errno::AGAIN);
+        }
         // Each transaction begins with a lock on the index, and must not go by one that others have left behind.
         let database = self.database_indexed_by(&file, &request).await;
         database.map_or(Ok(()), |database| self.check_index(&handle, database))?;
@@ -74,7 +77,7 @@ impl FileSystem {
                 .unwrap_or(Err(Errno::NOTCONN))?;
         }
         if wait {
-            site.lock(lock).await;
+            site.lock(lock.clone()).await;
         } else if site.try_lock(lock.clone()).await.is_err() {
             // A handle's locks end at its release, and `close` returns without waiting for that. So
             // the holder may have gone already, as in `flock -n f one; flock -n f two`.
@@ -82,10 +85,12 @@ impl FileSystem {
                 let _ = timeout(RELEASE_GRACE, site.until_free(&lock)).await;
             }
             drop(file.releasing.write().await);
-            if !site.seems_free(&lock) || site.try_lock(lock).await.is_err() {
+            if !site.seems_free(&lock) || site.try_lock(lock.clone()).await.is_err() {
+                handle.note_lock(&lock, false);
                 return Err(Errno::AGAIN);
             }
         }
+        handle.note_lock(&lock, true);
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);
 
@@ -146,6 +151,7 @@ impl FileSystem {
                 self.call_whole(file, &turn).await;
             }
         }
+        handle.backoff.lock().note_answer(Instant::now());
         Ok(())
     }
 

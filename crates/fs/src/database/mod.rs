@@ -6,6 +6,7 @@
 //! after each transaction if it has a journal, and every few seconds with its log's commits copied in.
 //! `journal/locks-and-other-sites.md` has the reasons.
 
+mod backoff;
 mod closing;
 mod index;
 mod journal;
@@ -21,6 +22,7 @@ use hawser_model::Content;
 use hawser_site::Family;
 use hawser_tree::{Companion, Ino, Item};
 
+pub(crate) use self::backoff::Backoff;
 pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
 use crate::error::Cause;

@@ -273,3 +273,34 @@ async fn a_file_changes_with_the_write_on_its_own_node_and_with_the_save_on_the_
     assert_eq!(a.stat("f").await.ctime, written_at);
     assert!(b.stat("f").await.ctime >= read_at);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_keeps_trying_a_busy_database_is_refused_early_but_only_while_it_is_busy() {
+    const PENDING: u64 = 0x4000_0000;
+    let (_group, [a, b, _]) = site().await;
+    a.put("db", "rows").await;
+    let (writer, waiter) = (a.open_name("db", UPDATE).await, b.open_name("db", UPDATE).await);
+    let bytes = |handle, range| LockRequest { range, ..whole(handle, Family::Posix, 1) };
+    // SQLite's steps from no lock to the write lock. The error says which one was refused.
+    let begin_to_write = async |fs: &FileSystem, handle| {
+        let pending = bytes(handle, PENDING..=PENDING);
+        fs.lock(pending.clone(), Mode::Shared, false).await.map_err(|_| "read")?;
+        fs.lock(bytes(handle, PENDING + 2..=PENDING + 511), Mode::Shared, false).await.unwrap();
+        fs.unlock(pending).await.unwrap();
+        if fs.lock(bytes(handle, PENDING + 1..=PENDING + 1), Mode::Exclusive, false).await.is_err() {
+            fs.unlock(whole(handle, Family::Posix, 1)).await.unwrap();
+            return Err("write");
+        }
+        Ok(())
+    };
+    begin_to_write(&a, writer).await.unwrap();
+    let mut refusals = Vec::new();
+    for _ in 0..40 {
+        refusals.push(begin_to_write(&b, waiter).await.unwrap_err());
+    }
+    assert!(refusals.starts_with(&["write"; 3]) && refusals.contains(&"read"), "{refusals:?}");
+    assert!(refusals.windows(8).all(|tries| tries.contains(&"write")), "a reader gets through: {refusals:?}");
+
+    a.unlock(whole(writer, Family::Posix, 1)).await.unwrap();
+    begin_to_write(&b, waiter).await.unwrap();
+}

@@ -1,0 +1,104 @@
+//! Keeps SQLite's retries cheap while another program is writing the database.
+//!
+//! A connection that finds the database busy sleeps and tries again, some twenty times in the first second, and
+//! counts only the sleeping against its timeout. Each try takes a read lock in three steps, is refused the write
+//! lock, and unlocks: five rounds of the site log, during which its read lock also keeps the writer from committing.
+//! So a connection that keeps being refused is told that the database is busy at the first step of most tries.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use hawser_site::{Family, Lock, Mode};
+
+use crate::FileSystem;
+use crate::handles::Handle;
+
+/// A read lock on this byte begins every transaction.
+const PENDING_BYTE: RangeInclusive<u64> = 0x4000_0000..=0x4000_0000;
+/// The one connection that may write has this byte.
+const RESERVED_BYTE: RangeInclusive<u64> = 0x4000_0001..=0x4000_0001;
+
+/// SQLite sleeps for a fifth of this at most. A try that comes later is for something new.
+const SAME_WAIT_WITHIN: Duration = Duration::from_millis(500);
+
+/// How many tries are cut short after each refusal in a row. The next try may be only to read, which the writer
+/// allows. So a program that does not keep trying is never held back, and any other for a tenth of a second or so.
+const CUT_SHORT: [u8; 4] = [0, 0, 3, 7];
+
+/// One connection's refusals in a row.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    refusals: usize,
+    to_cut_short: u8,
+    answered_at: Option<Instant>,
+}
+
+impl Backoff {
+    /// The connection has had the last answer of a try.
+    pub fn note_answer(&mut self, now: Instant) {
+        self.answered_at = Some(now);
+    }
+
+    fn note_refusal(&mut self) {
+        self.to_cut_short = CUT_SHORT[self.refusals.min(CUT_SHORT.len() - 1)];
+        self.refusals += 1;
+    }
+
+    /// A try begins.
+    fn may_cut_short(&mut self, now: Instant) -> bool {
+        if self.answered_at.is_none_or(|at| at + SAME_WAIT_WITHIN < now) {
+            *self = Self::default();
+        }
+        self.to_cut_short.checked_sub(1).inspect(|left| self.to_cut_short = *left).is_some()
+    }
+}
+
+impl FileSystem {
+    /// Whether to refuse `lock`, which does not wait, without an entry in the site log. It is only ever so while
+    /// another program has the database's write lock, as a majority confirms.
+    pub(crate) async fn is_database_busy(&self, handle: &Handle, lock: &Lock) -> bool {
+        let begins_try =
+            (lock.family, &lock.range, lock.mode) == (Family::Posix, &PENDING_BYTE, Mode::Shared);
+        if !begins_try || !handle.locks_database.load(Ordering::Relaxed) {
+            return false;
+        }
+        let to_write = Lock { range: RESERVED_BYTE, mode: Mode::Exclusive, ..lock.clone() };
+        let wanted =
+            if handle.backoff.lock().may_cut_short(Instant::now()) { to_write } else { lock.clone() };
+        let is_busy = !self.0.site.seems_free(&wanted) && self.0.site.test_lock(wanted).await.is_some();
+        handle.backoff.lock().note_answer(Instant::now());
+        is_busy
+    }
+}
+
+impl Handle {
+    /// Call it with the outcome of each lock.
+    pub(crate) fn note_lock(&self, lock: &Lock, is_granted: bool) {
+        match (lock.family, &lock.range) == (Family::Posix, &RESERVED_BYTE) {
+            true if is_granted => *self.backoff.lock() = Backoff::default(),
+            true => self.backoff.lock().note_refusal(),
+            false => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_of_a_seconds_twenty_tries_go_all_the_way_and_a_pause_starts_afresh() {
+        let (mut backoff, now) = (Backoff::default(), Instant::now());
+        let mut is_whole = |now| {
+            let is_whole = !backoff.may_cut_short(now);
+            if is_whole {
+                backoff.note_refusal();
+            }
+            backoff.note_answer(now);
+            is_whole
+        };
+        assert_eq!(Vec::from_iter((1..=20).filter(|_| is_whole(now))), [1, 2, 3, 7, 15]);
+        assert!(is_whole(now + 2 * SAME_WAIT_WITHIN));
+    }
+}
