@@ -15,7 +15,7 @@ reports it missing, with what it goes by. Add to it before adding another.
 | `rebuild` | The index | The packs are the truth. A record that cannot be read is entered as damaged, if its header or a list beside it names it. | The store fails until it can be made. |
 | `site`: `thin_history`, `reclaim_everything` | The bytes of history, on one node | That disk's own free space. The sites' clocks decide only what goes first. | A disk that cannot be measured is not tight. One that is only tight gives up nothing after a failed sweep. |
 | `make_room` | Likewise | Bytes have been written that do not fit, and that history could make fit | Nothing is given up. |
-| `Site::remove_node` | A node's copies | A majority of the rest holds everything (`voters.rs`) | It waits, or is refused with each node's reason. |
+| `Site::remove_node` | A node's copies | A majority of the rest holds everything (`voters.rs`). If the node is down, no file is on it alone, or the administrator says `--lose-files`. | It waits, or is refused with each node's reason. |
 | `wan`: `cramp.rs` | Parts of a file that is on its way | The disk has stopped all transfers. Another site has the file. | |
 | `replica`: `truncate` | Versions and deleted files, everywhere | All members have acknowledged them, and they are old by both the primary's clock and its running time | Nothing is written. |
 | `tree`: `Tree::lack` | A version is abandoned, with a record | Every member has said that it lacks it. The bytes stay named, as history. | A site that says nothing is waited for. |

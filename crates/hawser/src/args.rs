@@ -301,6 +301,9 @@ pub(crate) struct RemoveNode {
     /// Its address or id, as `hawser node list` shows them
     #[arg(value_name = "NODE")]
     pub(crate) which: String,
+    /// Remove a node that is down even if no other node has some of the files
+    #[arg(long)]
+    pub(crate) lose_files: bool,
     #[command(flatten)]
     pub(crate) node: Running,
 }

@@ -66,7 +66,13 @@ pub(crate) fn list_nodes(args: args::ListNodes) -> Result<()> {
 }
 
 pub(crate) fn remove_node(args: args::RemoveNode) -> Result<()> {
-    follow(Client::ask(&find(args.node)?, &Request::RemoveNode(args.which.clone()))?, None)?;
+    follow(
+        Client::ask(
+            &find(args.node)?,
+            &Request::RemoveNode { which: args.which.clone(), may_lose: args.lose_files },
+        )?,
+        None,
+    )?;
     say!(
         "Removed {}. Its data directory still holds the site's keys: erase it, or see `hawser site revoke --help`.",
         args.which

@@ -64,6 +64,12 @@ pub enum RemoveError {
     /// The bytes would be left on too few nodes. It says what kept each of the others from copying them.
     #[error("without that node, files would be on too few of the site's disks: {0}")]
     Bytes(String),
+    /// It is down, and no other node has the bytes of so many files.
+    #[error(
+        "that node is down, and may have the only copies of {0} file(s) at this site\nhint: start it again. If it is gone \
+         for good, add --lose-files: they then come from other sites, or go back to their earlier versions"
+    )]
+    OnlyCopies(usize),
 }
 
 impl Proposal {
@@ -143,18 +149,49 @@ impl Drop for Proposed<'_> {
 
 impl Site {
     /// Removes a node for good, once a majority of the others holds all the site's bytes. It tells
-    /// `progress` what it is waiting for. A node that is down is not waited for.
-    pub async fn remove_node(&self, node: NodeId, progress: impl Fn(String)) -> Result<(), RemoveError> {
+    /// `progress` what it is waiting for. A node that is down is not waited for. But unless `may_lose`, it
+    /// stays if a file is on none of the others.
+    pub async fn remove_node(
+        &self,
+        node: NodeId,
+        may_lose: bool,
+        progress: impl Fn(String),
+    ) -> Result<(), RemoveError> {
         self.ready().await;
-        // One that is down and has no vote takes nothing with it.
-        while self.nodes().iter().any(|it| it.member.id == node && (it.voter || it.role != Role::Down)) {
-            match self.change_voters(Change::Remove(node), &progress).await {
-                Ok(()) => return Ok(()),
-                Err(Setback::Lasting(error)) => return Err(error),
-                Err(Setback::Passing) => sleep(TRY_AGAIN_AFTER).await,
+        let is_up = || self.nodes_up().contains(&node);
+        while self.nodes().iter().any(|it| it.member.id == node) {
+            let was_up = is_up();
+            let remove = async {
+                if !was_up && !may_lose {
+                    progress("this node to see whether the others have every file".to_owned());
+                    match self.count_out_of_reach().await.ok_or(Setback::Passing)? {
+                        0 => {}
+                        files => return Err(Setback::Lasting(RemoveError::OnlyCopies(files))),
+                    }
+                }
+                self.change_voters(Change::Remove(node), &progress).await
+            };
+            // What has been found holds only for a node that stays up, or down.
+            let comes_or_goes = async {
+                while is_up() == was_up || self.is_change_fixed() {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = comes_or_goes => {}
+                removed = remove => match removed {
+                    Ok(()) => return Ok(()),
+                    Err(Setback::Lasting(error)) => return Err(error),
+                    Err(Setback::Passing) => sleep(TRY_AGAIN_AFTER).await,
+                },
             }
         }
         Ok(self.0.log.remove(node).await?)
+    }
+
+    fn is_change_fixed(&self) -> bool {
+        Proposal::load(&self.view()).is_some_and(|proposal| proposal.is_fixed)
     }
 
     /// Tries to make this node a voter.
@@ -166,7 +203,7 @@ impl Site {
                     tracing::warn!("this node cannot count toward the majority yet: {why}");
                     return sleep(REST_AFTER_REFUSAL).await;
                 }
-                Err(Setback::Lasting(RemoveError::Log(_))) => return,
+                Err(Setback::Lasting(_)) => return,
                 Err(Setback::Passing) => sleep(TRY_AGAIN_AFTER).await,
             }
         }
@@ -201,7 +238,12 @@ impl Site {
             progress("another change of the site's nodes".to_owned());
             return Err(Setback::Passing);
         }
-        self.await_filling(id, &voters, least, progress).await?;
+        // A node that is down and has no vote takes no copy away that a majority could count on.
+        let is_idle =
+            |it: &NodeStatus| change == Change::Remove(it.member.id) && !it.voter && it.role == Role::Down;
+        if !self.nodes().iter().any(is_idle) {
+            self.await_filling(id, &voters, least, progress).await?;
+        }
         if self.voters_after(change) != voters || !self.take_step(Step::Fix(id)).await {
             return Err(Setback::Passing);
         }

@@ -77,7 +77,9 @@ pub(super) async fn answer(
             Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
-        Request::RemoveNode(which) => opened()?.remove_node(&which, progress).await.map(|()| Response::Done),
+        Request::RemoveNode { which, may_lose } => {
+            opened()?.remove_node(&which, may_lose, progress).await.map(|()| Response::Done)
+        }
         Request::Fleet { order, confirmed } => {
             serving()?.order_fleet(order, confirmed).await.map(Response::Consequences)
         }
@@ -110,7 +112,12 @@ impl Node {
         Ok(lines)
     }
 
-    async fn remove_node(&self, which: &str, progress: &watch::Sender<Waiting>) -> Result<(), String> {
+    async fn remove_node(
+        &self,
+        which: &str,
+        may_lose: bool,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<(), String> {
         let mut named = self.members().filter(|node| node.address == which || node.id.to_string() == which);
         let node = match (named.next(), named.next()) {
             (Some(node), None) => node,
@@ -125,7 +132,7 @@ impl Node {
         };
         self.fresh().await?;
         self.site
-            .remove_node(node.id, |what| drop(progress.send_replace(Waiting::Nodes(what))))
+            .remove_node(node.id, may_lose, |what| drop(progress.send_replace(Waiting::Nodes(what))))
             .await
             .map_err(text)
     }

@@ -85,8 +85,13 @@ pub enum Request {
         /// How long to wait for another site to send a good copy.
         patience: Duration,
     },
-    /// For administrators: takes the node with this address or id out of the site.
-    RemoveNode(String),
+    /// For administrators: takes a node out of the site.
+    RemoveNode {
+        /// Its address or id.
+        which: String,
+        /// Even if it is down, and no other node has some of the files.
+        may_lose: bool,
+    },
     /// For administrators. Answered with [`Response::Consequences`].
     Fleet {
         /// The change.

@@ -57,29 +57,40 @@ impl Site {
 
     async fn find_missing(&self) {
         let mut after = None;
-        loop {
-            let view = self.view();
-            let page = blocking(move || {
-                Vec::from_iter(view.tree().retained(after).take(OBJECTS_PER_PAGE).map(|(object, _)| object))
-            });
-            let objects = page.await;
-            let Some(&last) = objects.last() else { return };
-            while self.report_missing(&objects).await.is_none() {
+        while let objects @ [.., last] = &self.objects_after(after).await[..] {
+            while self.report_missing(objects).await.is_none() {
                 sleep(TRY_AGAIN_AFTER).await;
             }
-            after = Some(last);
+            after = Some(*last);
         }
+    }
+
+    /// How many of the versions that are shown are on no node that is up. `None` if one of those does not say.
+    pub(crate) async fn count_out_of_reach(&self) -> Option<usize> {
+        let (mut after, mut count) = (None, 0);
+        while let objects @ [.., last] = &self.objects_after(after).await[..] {
+            count += self.out_of_reach(&self.view(), objects).await?.0.len();
+            after = Some(*last);
+        }
+        Some(count)
+    }
+
+    async fn objects_after(&self, after: Option<ObjectId>) -> Vec<ObjectId> {
+        let view = self.view();
+        blocking(move || {
+            view.tree().retained(after).take(OBJECTS_PER_PAGE).map(|(object, _)| object).collect()
+        })
+        .await
     }
 
     /// `None` unless it has found that all that is shown of `objects` is on some node. A version that is in a
     /// draft is reported at a later call, once that is sealed.
     async fn report_missing(&self, objects: &[ObjectId]) -> Option<()> {
-        let (view, objects) = (self.view(), objects.to_vec());
-        let rows = view.clone();
-        let absent = self.with_store(move |store| absent(&rows, store, &objects)).await?;
-        let lost = self.on_no_neighbour(&Vec::from_iter(absent.iter().map(|(_, content)| *content))).await?;
+        let view = self.view();
+        let (lost, have_all_answered) = self.out_of_reach(&view, objects).await?;
+        (lost.is_empty() || have_all_answered).then_some(())?;
         let mut versions = Vec::new();
-        for (object, content) in absent.into_iter().filter(|(_, content)| lost.contains(content)) {
+        for &(object, content) in &lost {
             let rows = view.clone();
             let find = move || {
                 let mut shown = rows.tree().readable_of(object).into_iter();
@@ -108,15 +119,22 @@ impl Site {
         lost.is_empty().then_some(())
     }
 
-    /// `None` if a node that may have one does not say.
-    async fn on_no_neighbour(&self, contents: &[Content]) -> Option<Vec<Content>> {
-        if contents.is_empty() {
-            return Some(Vec::new());
+    /// What is shown of `objects` and is on no node that is up, and whether those are all the nodes.
+    async fn out_of_reach(
+        &self,
+        view: &View,
+        objects: &[ObjectId],
+    ) -> Option<(Vec<(ObjectId, Content)>, bool)> {
+        let (view, objects) = (view.clone(), objects.to_vec());
+        let absent = self.with_store(move |store| absent(&view, store, &objects)).await?;
+        if absent.is_empty() {
+            return Some((absent, false));
         }
-        let replies: Vec<Vec<bool>> = self.ask_all(&Give::Census(contents.to_vec())).await?;
+        let contents = absent.iter().map(|(_, content)| *content).collect();
+        let replies: Vec<Vec<bool>> = self.ask_all(&Give::Census(contents)).await?;
         let is_lacked = |number: &usize| replies.iter().all(|has| has.get(*number) == Some(&false));
-        let lost = Vec::from_iter((0..contents.len()).filter(is_lacked).map(|number| contents[number]));
-        (lost.is_empty() || replies.len() + 1 == self.nodes().len()).then_some(lost)
+        let lacked = (0..absent.len()).filter(is_lacked).map(|number| absent[number]).collect();
+        Some((lacked, replies.len() + 1 == self.nodes().len()))
     }
 }
 

@@ -6,7 +6,7 @@ use super::bytes::{flip_a_stored_byte, holds, save, write};
 use super::*;
 
 async fn remove(group: &Group, on: usize, node: hawser_model::NodeId) {
-    soon(group.site(on).remove_node(node, drop)).await.unwrap();
+    soon(group.site(on).remove_node(node, false, drop)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -39,7 +39,7 @@ async fn a_removal_waits_until_a_majority_of_the_rest_has_the_bytes() {
     group.starve(2, true);
     let (content, _) = save(&group.site(0), "a", 1 << 20).await;
     let site = group.site(1);
-    let mut removal = Box::pin(site.remove_node(group.site(0).node(), drop));
+    let mut removal = Box::pin(site.remove_node(group.site(0).node(), false, drop));
     assert_waits("the removal", &mut removal).await;
     group.starve(2, false);
     soon(removal).await.unwrap();
