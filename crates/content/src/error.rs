@@ -30,6 +30,9 @@ pub enum Error {
     /// The store was opened without its bucket.
     #[error("this node's content is in a bucket")]
     NeedsBucket,
+    /// The blob is in the bucket, and that does not answer.
+    #[error("the bucket does not answer")]
+    BucketDown,
     /// The operating system refused.
     #[error("the content store failed: {0}")]
     Io(io::Error),

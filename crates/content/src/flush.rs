@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crate::packs::Backlog;
-use crate::store::Shared;
+use crate::store::{InOutage, Shared};
 use crate::{Result, Store};
 
 /// The thread sets to work at this. A small save shares its flush with whatever else was written.
@@ -29,7 +29,7 @@ pub struct Flusher {
 
 impl Flusher {
     pub fn start(shared: Arc<Shared>) -> Result<Self> {
-        let (store, (wake, woken)) = (Store(shared, None), sync_channel(1));
+        let (store, (wake, woken)) = (Store(shared, None, InOutage::Waits), sync_channel(1));
         // A failure is no reason to stop: the next save meets it too, and the packs are the truth.
         let work = move || loop {
             match woken.recv_timeout(AT_THE_LATEST) {

@@ -226,12 +226,16 @@ impl Packs {
         self.read_with(location, |remote, range| remote.get(location.at.pack, Some(range)))
     }
 
-    /// Like [`Self::read`], but `None` too if the bucket does not answer.
-    pub fn read_without_waiting(&self, location: Location) -> io::Result<Option<Blob>> {
-        self.read_with(location, |remote, range| {
+    /// Like [`Self::read`], but fails if the bucket does not answer.
+    pub fn try_read(&self, location: Location) -> crate::Result<Option<Blob>> {
+        let mut has_answered = true;
+        let blob = self.read_with(location, |remote, range| {
             let is_up = remote.state() != BucketState::Down;
-            is_up.then(|| remote.try_get(location.at.pack, Some(range)).ok()?)?
-        })
+            let answer = is_up.then(|| remote.try_get(location.at.pack, Some(range)).ok()).flatten();
+            has_answered = answer.is_some();
+            answer?
+        })?;
+        if has_answered { Ok(blob) } else { Err(Error::BucketDown) }
     }
 
     fn read_with(

@@ -4,7 +4,8 @@
 //! with a bucket as without. Once it is closed it is copied there, read back, and replaced by a *stub*:
 //! an empty file whose name gives its number and length.
 //!
-//! A bucket that does not answer is like a disk that is slow: whoever needs its bytes waits. To say
+//! A bucket that does not answer is like a disk that is slow: whoever needs its bytes waits, in the store or
+//! [outside it](crate::Store::without_waiting). To say
 //! that they are missing would fail reads, and tell other sites that a version is lost.
 
 use std::collections::BTreeMap;

@@ -43,7 +43,14 @@ impl Default for Options {
 
 /// One node's file bytes. Clones share everything.
 #[derive(Clone)]
-pub struct Store(pub(crate) Arc<Shared>, pub(crate) Option<Arc<Flusher>>);
+pub struct Store(pub(crate) Arc<Shared>, pub(crate) Option<Arc<Flusher>>, pub(crate) InOutage);
+
+/// What a read does while the bucket that has its blob does not answer.
+#[derive(Clone, Copy)]
+pub(crate) enum InOutage {
+    Waits,
+    Fails,
+}
 
 pub(crate) struct Shared {
     pub packs: Packs,
@@ -116,7 +123,12 @@ impl Store {
             has_forgotten_damage: false.into(),
             dir: handle,
         });
-        Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into())))
+        Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into()), InOutage::Waits))
+    }
+
+    /// The same store, whose reads fail with [`Error::BucketDown`] where this one's hold their thread.
+    pub fn without_waiting(&self) -> Self {
+        Self(self.0.clone(), self.1.clone(), InOutage::Fails)
     }
 
     /// Keeps `content` from being reclaimed. Pin first, then ask whether it is here.
@@ -169,7 +181,11 @@ impl Store {
             if tried.replace(location) == Some(location) {
                 return Err(self.note_damage(id));
             }
-            if let Some(blob) = self.0.packs.read(location)?.filter(|blob| blob.id == id) {
+            let record = match self.2 {
+                InOutage::Waits => self.0.packs.read(location)?,
+                InOutage::Fails => self.0.packs.try_read(location)?,
+            };
+            if let Some(blob) = record.filter(|blob| blob.id == id) {
                 return Ok(blob);
             }
         }
@@ -270,15 +286,12 @@ impl Store {
 
     /// Reads the record, because a save must not come to rest on a copy that has rotted.
     pub(crate) fn has_sound_copy(&self, id: BlobId) -> Result<bool> {
-        let (was_damaged, packs) = (self.0.damaged.lock().contains(&id), &self.0.packs);
-        let blob = match packs.remote.as_ref().map(|_| self.locate(id)).transpose()?.flatten() {
+        let was_damaged = self.0.damaged.lock().contains(&id);
+        let blob = match self.without_waiting().get(id) {
+            Ok(blob) => Some(blob),
             // Storing it again is better than waiting for a bucket.
-            Some(location) => packs.read_without_waiting(location)?.filter(|blob| blob.id == id),
-            None => match self.get(id) {
-                Ok(blob) => Some(blob),
-                Err(Error::Missing(_) | Error::Damaged(_)) => None,
-                Err(error) => return Err(error),
-            },
+            Err(Error::Missing(_) | Error::Damaged(_) | Error::BucketDown) => None,
+            Err(error) => return Err(error),
         };
         // A disk that misread it once may read it well now.
         let is_sound = blob.is_some_and(|blob| !was_damaged || blob.open().is_ok());

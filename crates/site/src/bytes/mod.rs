@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, broadcast};
 
-use crate::Site;
+use crate::{Role, Site};
 pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
@@ -41,6 +41,9 @@ pub use search::RoomSearch;
 
 /// How soon a neighbour that could not be reached is tried again.
 const RETRY: Duration = Duration::from_millis(50);
+
+/// How often a read looks whether the bucket is back.
+const BUCKET_RETRY: Duration = Duration::from_millis(500);
 
 /// The most that one message carries, or one read asks of a neighbour.
 const MESSAGE_BYTES: usize = 4 << 20;
@@ -139,8 +142,16 @@ impl Site {
         }
         let mut mended = Vec::new();
         loop {
-            let outcome = match self.with_store(move |store| store.read(content, offset, length)).await {
+            let read = move |store: &Store| store.without_waiting().read(content, offset, length);
+            let read = self.with_store(read).await;
+            let is_damaged = matches!(read, Err(content::Error::Damaged(_)));
+            let outcome = match read {
                 Ok(bytes) => return Ok(bytes.into()),
+                // It waits here, where it holds no thread and can be given up.
+                Err(content::Error::BucketDown) => {
+                    tokio::time::sleep(BUCKET_RETRY).await;
+                    continue;
+                }
                 // Blob by blob, since each node may have damage of its own in the range.
                 Err(content::Error::Damaged(blob)) if !mended.contains(&blob) => {
                     self.pull(vec![Goal::Repair(blob)], Vec::new(), None).await.map(|_| mended.push(blob))
@@ -154,10 +165,18 @@ impl Site {
             self.suspect(content);
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
+                // Damage is not worth waiting for a new node that has died half-way.
+                Err(Trouble::Unlikely) if is_damaged && self.are_all_voters_up() => {
+                    return Err(BytesError::Lost);
+                }
                 Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    fn are_all_voters_up(&self) -> bool {
+        self.nodes().iter().all(|node| !node.voter || node.role != Role::Down)
     }
 
     /// Has what a [read](Self::read) could not find fetched from another site.

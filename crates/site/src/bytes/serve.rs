@@ -115,7 +115,7 @@ impl Site {
             Ok(Give::Range { content, offset, length }) => {
                 lend(&site, from, content);
                 match store.read(content, offset, length.min(MESSAGE_BYTES)) {
-                    Err(Error::Io(_)) => Vec::new(),
+                    Err(Error::Io(_) | Error::BucketDown) => Vec::new(),
                     read => codec::encode(&read.ok().map(Bytes::from)),
                 }
             }
@@ -141,7 +141,7 @@ impl Site {
             }
             Err(_) => Vec::new(),
         };
-        self.with_store(answer).await.into()
+        self.with_store(move |store| answer(&store.without_waiting())).await.into()
     }
 }
 

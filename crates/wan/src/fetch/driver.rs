@@ -59,7 +59,8 @@ pub struct Driver {
 impl Driver {
     pub fn new(site: Site, arrivals: ByClass<mpsc::UnboundedSender<Arrival>>) -> Self {
         Self {
-            puller: Puller::new(site.content().clone()),
+            // One thread fetches everything, and can do without the earlier version of a file.
+            puller: Puller::new(site.content().without_waiting()),
             site,
             links: HashMap::new(),
             arrivals,
