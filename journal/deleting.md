@@ -35,3 +35,6 @@ reports it missing, with what it goes by. Add to it before adding another.
 
 A read takes `EIO` from the disk for damage, since another copy is the cure. A blob that is listed as damaged is read once more before it is
 asked for, so a fault that passes heals by itself.
+
+A scrub that meets more damage than a node can remember (65,536 blobs) goes round again once that is repaired. No test plays that, nor a store that
+fails while a neighbour asks it, nor a pack that cannot be read among others that are to be rewritten: those three were mended from reading.
