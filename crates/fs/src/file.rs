@@ -39,6 +39,8 @@ pub(crate) struct OpenFile {
     pub releasing: RwLock<()>,
     /// Held while the kernel is being brought up to date with it.
     pub refreshing: Mutex<()>,
+    /// The kernel has read pages of it into its cache.
+    pub has_pages: AtomicBool,
     /// SQLite has locked it as a database.
     pub is_database: AtomicBool,
     /// Since when this node has left its index to another, though that was free.
@@ -166,6 +168,7 @@ impl OpenFile {
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
+            has_pages: false.into(),
             is_database: false.into(),
             giving_way: Default::default(),
             is_autosaving: false.into(),

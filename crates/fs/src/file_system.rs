@@ -29,6 +29,7 @@ use crate::recent::Recent;
 use crate::samba::Documents;
 use crate::stage::StagingSpace;
 use crate::strays::release_strays;
+use crate::twins::Twins;
 use crate::writers::Writers;
 use crate::{Errno, Result};
 
@@ -72,6 +73,7 @@ pub(crate) struct Shared {
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
     pub threads: Threads,
+    pub twins: Mutex<Twins>,
     /// What was open on earlier mounts, if the node looked before it gave up root.
     pub dead_files: Mutex<Option<Vec<DeadFile>>>,
     /// Who held locks when this node last ended, once it has looked.
@@ -118,6 +120,7 @@ impl FileSystem {
             documents: Mutex::default(),
             change_times: Mutex::new(ChangeTimes::new()),
             threads: Threads::new(),
+            twins: Mutex::new(Twins::new()),
             dead_files: Mutex::default(),
             earlier_holders: Mutex::default(),
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),

@@ -23,6 +23,7 @@ use crate::process::Process;
 use crate::progress::{Change, SAVE_AFTER};
 use crate::save::Occasion;
 use crate::stage::{Piece, Stage};
+use crate::twins::TwinsOf;
 use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
 
 /// The largest file: 8 TiB.
@@ -287,7 +288,19 @@ impl FileSystem {
 
     /// Like [`Self::read`], for the kernel's cache.
     pub async fn read_pages(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
-        self.read_into(true, handle, offset, len).await
+        let file = self.0.handles.get(handle)?.file.clone();
+        file.has_pages.store(true, Ordering::Relaxed);
+        let state = file.state.lock().await;
+        let (of, is_index) = (state.pages.twins, state.index.is_some());
+        drop(state);
+        let bytes = self.read_into(true, handle, offset, len).await?;
+        let needs_twins = !is_index && self.has_neighbours() && !self.mappers_of(&file).is_empty();
+        let mut twins = self.0.twins.lock();
+        twins.forget(of, &(offset..offset + len as u64));
+        if needs_twins {
+            twins.keep(of, offset, &bytes);
+        }
+        Ok(bytes)
     }
 
     async fn read_into(
@@ -390,11 +403,17 @@ impl FileSystem {
     pub async fn write_back(&self, id: HandleId, edit: Edit) -> Result<()> {
         let handle = self.0.handles.get(id)?;
         handle.wrote_back.store(true, Ordering::Relaxed);
-        if let Err(error) = self.write(&handle, edit, Source::Mapping).await {
-            let mut state = handle.file.state.lock().await;
-            state.abandoned.insert(id, error);
-            self.fail_mappings(&handle.file, &mut state, error);
-            return Ok(());
+        let Edit::Write { offset, data } = edit else { return Err(Errno::INVAL) };
+        let of = handle.file.state.lock().await.pages.twins;
+        let changes = self.0.twins.lock().changes(of, offset, &data);
+        for change in changes {
+            let edit = Edit::Write { offset: offset + change.start as u64, data: data.slice(change) };
+            if let Err(error) = self.write(&handle, edit, Source::Mapping).await {
+                let mut state = handle.file.state.lock().await;
+                state.abandoned.insert(id, error);
+                self.fail_mappings(&handle.file, &mut state, error);
+                return Ok(());
+            }
         }
         let due = Instant::now() + SAVE_AFTER / 20;
         handle.file.update_unsaved(|unsaved| unsaved.due = unsaved.due.min(due)).await;
@@ -536,7 +555,12 @@ impl FileSystem {
         match edit {
             _ if source == Source::Mapping || changed.is_empty() => {}
             Edit::Write { .. } | Edit::Append(_) if handle.bypasses_cache => state.pages.bypass(changed),
-            _ => state.pages.renew(&changed),
+            Edit::Grow(_) => state.pages.renew(&changed),
+            // The kernel makes this change to its pages too.
+            _ => {
+                state.pages.renew(&changed);
+                state.pages.twins = TwinsOf::new();
+            }
         }
         state.pages.changes += u64::from(appends);
         if state.pages.needs_refresh {

@@ -41,6 +41,7 @@ mod stand_ins;
 mod strays;
 mod system_call;
 mod truncation;
+mod twins;
 mod writers;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};

@@ -192,7 +192,10 @@ impl FileSystem {
         }
         let state = file.state.lock().await;
         // Through a handle that bypasses the cache, a mapping must read its pages first.
-        let may_be_mapped = self.mappers_of(file).iter().any(|it| state.pages.has_any || !it.bypasses_cache);
+        let may_be_mapped = self
+            .mappers_of(file)
+            .iter()
+            .any(|it| file.has_pages.load(Ordering::Relaxed) || !it.bypasses_cache);
         if may_be_mapped && state.index.is_none() {
             drop(state);
             let (fs, ino) = (self.clone(), file.ino);

@@ -17,7 +17,7 @@ use crate::dead_files::{DeadFile, dead_files};
 use crate::error::broken;
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
-use crate::process::{has_open, lineage};
+use crate::process::{has_ended, has_open, lineage};
 use crate::save::Turn;
 use crate::{Caller, Errno, FileSystem, HandleId, Result};
 
@@ -51,7 +51,7 @@ impl Program {
 struct Holder {
     program: Program,
     file: Ino,
-    /// For a `flock`, which belongs to all who share the descriptor.
+    /// For a lock that belongs to all who share the descriptor.
     shared: Option<HandleId>,
 }
 
@@ -181,7 +181,13 @@ impl FileSystem {
     fn holders_of_lost_locks(&self) -> Vec<Holder> {
         let mut holders = Vec::new();
         for lost in self.0.site.lost_locks().into_iter().filter(|lost| lost.family != Family::Unsaved) {
-            let shared = (lost.family == Family::Flock).then_some(HandleId(lost.owner));
+            // An `fcntl` lock that outlives its process is of the kind that belongs to a descriptor.
+            let through =
+                || self.0.files.get(lost.file)?.lock_owners.lock().get(&(lost.family, lost.owner)).copied();
+            let shared = match lost.family {
+                Family::Flock => Some(HandleId(lost.owner)),
+                _ => has_ended(lost.pid).then(through).flatten(),
+            };
             // In `exec 9>lock; flock 9` the process that takes the lock ends at once.
             let opener = shared.and_then(|id| self.0.handles.get(id).ok()).map(|handle| handle.opener());
             let programs = [Program { uid: lost.uid, id: lost.pid }].into_iter().chain(opener);

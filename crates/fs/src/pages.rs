@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::twins::TwinsOf;
+
 /// The kernel makes a file's writes one at a time, and an old page is dropped as its write ends or just after.
 const REMEMBERED_WRITES: usize = 64;
 
@@ -16,8 +18,7 @@ pub(crate) struct PageCache {
     pub dropped_after: u64,
     /// The kernel may have old pages or an old size, and no call of its own will tell it.
     pub needs_refresh: bool,
-    /// It has read pages since the file was opened.
-    pub has_any: bool,
+    pub twins: TwinsOf,
     /// It has read pages since the last write that went past them.
     was_read: bool,
     /// Bytes that were written past the cache, and that the kernel has not read since.
@@ -29,8 +30,15 @@ pub(crate) struct PageCache {
 
 impl PageCache {
     pub fn new(is_current: bool) -> Self {
-        let (dropped_after, needs_refresh, has_any, was_read, bypassed) = Default::default();
-        Self { changes: (!is_current).into(), dropped_after, needs_refresh, has_any, was_read, bypassed }
+        let (dropped_after, needs_refresh, was_read, bypassed) = Default::default();
+        Self {
+            changes: (!is_current).into(),
+            dropped_after,
+            needs_refresh,
+            twins: TwinsOf::new(),
+            was_read,
+            bypassed,
+        }
     }
 
     pub fn is_current(&self) -> bool {
@@ -54,7 +62,7 @@ impl PageCache {
 
     /// The kernel is reading `range` into its cache.
     pub fn read(&mut self, range: &Range<u64>) {
-        (self.has_any, self.was_read) = (true, true);
+        self.was_read = true;
         self.renew(range);
     }
 

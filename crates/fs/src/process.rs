@@ -126,15 +126,17 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> bool {
         .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
 }
 
+pub(crate) fn has_ended(pid: u32) -> bool {
+    Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
 /// The ids of a thread's process, of that one's parent, and so on as far as they can be seen. Empty if it is hidden.
 pub(crate) fn lineage(thread: u32) -> Vec<u32> {
     let number = |id, field| {
         read_proc(id, "status")?.lines().find_map(|line| line.strip_prefix(field))?.trim().parse().ok()
     };
     let parent = |pid: &u32| number(*pid, "PPid:").filter(|parent| *parent != 0);
-    let has_ended =
-        || Pid::from_raw(thread as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
-    let process = number(thread, "Tgid:").or_else(|| has_ended().then_some(thread));
+    let process = number(thread, "Tgid:").or_else(|| has_ended(thread).then_some(thread));
     std::iter::successors(process, parent).take(LONGEST_LINEAGE).collect()
 }
 

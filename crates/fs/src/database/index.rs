@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
+use crate::twins::TwinsOf;
 use crate::{Edit, Errno, FileSystem, LockRequest, Result};
 
 /// SQLite locks this byte before it touches an index, and until it closes it. A file that merely has
@@ -144,6 +145,7 @@ impl FileSystem {
     fn replace_index(&self, file: &OpenFile, state: &mut State, index: Option<Index>) {
         state.index = index;
         state.pages.outdate();
+        state.pages.twins = TwinsOf::new();
         self.refresh(file);
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use fuser::{INodeNo, Notifier};
-use hawser_model::MAX_NAME_BYTES;
+use hawser_model::{MAX_NAME_BYTES, Name};
 use hawser_site::{Cache, Change, Site};
 use hawser_tree::{Companion, Event, Ino};
 use parking_lot::Mutex;
@@ -65,13 +65,11 @@ impl KernelCache {
 
     /// Catches `file` up with the site, and then the kernel with it if need be.
     pub fn refresh(&self, file: Arc<OpenFile>) {
-        // A save keeps the state while it waits for the other nodes, so those must not wait for it.
-        // Nor need they for SQLite, which saves often, and asks for a file's size before it maps any of it.
-        let is_awaited = file.state.try_lock().is_ok_and(|state| {
-            let is_sqlites =
-                file.is_database.load(Relaxed) || Companion::of(&state.item.place.name).is_some();
-            state.pages.has_any || !is_sqlites
-        });
+        // With no pages, only the size is at stake. That is not worth a wait for a save here, which may itself be waiting
+        // for the other node. Nor is it for SQLite, which saves often, and asks for a file's size before it maps any of it.
+        let is_sqlites = |name: &Name| file.is_database.load(Relaxed) || Companion::of(name).is_some();
+        let is_awaited = file.has_pages.load(Relaxed)
+            || file.state.try_lock().is_ok_and(|state| !is_sqlites(&state.item.place.name));
         let ended = is_awaited.then(|| self.begin_refresh());
         let (site, notifier) = (self.fs.0.site.clone(), self.notifier.get().cloned());
         let path = self.by_number.join(file.ino.0.to_string());

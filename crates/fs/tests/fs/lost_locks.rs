@@ -115,3 +115,17 @@ async fn an_exclusive_file_is_a_lock_that_is_lost_only_once_its_name_is_taken() 
     assert_eq!(a.names().await, ["f", "kept", "lost"]);
     assert_eq!([a.get("kept").await, a.get("lost").await], ["mine", "theirs"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_that_outlives_its_taker_belongs_to_whoever_opened_its_descriptor() {
+    let (group, [node]) = site().await;
+    node.put("f", "").await;
+    node.put("lock", "").await;
+    let (opener, mut taker) = (program(), Command::new("true").spawn().unwrap());
+    taker.wait().unwrap();
+    let handle = open(&node, opener.caller, "lock").await;
+    let request = LockRequest { handle, family: Family::Posix, owner: 7, pid: taker.id(), range: 0..=0 };
+    node.lock(request, Mode::Exclusive, false).await.unwrap();
+    group.give_up(0).await;
+    assert_eq!(changes(&node, opener.caller).await, [Some(Errno::IO); 6]);
+}

@@ -39,3 +39,18 @@ async fn a_page_that_is_refused_fails_all_who_may_have_mapped_it_and_no_reader()
     assert_eq!(node.text(reader).await, "old");
     node.finish(reader).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_is_written_back_leaves_what_another_node_has_saved_in_it() {
+    let (_group, [a, b, _]) = site().await;
+    a.put("f", "......").await;
+    let (mapped, other) = (a.open_name("f", UPDATE).await, b.open_name("f", UPDATE).await);
+    a.read_pages(mapped, 0, 4096).await.unwrap();
+    for (stored, at, expected) in [("m....m", 1, "mb...m"), (".....m", 4, ".b..bm")] {
+        a.write_back(mapped, page(stored)).await.unwrap();
+        b.write(other, at, "b").await;
+        b.sync(other).await.unwrap();
+        a.sync(mapped).await.unwrap();
+        assert_eq!(b.text(other).await, expected);
+    }
+}
