@@ -136,9 +136,6 @@ About one seed with locks in 6,000 failed after that, none with lost bytes. [The
 
 ## Open
 
-- When two locked databases of one name meet in a merge, nothing makes the logs follow the one that keeps the name. If only one has a `-wal`, that is shown as a conflict copy even
-  if its database wins; if both have, the other's may win. A new connection then misses commits, or reads the wrong log. We found this by reading, and `LocksHold` does not judge those logs.
-  The cure is to choose the database first in `keep_locked_names`, and keep only its companions' names.
 - A `-wal` that was copied into one of two merged directories, beside a database in the other, goes with its own when they part, lock or no lock.
 - A connection in WAL mode that has lost its locks with its node makes the others that share its index fail, until it closes.
 - Writes that are kept for lack of room are only in memory. If their node crashes first, or [stops](bugs/stop-loses-commits-that-wait-for-room.md) with more than the reserve can take, they are lost, like any that were not synced. That goes to the node's log, and raises no alarm.

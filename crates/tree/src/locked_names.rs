@@ -31,18 +31,22 @@ impl Tree<'_> {
         // Where directories merge, any name may be contested without having been touched.
         let files = if has_merged { view.kept_files() } else { Vec::new() };
         let files: Vec<Item> = files.into_iter().filter_map(|ino| before.stat(ino).ok()).collect();
-        let mut vacant = Vec::new();
-        for file in files {
+        let (mut vacant, mut companions) = (Vec::new(), Vec::new());
+        for file in &files {
             for place in Companion::ALL.into_iter().filter_map(|kind| kind.place_beside(&file.place)) {
                 match before.file_at(&place) {
-                    Some(_) => contested.push(place),
-                    None => vacant.extend((!file.is_copy).then_some(place)),
+                    Some(_) => companions.push(place),
+                    None => vacant.extend((!file.is_copy).then_some((file.ino, place))),
                 }
             }
-            contested.push(file.place);
+            contested.push(file.place.clone());
         }
         contested.iter().for_each(|place| self.give_back(place, &before));
-        vacant.iter().for_each(|place| self.keep_vacant(place));
+        // One that has lost its name has no more say over its companions'.
+        vacant.retain(|(file, _)| !self.view().thing(*file).is_ok_and(|is| is.is_copy()));
+        files.iter().for_each(|file| self.take_companions_along(file, &before));
+        companions.iter().for_each(|place| self.give_back(place, &before));
+        vacant.iter().for_each(|(_, place)| self.keep_vacant(place));
     }
 
     /// Marks the files at a locked name that have lost what they had `before`.
@@ -53,6 +57,29 @@ impl Tree<'_> {
         for was in before.things(&dir, &before.key(&place.name)) {
             let Some((kept, faces)) = self.view().what_is_lost(&was) else { continue };
             faces.iter().for_each(|face| self.alter(face, lock, |face| face.kept = Some(kept)));
+        }
+    }
+
+    /// If a locked database has lost its name to another, shows its companions beside its conflict name.
+    fn take_companions_along(&mut self, was: &Item, before: &View) {
+        let view = self.view();
+        let Some(database) = view.thing(was.ino).ok().filter(|is| !was.is_copy && is.is_copy()) else {
+            return;
+        };
+        let place = Place { name: database.name.clone(), ..was.place };
+        let moved = |kind: Companion| {
+            let companion = before.file_at(&kind.place_beside(&was.place)?)?;
+            Some((view.thing(companion.ino()).ok()?, kind.place_beside(&place)?.name))
+        };
+        let companions: Vec<_> = Companion::ALL.into_iter().filter_map(moved).collect();
+        if companions.is_empty() {
+            return;
+        }
+        for (thing, name) in companions.into_iter().chain([(database, place.name)]) {
+            let pin = |face: &mut Face| {
+                face.pinned_from = Some(std::mem::replace(&mut face.place.name, name.clone()))
+            };
+            thing.faces.iter().for_each(|face| self.alter(face, was.ino, pin));
         }
     }
 
