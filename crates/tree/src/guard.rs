@@ -150,14 +150,15 @@ impl View<'_> {
 
     /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
     pub(crate) fn concealment(&self, old: &Face) -> Option<Op> {
-        let barriers = old.body.bytes_apart().map(|_| self.barriers(old.place.parent))?;
+        let barriers = self.barriers(old.place.parent);
         (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
     }
 
     /// Whether the version that a file shows has been saved over behind a barrier which no longer protects it.
     /// Only its owner and root may open such a file, until the newer version has landed.
     pub fn is_withheld(&self, file: &Item) -> bool {
-        let found = self.object(file.seen.object).and_then(|object| self.find(&object, file.seen));
+        let object = file.body.bytes_apart().and_then(|_| self.object(file.seen.object));
+        let found = object.and_then(|object| self.find(&object, file.seen));
         found.is_some_and(|found| !self.fallen_barriers(&found.version, file.place.parent).is_empty())
     }
 

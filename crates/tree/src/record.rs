@@ -213,8 +213,8 @@ impl Record {
                 before.place.parent != now.place.parent && branches.any(|it| !it.guarding.admits(&passage))
             })
         };
-        // And a delete, if another site has kept the file meanwhile.
-        let removed = sketch.slots.iter().filter(|slot| slot.now.is_none());
+        // And a delete, which a rename to a backup's name may also become, if another site has kept the file meanwhile.
+        let removed = sketch.slots.iter().filter(|slot| slot.now.is_none() || !slot.vacancies.is_empty());
         let is_kept =
             |old: &Face| sealed.iter().any(|face| face.seen == old.seen && face.keepers != old.keepers);
         sketch.slots.iter().any(is_barred)

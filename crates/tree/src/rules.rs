@@ -386,7 +386,7 @@ fn relocate(branch: &mut Branch, Move { from, to, pin, passage, cycle }: Move, c
     if from == to {
         // Sent by a site that works in a directory which is shown only for what is in it.
         let Some(removal) = removal else { return Outcome::AlreadyDone };
-        branch.dismissed = None;
+        branch.undelete();
         branch.note(NoteKind::DeleteMetContents, removal.by);
         return Outcome::RevivedByMove;
     }

@@ -158,3 +158,24 @@ fn a_temporary_file_is_still_new_though_its_node_was_given_up_while_writing_it()
     desk.rename("new", "plan", false);
     assert_eq!(desk.object("plan"), drawing);
 }
+
+#[test]
+fn a_save_that_takes_a_conflict_copys_name_is_listed_as_that_copy() {
+    let mut desk = Desk::with(&["plan"]);
+    let plan = desk.item("plan").ino;
+    let mut save = |ino, text, keeps_present| {
+        desk.call(Call::Save(Save { keeps_present, ..Save::new(ino, content(text), Time(0)) }));
+        desk.work_on(2_000);
+        let view = View::new(&desk.site.rows);
+        let mut copies = view.list(Ino::ROOT, None, 99).unwrap().names;
+        copies.retain(|it| it.name.as_bytes().starts_with(b"plan (conflict"));
+        (copies, view.conflicts())
+    };
+    let (names, _) = save(plan, "second", true);
+    save(names[0].ino, "third", false);
+    let (names, conflicts) = save(names[0].ino, "fourth", true);
+    assert_eq!(names.len(), 2);
+    for copy in names {
+        assert!(conflicts.iter().any(|it| it.copy_path == Some(vec![copy.name.clone()])), "{}", copy.name);
+    }
+}

@@ -152,7 +152,8 @@ impl Edit<'_, '_> {
 
     /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
     pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Option<Seen>) {
-        let name = self.face(unseen[0]).place.name.clone();
+        // If that file is a pinned conflict copy, whatever takes its name is one too.
+        let Face { place: Place { name, .. }, pinned_from, .. } = self.face(unseen[0]).clone();
         let own_copy = basis.and_then(|basis| self.own_copy(dir, &name, basis));
         let of_same_file =
             basis.filter(|basis| unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object));
@@ -164,10 +165,12 @@ impl Edit<'_, '_> {
         // Two editors that keep saving trade places, instead of making a copy each time.
         if let Some(slots) = own_copy {
             self.move_to(&slots, dir, &place.name);
+            slots.iter().for_each(|slot| self.face(*slot).pinned_from = pinned_from.clone());
             return self.put(dir, &slots, &inode);
         }
         let basis = of_same_file.filter(|basis| self.can_continue_from(*basis, &place));
         let slot = self.add(place, inode, basis);
+        self.face(slot).pinned_from = pinned_from;
         self.claim(dir, &[slot]);
     }
 

@@ -1,0 +1,8 @@
+# A file had a conflict copy's name, and no conflict listed it
+Status: fixed
+
+**How it showed.** Seed 209 of the audit, P21. We have only its final listing, so that this was its cause is inferred.
+**Cause.** A save that kept the present version of a pinned copy became a new file under that copy's name, and did not inherit what it was a copy of.
+**Fix.** It does (`keep_both` in `tree/src/local/stale.rs`).
+**Test.** `a_save_that_takes_a_conflict_copys_name_is_listed_as_that_copy` failed before and passes now.
+**Cost.** None known.
