@@ -10,3 +10,4 @@ Status: fixed
 
 **Review.** An independent review followed the move with a delete, a move away, `rm -r` and an opened folder, and with an edit, a delete and
 a move aboard. Nothing was lost, and the sites agreed. It found that the name is still missing for a while after two moves over it in a row.
+Since that review the name also stays through a second move (`so_it_does_if_a_second_file_is_moved_over_the_first`).

@@ -15,3 +15,5 @@ record version and the data format are raised.
 **Review.** An independent review tried a `chown`, a delete and a new file, three saves in a row, and `fchmod 4755`. Root's file kept its
 name each time. It found that the copy follows the successor into a directory that its writer cannot write. A file that root only deleted
 comes back by the edit-delete rule, even if the directory has been closed since.
+Since that review, such a save stays in the directory where its handle last saw the file (`nor_does_an_old_handle_follow_such_a_file_to_another_directory`).
+One that revives a deleted file still takes its name, with an `edit-delete` record, as an edit made while cut off would.
