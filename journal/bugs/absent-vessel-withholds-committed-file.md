@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `tests/defects/fleet/absent-vessel-withholds-committed-file.sh` failed before, and passes now.
 
 **Cost.** A site that is behind may fetch a version that is superseded a moment later.
+
+**Review of the tests.** An independent review found the change to the simulator's check as strict: an older version may be wanted only as the fallback of a head that is not stored, and now the heir is held to that too.
