@@ -13,3 +13,5 @@ node. A node that is down is not waited for. See [newcomer-votes-before-it-has-t
 `the_last_node_mends_its_unseen_damage_before_the_other_goes`.
 
 **Cost.** As there. The command no longer gives up after a minute.
+
+**Review.** An independent review found that after a recovery, a silent survivor without a vote could be removed although it held the only copy of a file ([since fixed](removing-a-silent-node-drops-only-copy.md)). Replacing a lone node under saves and power cuts lost nothing.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `tests/defects/recovery/recovered-site-holds-up-every-wait.sh` failed before, and passes now.
 
 **Cost.** As there.
+
+**Review.** An independent review recovered a primary without its newest bytes, and cut its power straight after. A file that only an absent vessel had came back. One that had been overwritten and renamed went back to its earlier version, with a record.

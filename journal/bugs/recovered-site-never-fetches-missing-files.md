@@ -13,3 +13,5 @@ holds it. From there the usual rules fetch or abandon it. `hawser wait` waits fo
 **Test.** `tests/defects/recovery/recovered-site-never-fetches-missing-files.sh` failed before, and passes now.
 
 **Cost.** After a removal or a recovery, `hawser wait` takes a walk of the tree longer. The site log has two new commands.
+
+**Review.** An independent review recovered a primary without its newest bytes, and cut its power straight after. A file that only an absent vessel had came back. One that had been overwritten and renamed went back to its earlier version, with a record.

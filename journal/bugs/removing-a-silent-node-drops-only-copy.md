@@ -12,3 +12,5 @@ unless it is given `--lose-files`. If the node comes or goes meanwhile, the remo
 **Test.** `tests/defects/bytes/removing-a-silent-node-drops-only-copy.sh` failed before, and passes now.
 
 **Cost.** One more walk of the tree when a dead node is removed, and a new option.
+
+**Review.** An independent review played the story again, and again with the survivor restarted and given room. The removal was refused both times.
