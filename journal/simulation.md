@@ -253,3 +253,4 @@ We looked for a way to make seeds cheaper, at 7 a second on a core. The profile 
 - No random seed stalls a node. Only `tests/all/stalls.rs` does.
 - About one seed in 2,000 breaks `OwnSaves` by [rename-to-backup-hides-earlier-save](bugs/rename-to-backup-hides-earlier-save.md).
 - Seed 31009601 of 0e48e28 (`LateBytes`) is kept as `a-name-stays-after-a-restore-and-a-rename.ron`, and passes.
+- Seeds from 7900000000 found [old-backup-keeps-forgotten-file-in-vain](bugs/old-backup-keeps-forgotten-file-in-vain.md) and [revived-directory-respells-another](bugs/revived-directory-respells-another.md).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It does (`keep_both` in `tree/src/local/stale.rs`).
 **Test.** `a_save_that_takes_a_conflict_copys_name_is_listed_as_that_copy` failed before and passes now.
 **Cost.** None known.
+Whether that was the only cause is not known: `copy-is-not-listed` has not been run since.

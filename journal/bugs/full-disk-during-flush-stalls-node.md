@@ -11,3 +11,4 @@ drops no entry meanwhile, so a crash loses none of them.
 **Test.** `tests/defects/nodes/full-disk-during-flush-stalls-node.sh` failed before, and passes now. `commits_go_on_while_there_is_no_room_to_recover_from_a_failed_flush` is new.
 
 **Cost.** Each commit copies the rows that wait. Past 8 MB of them, or when the site's members change, the node waits for room as before.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -14,3 +14,4 @@ program.
 
 **Cost.** Archives in a row must be imported one by one. The import waits for its input to be closed. Zeros in place of a file's data, or of
 the whole rest of an archive, still cannot be noticed: tar has no checksum for them.
+**Review.** An independent review cut an archive at five places and joined two. Each was an error, unless only padding was missing.

@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `tests/defects/nodes/leader-with-failed-flush-keeps-lead.sh` failed in one of two runs before, and passed in five of five now. It shows only if the error misses the site log.
 
 **Cost.** None known. The node itself stores nothing until it is restarted, as before.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -14,3 +14,5 @@ unless it was saved over or is back already.
 `people::a_restore_brings_back_all_that_wanted_one_name_or_says_what_it_left_out`.
 
 **Cost.** A restore now exits with 1 where a deleted file's name has been used again.
+**Review.** An independent review removed a tree with a conflict in it, and a directory that had been removed and made again. All came back, and a
+second run added nothing.

@@ -12,3 +12,5 @@ Status: fixed
 `people::a_restore_brings_back_all_that_wanted_one_name_or_says_what_it_left_out`.
 
 **Cost.** None known.
+**Review.** An independent review removed a tree with a conflict in it, and a directory that had been removed and made again. All came back, and a
+second run added nothing.

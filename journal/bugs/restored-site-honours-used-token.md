@@ -7,3 +7,4 @@ Status: fixed
 honours a token. A restored site that can reach no other still cannot know, since it looks like any restart.
 **Test.** `tests/defects/admitted/restored-site-honours-used-token.sh`. It showed the defect before, and holds now.
 **Cost.** One log entry for each token, kept for good. A join just after the primary's start may wait some seconds. The data format and the wire version were raised.
+**Review.** An independent review read the change and found no fault. It ran no variants.
