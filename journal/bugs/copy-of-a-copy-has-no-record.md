@@ -7,3 +7,5 @@ Status: fixed
 **Test.** `a_save_that_takes_a_conflict_copys_name_is_listed_as_that_copy` failed before and passes now.
 **Cost.** None known.
 Whether that was the only cause is not known: `copy-is-not-listed` has not been run since.
+**Review.** Seeds 215 and 217 showed it again before the fix. An independent review played the audit's story by itself, at three sites and in twelve folders
+at once: it showed in one run of two before the fix, and in none of six after. That script was random, so the Rust test has replaced it.
