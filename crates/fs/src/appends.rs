@@ -1,7 +1,8 @@
 //! Keeps an append whole, and at the end, while other nodes append to the same file.
 //!
 //! The kernel cuts a long write, or one of many parts, into several requests, and does not say that more will follow.
-//! Nor does it pass `RWF_APPEND` on: it sends a write at the size that it last saw. The [system call](SystemCall) says both.
+//! Nor does it pass `RWF_APPEND` on: it sends a write at the size that it last saw.
+//! Nor `RWF_NOAPPEND`. The [system call](SystemCall) says all that.
 
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -38,7 +39,8 @@ pub(crate) struct Habit {
 struct WriteCall {
     call: SystemCall,
     bytes: u64,
-    appends_by_flag: bool,
+    /// Those of `pwritev2`.
+    flags: u64,
 }
 
 impl WriteCall {
@@ -57,27 +59,30 @@ impl WriteCall {
             }
             _ => return None,
         };
-        let appends_by_flag = call.number == libc::SYS_pwritev2 && flags & libc::RWF_APPEND as u64 != 0;
-        Some(Self { call, bytes, appends_by_flag })
+        Some(Self { call, bytes, flags: if call.number == libc::SYS_pwritev2 { flags } else { 0 } })
     }
 }
 
 impl FileSystem {
-    /// Like [`Self::edit`], for one request of a program's write. Returns whether that was its last.
+    /// Like [`Self::edit`], for one request of a program's write, which the kernel has put at `offset`.
+    /// Returns whether that was its last.
     pub(crate) async fn write_part(
         &self,
         caller: Caller,
         id: HandleId,
+        offset: u64,
         edit: Edit,
         drop_set_id: bool,
     ) -> Result<bool> {
         let handle = self.0.handles.get(id)?;
-        let write = match self.may_be_more_than_it_says(&handle, &edit).await {
+        let write = match self.may_be_more_than_it_says(&handle, offset, &edit).await {
             true => hawser_site::blocking(move || WriteCall::of(caller.thread)).await,
             false => None,
         };
+        let has_flag = |flag: libc::c_int| write.as_ref().is_some_and(|write| write.flags & flag as u64 != 0);
         let edit = match edit {
-            Edit::Write { data, .. } if write.as_ref().is_some_and(|write| write.appends_by_flag) => {
+            Edit::Append(data) if has_flag(libc::RWF_NOAPPEND) => Edit::Write { offset, data },
+            Edit::Write { data, .. } if has_flag(libc::RWF_APPEND) => {
                 handle.habit.lock().has_appended_by_flag = true;
                 Edit::Append(data)
             }
@@ -103,15 +108,12 @@ impl FileSystem {
 
     /// Asking takes longer than most writes do. So of those at an offset, only the first after each save is
     /// asked about, and one that jumps to the end of the file.
-    async fn may_be_more_than_it_says(&self, handle: &Handle, edit: &Edit) -> bool {
-        if !self.has_neighbours() {
-            return false;
-        }
-        let habit = *handle.habit.lock();
+    async fn may_be_more_than_it_says(&self, handle: &Handle, offset: u64, edit: &Edit) -> bool {
+        let (has_neighbours, habit) = (self.has_neighbours(), *handle.habit.lock());
+        let state = handle.file.state.lock().await;
         match edit {
-            Edit::Append(data) => data.len() >= LEAST_CUT_BYTES,
-            Edit::Write { offset, .. } => {
-                let state = handle.file.state.lock().await;
+            Edit::Append(data) => offset != state.size() || has_neighbours && data.len() >= LEAST_CUT_BYTES,
+            Edit::Write { offset, .. } if has_neighbours => {
                 let is_first = !state.unsaved.as_ref().is_some_and(|it| it.writers.contains_key(&handle.id));
                 let is_at_end = *offset == state.size() && (*offset == 0 || *offset != habit.next_offset);
                 habit.has_appended_by_flag || is_first || is_at_end

@@ -6,12 +6,11 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::Path;
 
 use hawser_model::{NameRules, Seen, codec};
 use hawser_tree::{At, Ino};
 
-use crate::editors_file::EditorsFile;
+use crate::editors_file::{EditorsFile, Opened};
 use crate::process::Process;
 use crate::recent::Recent;
 
@@ -52,9 +51,9 @@ impl Editors {
         Self { processes: HashMap::new(), until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
     }
 
-    /// Takes over what the node's last process left in `data_dir`, and keeps the table there from now on.
-    pub fn keep_in(&mut self, data_dir: &Path) {
-        let (file, records) = EditorsFile::open(data_dir);
+    /// Takes over what the node's last process left in the file, and keeps the table there from now on.
+    pub fn keep_in(&mut self, file: Opened) {
+        let (file, records) = EditorsFile::start(file);
         let mut records = &records[..];
         while let Ok((process, dir, hash, seen, made)) = codec::take_field(&mut records) {
             self.note(Some(Process::from_parts(process)), NameKey(dir, hash), Sighting { seen, made });

@@ -1,18 +1,25 @@
-//! Keeps the table of [editors](crate::editors) across a restart of the node.
+//! Keeps the table of [editors](crate::editors) across a restart of the node, and the loss of its disk.
 //!
-//! The file has the id of this boot, and then records. It is never synced: the processes that it tells of end with the
-//! kernel's cache. A thread of its own writes it, so that no open waits for the disk, or fails because that is full.
+//! The file belongs to the mount point, and is under `/run` if the node starts as root. It has the id of this boot, the
+//! mount point, a NUL, and then records. It is never synced: the processes that it tells of end with the kernel's cache.
+//! A thread of its own writes it, so that no open waits for a disk, or fails because that is full.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
-const FILE: &str = "editors";
+const DIRECTORY: &str = "/run/hawser-editors";
+/// In the data directory, for a node that does not start as root.
+const FALLBACK: &str = "editors";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+#[derive(Debug)]
 pub(crate) struct EditorsFile(Sender<Records>);
 
 enum Records {
@@ -20,14 +27,56 @@ enum Records {
     More(Vec<u8>),
 }
 
+/// The file, opened while the process still has the right to.
+#[derive(Debug)]
+pub(crate) struct Opened {
+    file: File,
+    header: Vec<u8>,
+}
+
+impl Opened {
+    pub fn new(mountpoint: &Path, data_dir: &Path) -> io::Result<Self> {
+        let mountpoint = std::path::absolute(mountpoint)?;
+        let header = [&boot_id(), mountpoint.as_os_str().as_bytes(), &[0]].concat();
+        let name = format!("{:016x}", BuildHasherDefault::<DefaultHasher>::default().hash_one(&mountpoint));
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let _ = DirBuilder::new().mode(0o700).create(DIRECTORY);
+        fs::read_dir(DIRECTORY)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .for_each(|it| _ = remove_if_unused(&it.path()));
+        let file = options
+            .open(Path::new(DIRECTORY).join(name))
+            .or_else(|_| options.open(data_dir.join(FALLBACK)))?;
+        // It says only that the file is in use.
+        let _ = file.try_lock_shared();
+        Ok(Self { file, header })
+    }
+}
+
+fn boot_id() -> Vec<u8> {
+    fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
+/// Removes the file of a mount whose very surroundings are gone. The mount point itself might never answer.
+fn remove_if_unused(path: &Path) -> io::Result<()> {
+    let (file, mut header) = (File::open(path)?, Vec::new());
+    BufReader::new(&file).read_until(0, &mut header)?;
+    let Some(header) = header.strip_suffix(&[0]) else { return Ok(()) };
+    let parent = header.strip_prefix(&boot_id()[..]).and_then(|it| Path::new(OsStr::from_bytes(it)).parent());
+    let is_gone = || parent.is_none_or(|parent| matches!(parent.try_exists(), Ok(false)));
+    if is_gone() && file.try_lock().is_ok() { fs::remove_file(path) } else { Ok(()) }
+}
+
 impl EditorsFile {
     /// Also returns the records that it has from this boot. The last may be cut short.
-    pub fn open(data_dir: &Path) -> (Self, Vec<u8>) {
-        let (path, (sender, receiver)) = (data_dir.join(FILE), mpsc::channel());
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let records =
-            fs::read(&path).unwrap_or_default().strip_prefix(&boot[..]).unwrap_or_default().to_vec();
-        std::thread::spawn(move || keep_writing(&path, &boot, &receiver));
+    pub fn start(mut opened: Opened) -> (Self, Vec<u8>) {
+        let ((sender, receiver), mut bytes) = (mpsc::channel(), Vec::new());
+        let _ = opened.file.read_to_end(&mut bytes);
+        let records = bytes.strip_prefix(&opened.header[..]).unwrap_or_default().to_vec();
+        std::thread::spawn(move || keep_writing(&opened, &receiver));
         (Self(sender), records)
     }
 
@@ -40,7 +89,7 @@ impl EditorsFile {
     }
 }
 
-fn keep_writing(path: &Path, boot: &[u8], receiver: &Receiver<Records>) {
+fn keep_writing(Opened { file, header }: &Opened, receiver: &Receiver<Records>) {
     let (mut offset, mut unwritten) = (0, Vec::new());
     loop {
         let first = match receiver.recv_timeout(RETRY_AFTER) {
@@ -49,18 +98,17 @@ fn keep_writing(path: &Path, boot: &[u8], receiver: &Receiver<Records>) {
         };
         for records in first.into_iter().chain(receiver.try_iter()) {
             match records {
-                Records::All(all) => (offset, unwritten) = (0, [boot, &all].concat()),
+                Records::All(all) => (offset, unwritten) = (0, [&header[..], &all].concat()),
                 Records::More(more) => unwritten.extend(more),
             }
         }
-        if !unwritten.is_empty() && write_end(path, offset, &unwritten).is_ok() {
+        if !unwritten.is_empty() && write_end(file, offset, &unwritten).is_ok() {
             offset += std::mem::take(&mut unwritten).len() as u64;
         }
     }
 }
 
-fn write_end(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
-    let file = File::options().write(true).create(offset == 0).truncate(false).mode(0o600).open(path)?;
+fn write_end(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, offset)?;
     if offset == 0 { file.set_len(bytes.len() as u64) } else { Ok(()) }
 }

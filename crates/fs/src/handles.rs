@@ -579,12 +579,18 @@ impl FileSystem {
         zero: bool,
         keep_size: bool,
     ) -> Result<()> {
-        let size = self.metadata(self.0.handles.get(id)?.file.ino).await?.size;
+        let file = &self.0.handles.get(id)?.file;
+        let size = self.metadata(file.ino).await?.size;
         if range.end > MAX_FILE_BYTES {
             return Err(Errno::FBIG);
         }
-        if !zero && range.end > size {
-            self.0.site.admit(range.end - size.max(range.start)).await.map_err(Cause::errno)?;
+        if !zero
+            && range.end > size
+            && let Err(error) =
+                self.0.site.admit(range.end - size.max(range.start)).await.map_err(Cause::errno)
+        {
+            file.state.lock().await.progress.note_no_room(id, error);
+            return Err(error);
         }
         let end = if keep_size { range.end.min(size) } else { range.end };
         let edit = match zero {
@@ -709,7 +715,8 @@ impl FileSystem {
             return Err(error);
         }
         // A shell begins `command > file` by emptying the file, duplicating the descriptor and closing the first.
-        let is_output_to_come = state.is_emptied() && self.is_still_open_in_opener(handle).await;
+        let is_output_to_come =
+            state.is_emptied() && self.is_still_open_in_opener(handle).await != Some(false);
         if state.unsaved.as_ref().is_some_and(|unsaved| handle.may_have_staged(unsaved)) {
             state.progress.note_close(Instant::now());
             drop(state);
@@ -731,12 +738,13 @@ impl FileSystem {
         Ok(())
     }
 
-    /// The kernel does not say whether a close is the last.
-    pub(crate) async fn is_still_open_in_opener(&self, handle: &Handle) -> bool {
-        let Some((process, &device)) = handle.process.zip(self.0.device.get()) else { return false };
+    /// The kernel does not say whether a close is the last, and `/proc` does not tell every node.
+    pub(crate) async fn is_still_open_in_opener(&self, handle: &Handle) -> Option<bool> {
+        let Some(&device) = self.0.device.get() else { return Some(false) };
+        let process = handle.process?;
         let inode = handle.file.ino.0;
         let look = hawser_site::blocking(move || process.has_open(device, inode));
-        tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.unwrap_or(true)
+        tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.ok()?
     }
 }
 

@@ -174,7 +174,7 @@ impl FileSystem {
         let is_its_own = |handle: &Handle| {
             handle.file.ino == holder.file && handle.id != shared && lineage.contains(&handle.opener().id)
         };
-        lineage.iter().any(|pid| has_open(*pid, device, holder.file.0))
+        lineage.iter().any(|pid| has_open(*pid, device, holder.file.0) == Some(true))
             && self.0.handles.those(is_its_own).is_empty()
     }
 

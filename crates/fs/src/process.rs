@@ -94,13 +94,13 @@ impl Process {
         Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
     }
 
-    /// Whether it, or a process that it has started, is seen to have a descriptor for that inode on `device`.
+    /// Whether it, or a process that it has started, has a descriptor for that inode on `device`, unless this node may not look.
     /// This can wait for a process in `exec`.
-    pub fn has_open(self, device: (u32, u32), inode: u64) -> bool {
+    pub fn has_open(self, device: (u32, u32), inode: u64) -> Option<bool> {
         let (mut family, mut next) = (vec![self.pid], 0);
         while let Some(&pid) = family.get(next).filter(|_| next < MOST_RELATIVES) {
-            if has_open(pid, device, inode) {
-                return true;
+            if has_open(pid, device, inode)? {
+                return Some(true);
             }
             for thread in entries(pid, "task") {
                 let children = std::fs::read_to_string(thread.join("children")).unwrap_or_default();
@@ -108,7 +108,7 @@ impl Process {
             }
             next += 1;
         }
-        false
+        Some(false)
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
@@ -119,11 +119,22 @@ impl Process {
 }
 
 /// Like [`Process::has_open`], for that one process.
-pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> bool {
-    // With these flags the kernel asks no file system, and so not this one.
-    entries(pid, "fd")
-        .filter_map(|it| statx(CWD, it, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
-        .any(|file| ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode))
+pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool> {
+    let descriptors = match std::fs::read_dir(format!("/proc/{pid}/fd")) {
+        Ok(descriptors) => descriptors,
+        Err(error) => return (error.kind() == std::io::ErrorKind::NotFound).then_some(false),
+    };
+    for descriptor in descriptors.flatten() {
+        // With these flags the kernel asks no file system, and so not this one.
+        match statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO) {
+            Ok(file) if ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode) => {
+                return Some(true);
+            }
+            Err(Errno::ACCESS) => return None,
+            _ => {}
+        }
+    }
+    Some(false)
 }
 
 pub(crate) fn has_ended(pid: u32) -> bool {

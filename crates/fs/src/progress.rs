@@ -52,7 +52,7 @@ struct Writer {
     change: Change,
     /// It has emptied or created the file since that was last whole.
     began_afresh: bool,
-    /// A write that failed and has not been made good since: where it began, unless it was an append, and why.
+    /// A write that failed and has not been made good since: where it began, unless any write will do, and why.
     refused: Option<(Option<u64>, Errno)>,
 }
 
@@ -107,6 +107,13 @@ impl Progress {
         match outcome {
             Ok(()) => *refused = refused.filter(|(at, _)| !is_made_good(*at)),
             Err(error) => _ = refused.get_or_insert((range.map(|range| range.start), error)),
+        }
+    }
+
+    /// `writer` was refused the room that it asked for. If it has emptied the file and writes no more, it has given up.
+    pub fn note_no_room(&mut self, writer: HandleId, error: Errno) {
+        if let Some(writer) = self.writers.get_mut(&writer).filter(|writer| writer.began_afresh) {
+            writer.refused.get_or_insert((None, error));
         }
     }
 

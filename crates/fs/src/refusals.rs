@@ -77,7 +77,7 @@ impl FileSystem {
     /// Whether a close has failed, and its program is not seen to have the file open still.
     pub(crate) async fn may_have_refused_last_close(&self, state: &State) -> bool {
         match state.refused_close.filter(|_| !state.is_built_on()).map(|(id, _)| self.0.handles.get(id)) {
-            Some(Ok(handle)) => !self.is_still_open_in_opener(&handle).await,
+            Some(Ok(handle)) => self.is_still_open_in_opener(&handle).await != Some(true),
             Some(Err(_)) => true,
             None => false,
         }

@@ -458,7 +458,7 @@ impl fuser::Filesystem for Adapter {
                 true => fs.write_back(handle, edit).await.map(|()| true)?,
                 false => {
                     fs.write_as(caller, handle);
-                    fs.write_part(caller, handle, edit, drop_set_id).await?
+                    fs.write_part(caller, handle, offset, edit, drop_set_id).await?
                 }
             };
             if sync && is_last { fs.sync(handle).await } else { Ok(()) }

@@ -10,6 +10,7 @@ use rustix::mount::MountFlags;
 
 use super::{MountError, clear_dead_mounts, read_ahead_setting};
 use crate::dead_files::{DeadFile, dead_files};
+use crate::editors_file;
 use crate::locate::SUBTYPE;
 
 /// A mount that nothing serves yet. Calls on it wait, and fail once this process has ended.
@@ -20,6 +21,8 @@ pub struct EarlyMount {
     read_ahead: Option<File>,
     /// Only root can find other users'.
     pub(super) dead_files: Mutex<Option<Vec<DeadFile>>>,
+    /// Only root can open it.
+    pub(super) editors: Mutex<Option<editors_file::Opened>>,
 }
 
 impl EarlyMount {
@@ -28,6 +31,7 @@ impl EarlyMount {
         let source = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir.into(), error))?;
         clear_dead_mounts(mountpoint)?;
         let dead_files = Mutex::new(Some(dead_files()));
+        let editors = Mutex::new(editors_file::Opened::new(mountpoint, &source).ok());
         let mount = || {
             fs::create_dir_all(mountpoint)?;
             let device = File::options().read(true).write(true).open("/dev/fuse")?;
@@ -38,7 +42,7 @@ impl EarlyMount {
             let flags = MountFlags::NOATIME | MountFlags::NOSUID | MountFlags::NODEV;
             let options = std::ffi::CString::new(options)?;
             rustix::mount::mount(&source, mountpoint, format!("fuse.{SUBTYPE}"), flags, Some(&*options))?;
-            Ok(Self { device, dead_files, read_ahead: read_ahead_setting(mountpoint).ok() })
+            Ok(Self { device, dead_files, editors, read_ahead: read_ahead_setting(mountpoint).ok() })
         };
         mount().map_err(|error| MountError::Mount(mountpoint.into(), error))
     }

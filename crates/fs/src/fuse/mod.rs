@@ -28,7 +28,7 @@ use self::adapter::Adapter;
 use self::cache::KernelCache;
 use self::calls::Calls;
 pub use self::early::EarlyMount;
-use crate::{Errno, FileSystem, locate};
+use crate::{Errno, FileSystem, editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
 const MAX_THREADS: usize = 16;
@@ -107,7 +107,11 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {
-        fs.0.editors.lock().keep_in(&data_dir);
+        let editors = early.as_ref().and_then(|early| early.editors.lock().take());
+        match editors.map_or_else(|| editors_file::Opened::new(&mountpoint, &data_dir), Ok) {
+            Ok(file) => fs.0.editors.lock().keep_in(file),
+            Err(error) => tracing::warn!(%error, "a restart will forget which versions programs have read"),
+        }
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         let config = config(&data_dir, early.is_some() || may_allow_others());
         let session = match &early {
