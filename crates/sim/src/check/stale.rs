@@ -1,7 +1,7 @@
 //! The only ways in which a call may depart from POSIX: its caller has not seen another site's change.
 
 use hawser_model::{Body, Seen};
-use hawser_tree::{At, Call, CallError, Ino, Save};
+use hawser_tree::{At, Call, CallError, Ino, RenameMode, Save};
 
 use super::called::Called;
 use super::posix::{Inode, Inodes};
@@ -64,6 +64,17 @@ impl Called<'_> {
         expected: &mut Inodes,
         shown: &Inodes,
     ) -> Checked {
+        if let Call::Rename { to, mode: RenameMode::Exchange, basis: Some(basis), .. } = self.call {
+            // The two change places as ever, and the one that the caller has not seen may leave a copy.
+            let unseen = self.before.holder(to).filter(|old| old.item.seen != *basis);
+            let is_its_copy = |(ino, inode): &(&Ino, &Inode)| {
+                self.before.node(**ino).is_none()
+                    && self.after.node(**ino).is_some_and(|node| node.item.is_copy)
+                    && inode.at.as_ref().is_some_and(|at| at.dir == to.dir)
+                    && unseen.is_some_and(|old| **inode == Inode { at: inode.at.clone(), ..Inode::of(old) })
+            };
+            expected.extend(shown.iter().find(is_its_copy).map(|(ino, copy)| (*ino, copy.clone())));
+        }
         let (Some(basis), there) = self.target() else { return Ok(()) };
         let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }))
             && there.is_none_or(|node| node.item.is_copy);
