@@ -213,6 +213,11 @@ impl FileSystem {
         mode: RenameMode,
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
+        // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
+        let is_reversed = mode == RenameMode::Exchange
+            && !self.has_just_closed(caller, &from)
+            && self.has_just_closed(caller, &to);
+        let (from, to) = if is_reversed { (to, from) } else { (from, to) };
         let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
@@ -228,9 +233,7 @@ impl FileSystem {
         {
             self.save_rewrites(source.ino, source.body.is_directory()).await?;
         }
-        let now = self.0.site.stopwatch();
-        let just_closed =
-            source.is_ok_and(|source| self.0.writers.lock().has_just_closed(source.ino, caller.thread, now));
+        let just_closed = self.has_just_closed(caller, &from);
         let moved = self
             .call_for(caller.into(), Call::Rename { from, to, mode, basis, just_closed })
             .await?
@@ -239,6 +242,11 @@ impl FileSystem {
             self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);
         }
         Ok(())
+    }
+
+    fn has_just_closed(&self, caller: Caller, at: &At) -> bool {
+        let (file, now) = (self.0.site.view().tree().lookup(at.dir, &at.name), self.0.site.stopwatch());
+        file.is_ok_and(|file| self.0.writers.lock().has_just_closed(file.ino, caller.thread, now))
     }
 
     fn at(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<At> {

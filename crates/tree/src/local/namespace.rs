@@ -3,7 +3,7 @@
 use hawser_model::{Attrs, Body, NodeId, ObjectId, Place, Seen};
 
 use super::Journal;
-use super::edit::{Edit, Inode};
+use super::edit::{Edit, Inode, Source};
 use super::replace::is_backup_of;
 use super::save::check_attrs;
 use crate::sketch::{Hold, Slot};
@@ -107,7 +107,7 @@ impl Edit<'_, '_> {
                 return Ok(source.ino());
             }
             (RenameMode::Exchange, Some(target)) => {
-                self.exchange([(&from_dir, &source), (&to_dir, target)], just_closed)?;
+                self.exchange([(&from_dir, &source), (&to_dir, target)], basis, just_closed)?;
                 return Ok(source.ino());
             }
             _ => self.tree.view().check_move(&source, &from_dir, &to_dir)?,
@@ -156,7 +156,13 @@ impl Edit<'_, '_> {
     }
 
     /// If either succeeds the other, that is a save: each keeps its name, and gets the other's content.
-    fn exchange(&mut self, [a, b]: [(&Directory, &Thing); 2], just_closed: bool) -> Result<(), CallError> {
+    /// The `basis` is for the second.
+    fn exchange(
+        &mut self,
+        [a, b]: [(&Directory, &Thing); 2],
+        basis: Option<Seen>,
+        just_closed: bool,
+    ) -> Result<(), CallError> {
         let are_files = !a.1.is_directory() && !b.1.is_directory();
         let is_save = are_files
             && (self.succeeds(a, (b.0, &b.1.name), just_closed) || self.succeeds(b, (a.0, &a.1.name), false));
@@ -172,7 +178,19 @@ impl Edit<'_, '_> {
         }
         for (dir, thing, slots, inode, to_dir, name) in ends {
             slots.iter().for_each(|slot| self.record(*slot).makers.retain(|it| it.ino != thing.ino()));
-            if is_save {
+            let basis = basis.filter(|_| is_save && thing.ino() == b.1.ino());
+            if let Some(stale) = self.stale_basis(&slots, &inode, basis) {
+                // Its number has gone to the temporary name, which is about to be removed.
+                for slot in &slots {
+                    let fresh = self.tree.header.next_ino();
+                    let face = self.face(*slot);
+                    let recalled = (std::mem::replace(&mut face.ino, fresh), face.seen);
+                    self.recalled.push(recalled);
+                }
+                self.source = Source::Nothing;
+                self.mark_recalled_as_kept();
+                self.keep_both(dir, &slots, inode, Some(stale));
+            } else if is_save {
                 slots.iter().for_each(|slot| _ = self.slot(*slot).backups.insert(thing.ino()));
                 self.put(dir, &slots, &inode);
             } else {
