@@ -41,6 +41,10 @@ impl State {
             return Spared::Nothing;
         };
         let (now, unsaved) = (self.as_truncated(rows), self.unsaved.as_mut().expect("it has a truncation"));
+        // The site keeps no account of a file that it has not saved, or has taken over from another site.
+        if now.saves.latest.is_none() && now.content == then.content {
+            return Spared::Nothing;
+        }
         let is_rewritten = now.saves.rewritten_at != then.saves.rewritten_at;
         let is_only_appended_to = !is_rewritten
             && now.saves.patched_at == then.saves.patched_at

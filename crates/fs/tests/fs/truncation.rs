@@ -121,3 +121,21 @@ async fn a_wider_mode_is_never_shown_on_the_bytes_that_were_overwritten() {
     group.site(1).execute(Command::NodeGone(group.site(0).node())).await.unwrap();
     assert_eq!((b.stat("f").await.mode, b.get("f").await), (0o600, "secret".into()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rename_over_another_file_is_not_taken_for_another_nodes_save() {
+    use hawser_tree::{Ino, RenameMode};
+    let (_group, [node]) = site().await;
+    for (size, left) in [(0, ""), (2, "ne")] {
+        node.put(&format!("f{size}"), "old").await;
+        node.put("new", "new").await;
+        let (handle, name) = (node.open_name("new", UPDATE).await, format!("f{size}"));
+        node.edit(handle, Edit::Truncate(size), false).await.unwrap();
+        node.rename(USER, (Ino::ROOT, b"new"), (Ino::ROOT, name.as_bytes()), RenameMode::Replace)
+            .await
+            .unwrap();
+        node.finish(handle).await;
+        assert_eq!(node.get(&name).await, left);
+    }
+    assert_eq!(node.names().await, ["f0", "f2"]);
+}

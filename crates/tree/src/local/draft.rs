@@ -106,6 +106,7 @@ impl Edit<'_, '_> {
 
     /// Shows the changes, as one draft with every draft that they touch. Returns it, and whether it is due.
     pub fn show(&mut self) -> (DraftId, bool) {
+        self.sort_last_saves();
         let joined = self.drafts();
         let running = joined.iter().filter_map(|id| self.tree.take_draft(*id).timer).collect();
         let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();

@@ -51,10 +51,17 @@ impl Edit<'_, '_> {
             Manner::Patch | Manner::Update => saves.patched_at = Some(self.tree.now),
             Manner::Append => {}
         }
-        for (id, record) in &mut self.records {
-            let shown: Vec<Ino> = record.faces(*id).iter().map(|face| face.ino).collect();
-            record.last_saves.retain(|(other, _)| *other != ino && shown.contains(other));
-            record.last_saves.extend(shown.contains(&ino).then_some((ino, saves)));
+        self.records.iter_mut().for_each(|(_, record)| record.last_saves.retain(|(other, _)| *other != ino));
+        self.records[0].1.last_saves.push((ino, saves));
+    }
+
+    /// Has each inode's last saves follow it, since a save by replacement takes an inode to another object.
+    pub fn sort_last_saves(&mut self) {
+        let all: Vec<_> =
+            self.records.iter_mut().flat_map(|(_, record)| record.last_saves.drain(..)).collect();
+        for (id, record) in self.records.iter_mut().filter(|_| !all.is_empty()) {
+            let shown = record.faces(*id);
+            record.last_saves.extend(all.iter().filter(|(ino, _)| shown.iter().any(|face| face.ino == *ino)));
         }
     }
 
