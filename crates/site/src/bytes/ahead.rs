@@ -43,6 +43,8 @@ impl Site {
     async fn offer_piece(self, request: Option<Bytes>) {
         let Some(request) = request else { return };
         let mut neighbours = self.nodes();
+        // A new node is busy copying. Pieces would queue up on its way in, and it would pull them all again.
+        neighbours.retain(|node| node.voter);
         let needed = neighbours.len() / 2;
         neighbours.retain(|node| node.member.id != self.node() && node.role != Role::Down);
         let answers = FuturesUnordered::new();
