@@ -8,3 +8,4 @@ to the end, and for all once the handle has used the flag. It cannot if it may n
 flagged write if that directly continues an unsaved plain one.
 **Test.** `tests/defects/saves/appends-overwritten.sh`, which failed before and passes now.
 **Cost.** One read of `/proc` for each save, on sites of several nodes.
+**Review.** An independent review tried the flag after an unsaved patch, between another node's appends, which held. It found [write-in-place-is-appended](write-in-place-is-appended.md).

@@ -9,3 +9,4 @@ sites still see, and they get no wider ones (`Attrs::no_wider_than`), also if th
 `truncation::a_wider_mode_is_never_shown_on_the_bytes_that_were_overwritten` in `crates/fs/tests`.
 **Cost.** Such a call takes a save's time, and fails if the disk has no room for that. After a change of owner or list, only the earlier owner can read the old bytes
 at other sites until the file is closed or synced. Stored rows changed shape.
+**Review.** An independent review found that the old bytes were still opened up by a move out of a private directory, or by a `chmod` of that directory. Both stories hold now.

@@ -12,3 +12,4 @@ At first that record stayed behind when a file was renamed over another, which l
 **Test.** `tests/defects/saves/earlier-truncation-wipes-later-saves.sh`, which failed before and passes now; `truncation::*` in `crates/fs/tests`.
 **Cost.** One site can now make a conflict copy by itself, when one node truncates while another patches. A rewrite that another node's save overtakes is
 built again. Stored rows and the site log's commands changed shape.
+**Review.** An independent review tried bare and partial truncations against rewrites, appends and seeks to the end, new and empty files, and two truncations at once: nothing was lost. A staged hole punch, like any staged write, still lands on top of what another node has saved there meanwhile.

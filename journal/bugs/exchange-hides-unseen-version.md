@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** An exchange that is a save keeps an unseen version as a conflict copy too, whichever name comes first.
 **Test.** `tests/defects/saves/exchange-hides-unseen-version.sh`, which failed before and passes now.
 **Cost.** Such an editor makes a copy at each conflict, and never replaces its own.
+**Review.** The independent review that found it played its own story again, which now holds. It tried no variants.

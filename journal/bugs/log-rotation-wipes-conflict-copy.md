@@ -8,3 +8,4 @@ See [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md).
 still taken for a document that is being saved: the calls are the same.
 **Test.** `tests/defects/saves/log-rotation-wipes-conflict-copy.sh`, which failed before and passes now; `saves::rotating_a_log_leaves_its_conflict_copy` in `crates/sim`.
 **Cost.** None known.
+**Review.** An independent review rotated to `.1` and to `.old`. The copy stayed.

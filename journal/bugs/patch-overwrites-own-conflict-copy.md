@@ -10,3 +10,4 @@ At first no patch counted, and the promise checker found needless copies.
 **Test.** `tests/defects/saves/patch-overwrites-own-conflict-copy.sh`, which failed before and passes now; `sites::a_patch_does_not_replace_its_programs_conflict_copy`
 in `crates/fs/tests`; `records::*` in `crates/e2e`.
 **Cost.** Programs that keep patching one file at two sites, without reading it, make a copy each time.
+**Review.** An independent review tried a patch through a mapping, a `truncate` by name and an append. The program's copy stayed each time.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** So does this refusal, until the program writes all the same.
 **Test.** `tests/defects/saves/refused-fallocate-empties-file.sh`, which failed before and passes now.
 **Cost.** None known.
+**Review.** The independent review that found it played its own story again, which now holds. It tried no variants.

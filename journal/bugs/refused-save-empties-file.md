@@ -7,3 +7,4 @@ Status: fixed
 same error. At the release its writes are dropped, and whatever earlier closes had saved of it is set aside (`Call::Break`), so the last whole version keeps the name.
 **Test.** `tests/defects/saves/refused-save-empties-file.sh`, which failed before and passes now; `full_disk::a_refused_rewrite_leaves_the_file_as_it_was` in `crates/e2e`.
 **Cost.** A program that patches a file, has one write refused and closes without `fsync`, loses its other unsaved writes too. Its `close` says so.
+**Review.** An independent review tried `cp`, two descriptors and a mapped rewrite on a full disk, which held. It found [refused-fallocate-empties-file](refused-fallocate-empties-file.md).

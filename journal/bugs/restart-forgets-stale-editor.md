@@ -8,3 +8,4 @@ at once, so only a read in the last moment before a kill, or while the disk take
 Leaving a copy for every process that is older than the node would have made one for each long-lived shell.
 **Test.** `tests/defects/history/restart-forgets-stale-editor.sh`, which failed before and passes now.
 **Cost.** A small write, off the caller's path, for each name that a process reads for the first time.
+**Review.** An independent review stopped the node and then killed it before the save. The unseen version became a copy.

@@ -9,3 +9,4 @@ and the site notes that the old one lives on in it (`View::kept_as`).
 `saves::a_handle_goes_on_saving_when_a_stale_editor_has_made_its_file_a_conflict_copy` in `crates/sim`, for six ways of saving.
 **Cost.** None known.
 **Review of the tests.** An independent review found the change to the simulator's check as strict: only a save to a file that was kept as a copy may now succeed.
+**Review.** An independent review tried a delete and a new file under a colleague's handle, which held. It found [exchange-hides-unseen-version](exchange-hides-unseen-version.md).

@@ -9,3 +9,4 @@ No wait, however long, could tell a slow program from a person.
 `saves::an_edit_never_follows_a_drawing_to_its_backup_however_slow_the_program_is` in `crates/sim`. `stalls::a_rename_waits_two_seconds_if_its_node_answers` had demanded the move.
 **Cost.** After a person's `mv plan plan.old`, a concurrent edit brings `plan` back with a record instead of following, and the history stays under `plan`.
 **Review of the tests.** An independent review found the changed test in `sim/tests/all/stalls.rs` as strict: any other rename is still held to being a move.
+**Review.** An independent review found that a version which had arrived before a slow save, unseen, was [left only in the backup](slow-stale-editor-leaves-no-copy.md).

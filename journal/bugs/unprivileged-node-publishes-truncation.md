@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Not knowing counts as still open.
 **Test.** `tests/defects/saves/unprivileged-node-publishes-truncation.sh`, which failed before and passes now.
 **Cost.** On such a node, a crash in the moment between the close of `: > file` and its release brings the old bytes back.
+**Review.** The independent review that found it played its own story again, which now holds. Files that were emptied on purpose just before a kill stayed empty.
