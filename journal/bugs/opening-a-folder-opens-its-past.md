@@ -13,3 +13,4 @@ colleagues need the owner or an administrator for its earlier past.
 **Review.** In an independent review a stranger could not restore a file from the opened folder, or from a deleted directory in it. They
 could restore a symbolic link, and learn the names of deleted directories and of the files in them.
 Since that review, deleted links and directories are concealed too, and the script tries them.
+A second look found those closed, but their names in the list of what a stranger's `restore` had left out. They are no longer listed.

@@ -22,7 +22,7 @@ for id in $(on bergen-1 history "$B/cleaned" | awk 'NR > 1 { print $1 }'); do
     bob history "$B/cleaned" --cat "$id" 2>/dev/null | grep -q SECRET && shows "bob reads the old version of a file"
 done
 bob restore "$B/deleted" >/dev/null 2>&1 && shows "bob restored the deleted file"
-bob restore "$B" --since 1h >/dev/null 2>&1
+bob restore "$B" --since 1h 2>&1 | grep "left out" && shows "bob is told the names of what was deleted"
 ls -l "$B" | grep -q SECRET && shows "bob restored a deleted link or directory"
 must on bergen-1 restore "$B" --since 1h
 must as 7001 grep SECRET "$B/deleted"

@@ -92,8 +92,14 @@ pub(super) fn contents(
     let key = |name: &Name| view.genesis().names.key(name.as_bytes()).into_owned();
     let members = view.members_of(dir.ino).into_iter().flatten().map(|(seen, _)| seen.object);
     let sources: BTreeSet<_> = members.chain(predecessors.iter().copied()).collect();
+    // Not even the name of what was deleted while the directory was closed to the caller.
+    let is_known = |it: &Remains| {
+        let was_within_reach =
+            || view.was_within_reach(&it.branch.head, it.branch.place.parent, caller.as_reader());
+        line.admits(it) && (may_have(caller, view, it) || was_within_reach())
+    };
     let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
-    for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| line.admits(it)) {
+    for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(is_known) {
         by_name.entry(key(remains.name())).or_default().push(remains);
     }
     let mut spoken_for: HashSet<_> = by_name.keys().cloned().collect();
