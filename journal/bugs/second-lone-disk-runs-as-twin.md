@@ -6,3 +6,6 @@ Status: fixed
 **Fix.** It counts every step from one voter to more. See [One history for each site](../foundings.md).
 **Test.** `tests/defects/recovery/second-lone-disk-runs-as-twin.sh`. It showed the defect before, and holds now. In Rust: `members::each_step_from_one_voter_to_two_begins_a_later_founding`.
 **Cost.** A backup of a lone node from before it was replaced needs `hawser recover`. The data format and the wire version were raised.
+
+**Review.** An independent review played it again with a recovery in place of the first removal, and with a reset of the old disk before its start.
+Both held.
