@@ -140,6 +140,21 @@ fn so_is_the_first_save_under_a_name_although_its_temporary_file_has_reached_the
 }
 
 #[test]
+fn a_rewrite_that_is_broken_off_leaves_the_save_before_it_although_that_is_still_a_draft() {
+    let mut desk = Desk::with(&["plan"]);
+    let (node, body) = (desk.stopwatch.node, Body::File(Content::EMPTY));
+    desk.create("new");
+    desk.rename("new", "plan", true);
+    desk.rename("plan", "plan~", false);
+    let (attrs, held_by) = (Attrs::default(), Some(node));
+    desk.call(Call::Create { at: at("plan"), body, attrs, held_by, basis: None });
+    desk.call(Call::Break { ino: desk.item("plan").ino, node });
+    assert_eq!(desk.item("plan").body, Body::File(content("new")));
+    desk.work_on(2_000);
+    assert!(desk.is_logged() && desk.item("plan").body == Body::File(content("new")));
+}
+
+#[test]
 fn a_temporary_file_is_still_new_though_its_node_was_given_up_while_writing_it() {
     let mut desk = Desk::with(&["plan"]);
     let (drawing, node, body) = (desk.object("plan"), desk.stopwatch.node, Body::File(Content::EMPTY));

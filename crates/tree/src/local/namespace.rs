@@ -61,6 +61,11 @@ impl Edit<'_, '_> {
             let parent = database.map_or(place.parent, |(_, database)| database.place.parent);
             self.add(Place { parent, ..place }, inode, None);
         } else {
+            let mut inode = inode;
+            // If this save is broken off, the name goes back to the one before it, and not to what the log has.
+            if let Some((hold, last)) = inode.hold.as_mut().zip(self.unsealed_save(left[0])) {
+                (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
+            }
             let slots = self.recall(&dir, &left);
             self.replace(&dir, &at.name, &slots, inode, basis);
         }

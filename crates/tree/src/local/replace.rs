@@ -120,6 +120,14 @@ impl Edit<'_, '_> {
             .collect()
     }
 
+    /// A file that has been renamed aside, as it was under its name, if that is a whole save which the log lacks.
+    pub fn unsealed_save(&mut self, (slot, vacancy): Left) -> Option<Face> {
+        let slot = self.slot(slot);
+        let face = &slot.vacancies[vacancy].face;
+        let is_whole = slot.hold.is_none() && slot.now.as_ref().is_some_and(|now| now.body == face.body);
+        (is_whole && slot.shown_before().is_some_and(|before| before.body != face.body)).then(|| face.clone())
+    }
+
     /// Brings a file back to the name that it left, to be replaced there. If it was only renamed, a backup stays.
     pub fn recall(&mut self, dir: &Directory, left: &[Left]) -> Vec<SlotRef> {
         if !self.are_on_their_way_out(left) {
