@@ -8,7 +8,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
 
-## Open, and not reached (6)
+## Open, and not reached (9)
 
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
@@ -16,8 +16,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder shows bytes that were written over through a mapping, or on another node
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
+- [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
+- [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
+- [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (174)
+## Fixed (179)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -54,6 +57,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
+- [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
 - [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
@@ -95,6 +99,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
+- [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
@@ -126,6 +131,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [recovered-site-never-fetches-missing-files](recovered-site-never-fetches-missing-files.md): After a recovery, `wait` returned while files could not be read
 - [redirect-publishes-empty-file](redirect-publishes-empty-file.md): A crash or a backup in the middle of `command > file` published an empty file
 - [refused-close-takes-effect](refused-close-takes-effect.md): A save took effect although its `close` had failed
+- [refused-fallocate-empties-file](refused-fallocate-empties-file.md): A refused `fallocate` left an emptied file
 - [refused-fallocate-wipes-history](refused-fallocate-wipes-history.md): A refused `fallocate` destroyed all history
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
@@ -190,6 +196,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
+- [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
+- [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/saves/exchange-hides-unseen-version.sh`, which failed before and passes now.
 **Cost.** Such an editor makes a copy at each conflict, and never replaces its own.
 **Review.** The independent review that found it played its own story again, which now holds. It tried no variants.
+**Review of the tests.** An independent review found the change to the simulator's check as strict: it admits one new conflict copy, equal to the unseen file, and nothing else.
