@@ -49,3 +49,32 @@ The other six seeds are 101 to 106. P7 held in all nine, and P26 in those six; a
 
 One finding in seed 103 was the judge's mistake. A reader on the writer's own node saw a block half stored into a mapping, as it would on a local
 disk. That case now passes, and an independent review found the change as strict.
+
+## While the bugs were being fixed
+
+The debug build, on five cores of a busy machine, with nothing left out. Odd seeds were wider. **Of 16 seeds, 5 held.**
+
+| Commit | Seed | Verdict |
+|---|---|---|
+| 2b285f8 | 201 | P8, P10: `sendfile-reads-old-version`. P1: probably `mapping-undoes-synced-writes`. Neither was fixed yet. |
+| | 203 | P8: `sendfile-reads-old-version`. P15: the judge's mistake, below. |
+| 8df9746 | 205 | P15 alone: the same mistake. The record holds when it is judged again. |
+| | 206 | P8: `paused-node-sends-old-version`, on a node that was cut off |
+| 69f0ace | 207 | P8: the same, on a node whose disk was frozen |
+| | 208 | Held |
+| | 209 | P4: `new-disk-forgets-stale-editor`. P21: `copy-of-a-copy-has-no-record`. Both were new, and have been fixed since. |
+| | 210 | Held |
+| 6ed799c | 211, 212 | Held |
+| 98fcf4a | 215, 217 | P21: `copy-of-a-copy-has-no-record` |
+| | 216 | Held |
+| bf298c8 | 221 | P10: `sendfile-of-growing-file-gives-zeros`, which was new |
+| | 222 | P8: `paused-node-sends-old-version`, on a node that was cut off |
+| | 223 | P4: **a lost version, not traced** |
+
+**Seed 223.** The vessel's editor saved the shared document twice, a second apart, and its node was killed 0.4 s later. Both offices saved over the
+version before those. The vessel came back, and its disk filled. The editor read an office's version, had one save refused, read again, and saved when there
+was room. Its save from before the kill, which no editor had read, was in no file at the end. A script of that story, with a restart in place of the kill, kept it.
+So there is no test yet.
+
+**The judge's mistake.** Since 11c8d10 a status asks the site's other nodes for staged writes, and says `tentative` and `unsaved` if there are any. The judge
+took that for a commit taken back. It now passes at the writer's site during a save, and an independent review accepted the change.

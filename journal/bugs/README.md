@@ -8,19 +8,26 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
 
-## Open, and not reached (9)
+## Open, and not reached (16)
 
+- [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
+- [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
+- [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
+- [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
+- [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close does not reach other sites while a duplicate of its descriptor stays open
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder shows bytes that were written over through a mapping, or on another node
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
+- [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
+- [slow-disks-never-save](slow-disks-never-save.md): No save returned while syncs took over 2 s
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (179)
+## Fixed (180)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -30,6 +37,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
+- [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
 - [bucket-outage-stops-all-incoming](bucket-outage-stops-all-incoming.md): One edit that needed the bucket stopped all incoming files
 - [bucket-outage-stops-saves](bucket-outage-stops-saves.md): Reads that waited for a bucket took every thread, and saves stopped
