@@ -1,0 +1,49 @@
+# The promise checker's short seeds failed now and then, and kept every fix from landing
+Status: open
+
+**How it showed.** CI refused two submissions, for three tests. We ran each again and again with its own options, on 11 cores of a busy machine. A row counts single seeds, and
+the test needs three to pass. One fleet on those cores makes about as many saves as each does in CI; two are half starved.
+
+| Test | Build | Fleets at once | Runs | Failed |
+|---|---|---|---|---|
+| `short_seeds_keep_every_promise` | 3fed3e1, before | 2 | 20 | 8 |
+| | with the first five fixes below | 1 or 2 | 12 | 0 |
+| | from 99f92a5 until a7dc0d1 | 1 or 2 | 10 | 10 |
+| | from 0aa846c to 24854f9 | 1 or 2 | 10 | 1 |
+| `random_calls_at_three_sites_upset_nothing` | 3fed3e1 | beside those | 30 | 0 |
+| | later builds, to 24854f9 | | 35 | 0 |
+| `poison::a_save_that_cannot_be_sealed_stays_readable_and_holds_no_other_up` | 9ed18ff | | 30 | 0 |
+
+So the short seeds have **not** passed 30 times in a row, and no run was made after the last fix.
+
+**Cause.** There were many.
+
+| Broke | Runs | Cause |
+|---|---|---|
+| `WholeVersions`, as in CI | 1 | [`command > file` published an empty file](redirect-publishes-empty-file.md) |
+| `NoLostSave` | 2 | [The checker ignored a `close`](checker-ignored-close-after-refused-fsync.md) |
+| A panic | 1 | Probably [a flipped bit in the journal](flipped-bit-in-journal-changes-tree.md) |
+| `NodesRecover` | 1 | [A killed node never died](killed-node-never-dies.md) |
+| `NoNeedlessConflict` | 1 | [A restored site repeated a rename](restored-rename-to-backup-leaves-record.md) |
+| `NoNeedlessConflict` | 10 | 99f92a5 kept an editor's own patched version as a copy; a7dc0d1 mended that |
+| `NoWaiting` | 4, two of them among those ten | [SQLite's retries](sqlite-retries-outlast-their-timeout.md), on shared cores |
+| `FreshReads` | 1 | [A refused save put back too old a version](broken-rewrite-undoes-earlier-save.md) |
+| `ValidTree` | the same run | Not mended; see below |
+
+The other two tests seem to have been mended by 11c8d10, going by its code: the kind of a conflict no longer changes when a fork is forgotten (`tree/src/view/findings.rs`),
+and [a cold start leaves a stuck draft alone](../poison-commands.md). We never saw either fail.
+
+**Fix.** See the links. Two things remain.
+
+- **A version in `Recovered/` after a busy backup**, once in some twenty runs of seed 1. A site settled a conflict 1.3 s before its backup, which saves the kept version again. It then
+  deleted that version, and the fleet forgot the file, since that seed sets the retention to nothing. After the restore the version was in `Recovered/`. We infer that the settling was still a
+  draft in the backup, and was sealed a second time. Nothing was lost. Sealing a `resolve` at once would close this way to it, but any draft in a backup whose file is later forgotten does the same.
+- **The limit of 10 s needs the cores.** With a fleet to itself on 11 cores, the longest wait of a run was 35 to 59 % of its limit. With two or three fleets there it sometimes passed the limit. Each run now counts that figure.
+
+Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delete-joins-first-save.md) and [14](full-disk-during-flush-stalls-node.md) are mended, and 99f92a5 stops a release from saving what its
+`close` was refused, as in 35. Seeds 40 and 41 are **not traced**: their records were not kept, and in one more run each 40 passed, and 41 broke only `NoWaiting`, on shared cores.
+
+**Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
+What remains has no script.
+
+**Cost.** See the links.
