@@ -315,6 +315,8 @@ fn commits_go_on_while_there_is_no_room_to_recover_from_a_failed_flush() {
         model.apply(changes);
     };
     (0..31).for_each(|key| commit(&mut store, &mut model, key, 1 << 20));
+    // The flush takes every free block before it fails, so the journal needs room of its own, as on a node.
+    hawser_reserve::Runway::of(&dir.join("1")).unwrap().extend(8 << 20).unwrap();
     let filler = disk.fill(12 << 20);
     (31..34).for_each(|key| commit(&mut store, &mut model, key, 1 << 20));
     let is_behind = (0..12_000).any(|_| {
