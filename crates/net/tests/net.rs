@@ -1,6 +1,5 @@
 //! Calls, links and joining, over loopback.
 
-use std::collections::HashSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -131,22 +130,28 @@ async fn forged_handshakes_push_nobody_out_and_members_still_get_in() {
     let ((bergen, skarv), (foreign, _)) = (fleet(), fleet());
     let ((a, at_a), (b, _)) = (node(&bergen, 1).await, node(&skarv, 2).await);
     let links_a = a.open_links(None);
-    let slow = TcpStream::connect(&at_a.address).await.unwrap();
 
-    // A client whose first packets are passed on, and which never hears the answers.
-    let deaf = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let outlet = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    // The first packets of clients that never hear the answers.
     let client = QuicClientConfig::try_from(foreign.identity(NodeId(3)).client).unwrap();
     let config = quinn::ClientConfig::new(Arc::new(client));
-    let forger = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
-    let (mut attempts, mut packet, mut answered) = (Vec::new(), [0; 2000], HashSet::new());
-    while answered.len() < 400 {
-        attempts.push(forger.connect_with(config.clone(), deaf.local_addr().unwrap(), "anyone").unwrap());
-        let length = soon(deaf.recv(&mut packet)).await.unwrap();
-        outlet.send_to(&packet[..length], &at_a.address).await.unwrap();
-        while outlet.try_recv(&mut packet).is_ok() {
-            // A long header names the connection that it is meant for.
-            answered.extend((packet[0] & 0x80 != 0).then(|| packet[6..14].to_vec()));
+    let mut forger = quinn_proto::Endpoint::new(Arc::default(), None, false, None);
+    let forge = |_| {
+        let (now, to, mut packet) = (Instant::now(), at_a.address.parse().unwrap(), Vec::new());
+        let (_, mut attempt) = forger.connect(now, config.clone(), to, "anyone").unwrap();
+        assert!(attempt.poll_transmit(now, 1, &mut packet).is_some());
+        packet
+    };
+    let forged: Vec<_> = (0..400).map(forge).collect();
+
+    let slow = TcpStream::connect(&at_a.address).await.unwrap();
+    for packet in forged {
+        // A socket for each, so that answers which are sent again cannot crowd out this one.
+        let (outlet, mut answer) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), [0; 2000]);
+        outlet.send_to(&packet, &at_a.address).await.unwrap();
+        // A long header names the connection that it is meant for, and then the one that it is from.
+        let name = &packet[7 + usize::from(packet[5])..][..8];
+        while answer[0] & 0x80 == 0 || answer[6..14] != *name {
+            soon(outlet.recv(&mut answer)).await.unwrap();
         }
     }
     assert!(is_still_heard(&slow).await);
