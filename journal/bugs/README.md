@@ -8,9 +8,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
 
-## Open, and not reached (25)
+## Open, and not reached (26)
 
 - [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
+- [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
 - [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
 - [cut-off-restored-site-honours-used-token](cut-off-restored-site-honours-used-token.md): A restored site that can reach no other honours a used token
@@ -36,7 +37,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (182)
+## Fixed (183)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -168,6 +169,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
 - [reset-vessel-never-finds-new-primary](reset-vessel-never-finds-new-primary.md): A vessel that was reset never found the new primary
 - [reset-waits-for-node-that-never-joined](reset-waits-for-node-that-never-joined.md): `reset` counted on a node that had never finished joining
+- [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original

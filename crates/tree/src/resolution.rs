@@ -132,7 +132,8 @@ impl View<'_> {
             (Resolution::Dismiss, false, _) => vec![dismiss],
             _ => return Err(Unfit::Kind),
         };
-        Ok(Plan { premises, calls, ..Plan::default() })
+        // Left as a draft, it could get into a backup, and be done a second time after a restore.
+        Ok(Plan { premises, calls, is_final: true, ..Plan::default() })
     }
 
     /// Whether a file is open here with content that other sites may not see yet.

@@ -1,7 +1,10 @@
 //! Settling conflicts, also at two sites at once.
 
+use hawser_model::Time;
+use hawser_replica::{Command, execute};
 use hawser_sim::history::{Act, Step};
 use hawser_tree::Resolution::{self, Dismiss, KeepBoth, KeepCopy, KeepOriginal, Redo};
+use hawser_tree::View;
 
 use crate::story::*;
 
@@ -21,6 +24,31 @@ fn either_version_can_be_kept_and_two_sites_may_choose_the_same() {
         let twice = two_edits().commit(&[SKARV, TERNE]).at(LUNDE, &choice).at(TERNE, &choice);
         twice.settle().ends_with(&[kept], &[]);
     }
+}
+
+/// Settles Lunde's one conflict in one command, as a node does. Returns whether a backup would then hold a draft.
+fn leaves_a_draft(story: &Story, how: &Resolution) -> bool {
+    let (view, mut rows) = (story.0.view(LUNDE), story.0.rows(LUNDE).clone());
+    let plan = view.plan(&view.conflicts()[0], how).unwrap();
+    let executed = execute(&rows, Time::default(), &Command::CarryOut { uid: 0, plan });
+    executed.reply.unwrap();
+    rows.apply(executed.changes);
+    assert!(View::new(&rows).conflicts().is_empty());
+    View::new(&rows).has_drafts()
+}
+
+#[test]
+fn settling_leaves_no_draft_for_a_restored_backup_to_repeat() {
+    let story = two_edits().commit(&[SKARV, TERNE]);
+    for how in [KeepOriginal, KeepCopy, KeepBoth(None)] {
+        assert!(!leaves_a_draft(&story, &how), "{how:?}");
+    }
+}
+
+#[test]
+fn settling_does_not_seal_another_programs_unfinished_save() {
+    let story = two_edits().at(BERGEN, &[write("g", "old")]).commit(&[SKARV, TERNE]);
+    assert!(leaves_a_draft(&story.begin(LUNDE, &[mv("g", "g~")]), &KeepOriginal));
 }
 
 /// Skarv hears of the commits. Terne and Lunde know only the tentative order, which is the reverse.

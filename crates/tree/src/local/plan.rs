@@ -18,6 +18,9 @@ pub struct Plan {
     pub calls: Vec<Call>,
     /// Things to make afterwards, each in its directory.
     pub goods: Vec<(Ino, Imported)>,
+    /// No further step will follow, so the drafts that it begins are sealed at once. One that it joins is another
+    /// program's, and keeps its time.
+    pub is_final: bool,
 }
 
 impl Tree<'_> {
@@ -30,6 +33,7 @@ impl Tree<'_> {
             };
             require(self.view().lookup(at.dir, &at.name).is_ok_and(is_same), CallError::Changed)?;
         }
+        let earlier = plan.is_final.then(|| self.view().all_drafts());
         for call in &plan.calls {
             // An earlier call may have sealed a draft, and so let through what another site had done.
             let is_premise = |item: Item| plan.premises.iter().any(|(_, then)| then.ino == item.ino);
@@ -52,6 +56,11 @@ impl Tree<'_> {
                 let changes = vec![AttrChange::Mtime(mtime)];
                 self.call(uid, &Call::SetAttrs { ino, changes, atime: None }, journal)?;
             }
+        }
+        if let Some(earlier) = earlier {
+            let mut begun = self.view().sealable_drafts();
+            begun.retain(|id| earlier.iter().all(|(other, _)| other != id));
+            begun.into_iter().for_each(|id| self.seal_after_waiting(id, journal));
         }
         Ok(())
     }
