@@ -23,6 +23,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
+- [old-disk-apart-confirms-saves-in-vain](old-disk-apart-confirms-saves-in-vain.md): A disk from when the site had one node confirms saves while it is cut off, and they reach no tree
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close does not reach other sites while a duplicate of its descriptor stays open
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder shows bytes that were written over through a mapping, or on another node
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive

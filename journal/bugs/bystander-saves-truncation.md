@@ -8,3 +8,4 @@ has only emptied, make the writes durable but leave them unfinished, so a crash 
 **Test.** `tests/defects/saves/bystander-saves-truncation.sh`, which failed before and passes now;
 `truncation::another_programs_close_unlock_or_fsync_does_not_make_it_a_version` in `crates/fs/tests`.
 **Cost.** None known.
+**Review.** An independent review ran one variant: 16 files emptied or half rewritten, on which a second program used `touch`, `chmod`, `setxattr`, `rename`, `flock`, `lockf`, `fsync`, `fallocate` or a close, and then the node was killed. Every name kept its whole version. The `flock` of a half-written file left the half as a conflict copy. Mappings were not tried.

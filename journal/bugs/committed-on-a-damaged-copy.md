@@ -14,3 +14,5 @@ unchanged parts of a file of over 4 MiB that is edited at this site, which were 
 `a_neighbour_does_not_vouch_for_a_save_with_a_copy_that_has_rotted`.
 
 **Cost.** A site reads all of each version that it lands, however small the edit. A version with a chunk that no site can supply stays incoming.
+
+**Review.** An independent review read `vouch` and ran one variant: 8 MB, with another ending, so that the two files share chunks but not their content. The primary had a good copy.

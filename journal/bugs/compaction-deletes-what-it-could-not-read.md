@@ -12,3 +12,5 @@ damaged, and the pack stays. A pack that cannot be read at all no longer ends th
 `a_pack_stays_while_a_blob_in_it_cannot_be_copied`.
 
 **Cost.** A pack with damage that cannot be repaired keeps its space, and costs a walk of the index in each round.
+
+**Review.** An independent review read `reclaim.rs` and ran one variant, with the pack cut short in the middle of the live file for 12 s. The file stayed whole. Packs in a bucket were not tried.

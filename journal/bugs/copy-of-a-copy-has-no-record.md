@@ -9,3 +9,5 @@ Status: fixed
 Whether that was the only cause is not known: `copy-is-not-listed` has not been run since.
 **Review.** Seeds 215 and 217 showed it again before the fix. An independent review played the audit's story by itself, at three sites and in twelve folders
 at once: it showed in one run of two before the fix, and in none of six after. That script was random, so the Rust test has replaced it.
+**Review of the tests.** A second review found that the Rust test demands the same of each copy, but of one cause at one site, with no cuts. So it is narrower than the script,
+and only `make audit` now judges P21 under such a load. The old script, cut to 18 s and two cuts, held in one run.

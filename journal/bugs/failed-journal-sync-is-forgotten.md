@@ -14,3 +14,5 @@ of the site log. A failed checkpoint now leads to a full sync, which meets the s
 
 **Cost.** A start writes up to one journal of each store (about 64 MB at most) and one file of the site log again. On a copy-on-write file
 system that needs free space.
+
+**Review.** An independent review ran one variant, with a kill in place of the first stop, and a power cut with no stop or flush before it. It held. The code was not read.

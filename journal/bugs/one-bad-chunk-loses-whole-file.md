@@ -15,3 +15,5 @@ neighbours. If a *list* cannot be read, a copy gets nothing under it, and the ru
 `an_index_that_is_made_again_keeps_the_rest_of_a_file_with_a_bad_chunk`, `an_index_that_is_made_again_keeps_what_is_under_a_list_that_cannot_be_read`.
 
 **Cost.** Packs may hold stand-ins, so the data format is raised. An index that is made again may report damage in waste until the next sweep.
+
+**Review.** An independent review ran one variant, with the pack's first 4 KiB and 256 KiB further on zeroed, headers included. After the replacement 18 of 20 MiB could be read. Making the index again was not tried.

@@ -14,3 +14,4 @@ colleagues need the owner or an administrator for its earlier past.
 could restore a symbolic link, and learn the names of deleted directories and of the files in them.
 Since that review, deleted links and directories are concealed too, and the script tries them.
 A second look found those closed, but their names in the list of what a stranger's `restore` had left out. They are no longer listed.
+**Review of the tests.** An independent review read the script's last change: the same `restore` runs, its output is now judged too, and every earlier demand stays.

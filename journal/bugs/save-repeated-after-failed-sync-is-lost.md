@@ -13,3 +13,5 @@ must not get holes, are written anew instead: see [failed-journal-sync-is-forgot
 **Test.** `tests/defects/nodes/save-repeated-after-failed-sync-is-lost.sh` failed before and passes now.
 
 **Cost.** A start reads the unindexed end of the packs from the disk, and compaction reads its pack from the disk.
+
+**Review.** An independent review ran one variant, with a kill in place of the first stop, and a power cut with no stop or flush before it. It held. The code was not read.

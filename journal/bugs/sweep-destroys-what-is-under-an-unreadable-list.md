@@ -13,3 +13,5 @@ no history while sweeps fail. A blob that was misread once is read again before 
 
 **Cost.** While a list that the tree needs has no good copy anywhere, that node frees no chunks. Deleting the file that the alarm names ends that,
 once its history has gone.
+
+**Review.** An independent review read `reclaim.rs` and ran one variant, with the bad bit in the record header of a lowest list, for 11 s. The file stayed whole.
