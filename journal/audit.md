@@ -78,3 +78,13 @@ So there is no test yet.
 
 **The judge's mistake.** Since 11c8d10 a status asks the site's other nodes for staged writes, and says `tentative` and `unsaved` if there are any. The judge
 took that for a commit taken back. It now passes at the writer's site during a save, and an independent review accepted the change.
+
+## At d4c99df
+
+With nothing left out, on a busy machine. Odd seeds were wider. **Of 3 seeds, 2 held.** There was no time for more, and none of the three had a handover (P23).
+
+| Seed | Calls | Verdict |
+|---|---|---|
+| 301 | 50,779 | Held |
+| 302 | 42,729 | P8: `paused-node-sends-old-version`. Ten reads by `sendfile` through an open handle gave the old version, while their node was cut off and for 0.7 s after. |
+| 303 | 56,685 | Held |
