@@ -8,7 +8,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
 
-## Open, and not reached (26)
+## Open, and not reached (27)
 
 - [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
 - [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
