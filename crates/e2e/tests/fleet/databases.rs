@@ -254,6 +254,24 @@ fn a_killed_writer_and_readers_that_may_not_write_leave_only_the_database() {
 }
 
 #[test]
+fn a_program_waits_out_another_nodes_long_turn_at_a_database_with_a_log() {
+    if !privileged() {
+        return;
+    }
+    let lab = office_and_vessel(3);
+    create(&lab, "parts", "wal");
+    let mut writer = Program::start(lab.mount("shore-1"));
+    connect(&mut writer, "parts", "pragma synchronous = normal");
+    commit(&mut writer);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| commits(&lab, "shore-2", "parts"));
+        // Longer than SQLite's own pauses add up to.
+        writer.run("import time; time.sleep(15); db.close()");
+        assert_eq!(reader.join().unwrap(), 1);
+    });
+}
+
+#[test]
 fn programs_on_two_nodes_take_turns_at_a_database_with_a_log() {
     if !privileged() {
         return;
