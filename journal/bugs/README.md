@@ -38,7 +38,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (183)
+## Fixed (184)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -203,6 +203,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
 - [slow-program-sends-edit-to-backup](slow-program-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the program was slow
+- [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
 - [sqlite-wal-reader-loses-commits](sqlite-wal-reader-loses-commits.md): A `SELECT` at another site lost half of a database's commits

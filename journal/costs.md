@@ -1,0 +1,19 @@
+# What the fixes since 0e48e28 cost
+
+Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothing was tuned.
+
+**Formats.** The data format went from 2 to 24, and the version of records and messages from 1 to 12. Bundles have a new format too. The program refuses an older data
+directory, and there is no conversion.
+
+**Local speed.** `hawser-bench --seed 1 local save open --files 500`, at 0e48e28 and d4c99df in turn, three times each, on 32 cores that ran nothing else. Times are in ms:
+the median of the three runs, and their range. The plain disk's p99 varied from 0.8 to 2.7 between runs.
+
+| | 0e48e28 | d4c99df |
+|---|---|---|
+| Save on the leader, p50 | 5.95 (5.65 to 6.15) | 7.39 (7.25 to 7.95) |
+| The same, p99 | 9.14 (8.76 to 9.19) | 10.56 (10.17 to 11.86) |
+| Save on a follower, p50 | 6.82 (6.70 to 7.03) | 8.21 (8.11 to 8.34) |
+| Cold open on the leader, p50 | 0.54 (0.51 to 0.54) | 0.97 (0.91 to 1.02) |
+| The same, p99 | 1.07 (1.02 to 1.09) | 1.61 (1.41 to 1.61) |
+
+The run took 30% more processor time. Probably most of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
