@@ -38,7 +38,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (184)
+## Fixed (185)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -224,3 +224,4 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes
+- [yielding-threads-stall-node](yielding-threads-stall-node.md): On a busy machine a node did nothing for up to ten seconds

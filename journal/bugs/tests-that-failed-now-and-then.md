@@ -39,6 +39,7 @@ and [a cold start leaves a stuck draft alone](../poison-commands.md). We never s
   deleted that version, and the fleet forgot the file, since that seed sets the retention to nothing. After the restore the version was in `Recovered/`. The settling was still a
   draft in the backup, and was sealed a second time. Nothing was lost. [A `resolve` is now sealed at once](resolve-lingers-into-backup.md), but [any other save in a backup's drafts](busy-backup-recovers-forgotten-file.md) can do the same.
 - **The limit of 10 s needs the cores.** With a fleet to itself on 11 cores, the longest wait of a run was 35 to 59 % of its limit. With two or three fleets there it sometimes passed the limit. Each run now counts that figure.
+  Much of that was probably [a stall of yielding threads](yielding-threads-stall-node.md), which was found last.
 
 Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delete-joins-first-save.md) and [14](full-disk-during-flush-stalls-node.md) are mended, and 99f92a5 stops a release from saving what its
 `close` was refused, as in 35. Seeds 40 and 41 are **not traced**: their records were not kept, and in one more run each 40 passed, and 41 broke only `NoWaiting`, on shared cores.

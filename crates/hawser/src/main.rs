@@ -21,6 +21,7 @@ mod run;
 mod samba;
 mod status;
 mod verify;
+mod yielding;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
