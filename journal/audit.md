@@ -88,3 +88,7 @@ With nothing left out, on a busy machine. Odd seeds were wider. **Of 3 seeds, 2 
 | 301 | 50,779 | Held |
 | 302 | 42,729 | P8: `paused-node-sends-old-version`. Ten reads by `sendfile` through an open handle gave the old version, while their node was cut off and for 0.7 s after. |
 | 303 | 56,685 | Held |
+
+## At 4231ed3
+
+Seeds 401, 402 (wider) and 403 held, with nothing left out. Only [one fix](bugs/late-rename-sends-no-delta.md) came later.

@@ -16,4 +16,7 @@ the median of the three runs, and their range. The plain disk's p99 varied from 
 | Cold open on the leader, p50 | 0.54 (0.51 to 0.54) | 0.97 (0.91 to 1.02) |
 | The same, p99 | 1.07 (1.02 to 1.09) | 1.61 (1.41 to 1.61) |
 
-The run took 30% more processor time. Probably most of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+**Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way. It took 32.8 s (30.9 to 33.1) before and 30.6 s (30.2 to 33.1) after, which is no clear change.
+Writing its tree took 7.6 s (7.4 to 7.6) before and **17.0 s** (16.7 to 19.8) after.
+
+The local run took 30% more processor time. Probably most of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.

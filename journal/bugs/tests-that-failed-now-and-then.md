@@ -33,13 +33,15 @@ So the short seeds have **not** passed 30 times in a row, and no run was made af
 The other two tests seem to have been mended by 11c8d10, going by its code: the kind of a conflict no longer changes when a fork is forgotten (`tree/src/view/findings.rs`),
 and [a cold start leaves a stuck draft alone](../poison-commands.md). We never saw either fail.
 
-**Fix.** See the links. Two things remain.
+**Fix.** See the links. Three things remain.
 
 - **A version in `Recovered/` after a busy backup**, once in some twenty runs of seed 1. A site settled a conflict 1.3 s before its backup, which saves the kept version again. It then
   deleted that version, and the fleet forgot the file, since that seed sets the retention to nothing. After the restore the version was in `Recovered/`. The settling was still a
   draft in the backup, and was sealed a second time. Nothing was lost. [A `resolve` is now sealed at once](resolve-lingers-into-backup.md), but [any other save in a backup's drafts](busy-backup-recovers-forgotten-file.md) can do the same.
 - **The limit of 10 s needs the cores.** With a fleet to itself on 11 cores, the longest wait of a run was 35 to 59 % of its limit. With two or three fleets there it sometimes passed the limit. Each run now counts that figure.
   Much of that was probably [a stall of yielding threads](yielding-threads-stall-node.md), which was found last.
+
+- **A needless copy of a database after a busy backup.** Seed 1 once broke `NoNeedlessConflict` at 287b613, with an `edit-edit` copy of the restored site's own database in WAL mode. It is not traced.
 
 Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delete-joins-first-save.md) and [14](full-disk-during-flush-stalls-node.md) are mended, and 99f92a5 stops a release from saving what its
 `close` was refused, as in 35. Seeds 40 and 41 are **not traced**: their records were not kept, and in one more run each 40 passed, and 41 broke only `NoWaiting`, on shared cores.

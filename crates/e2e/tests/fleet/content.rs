@@ -138,6 +138,32 @@ fn a_large_file_arrives_while_small_saves_outrun_the_link() {
 }
 
 #[test]
+fn an_edit_crosses_as_a_delta_although_its_rename_came_late() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen", "skarv"]);
+    let (shore, mut bytes) = (lab.mount("bergen"), noise(1, 20 * MIB));
+    fs::write(shore.join("model"), &bytes).unwrap();
+    converge(&lab);
+    for (seed, script) in (2..).zip(["mv new model", "mv model model.bak; mv new model"]) {
+        let before = lab.wire("skarv").received_bytes;
+        lab.stop("skarv").unwrap();
+        for place in 1..20 {
+            bytes.splice(place * MIB..place * MIB, noise(seed * 100 + place as u64, 1000));
+        }
+        fs::write(shore.join("new"), &bytes).unwrap();
+        // By then it is no longer a new file, and its rename is a move.
+        sh(&shore, &format!("sleep 6; {script}"));
+        seal(&lab, "bergen");
+        lab.start("skarv").unwrap();
+        converge(&lab);
+        let received = lab.wire("skarv").received_bytes - before;
+        assert!(received < 200_000, "`{script}` cost {received} bytes");
+    }
+}
+
+#[test]
 fn an_edit_crosses_as_a_delta_however_it_is_saved() {
     if !privileged() {
         return;

@@ -93,6 +93,17 @@ impl View<'_> {
         stored.chain(wants).collect()
     }
 
+    /// The bytes that this site has, or last had, under a name. A file that was moved there probably resembles them.
+    pub fn last_bytes_at(&self, place: &Place) -> Option<Content> {
+        const MOST_DELETED: usize = 64;
+        if let Some(file) = self.file_at(place) {
+            return self.item(&file).body.bytes_apart();
+        }
+        let deleted = self.remains(place.parent, Some(&place.name)).take(MOST_DELETED);
+        let record = self.record(deleted.max_by_key(|it| it.order())?.seen.object);
+        record.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last()
+    }
+
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
     pub fn is_held_back(&self, id: ObjectId) -> bool {
         let record = self.record(id);

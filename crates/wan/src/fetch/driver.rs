@@ -136,11 +136,11 @@ impl Driver {
 
 impl Wants for View {
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool) {
-        self.tree().wants(after).map(wanted).all(visit);
+        self.tree().wants(after).map(|want| wanted(self, want)).all(visit);
     }
 
     fn of(&self, object: ObjectId) -> Vec<Wanted> {
-        self.tree().wants_of(object).into_iter().map(wanted).collect()
+        self.tree().wants_of(object).into_iter().map(|want| wanted(self, want)).collect()
     }
 
     fn primary(&self) -> SiteId {
@@ -148,6 +148,10 @@ impl Wants for View {
     }
 }
 
-fn wanted(Want { seen, content, base, author, stored, .. }: Want) -> Wanted {
+fn wanted(view: &View, Want { seen, content, base, author, stored, place }: Want) -> Wanted {
+    const WORTH_A_LOOK_BYTES: u64 = 1 << 20;
+    // A save whose rename came late arrives as another file, which has been moved to the name.
+    let at_its_name = || (content.size >= WORTH_A_LOOK_BYTES).then(|| view.tree().last_bytes_at(&place))?;
+    let base = base.or_else(at_its_name);
     Wanted { seen, content, base, author, stored }
 }
