@@ -14,7 +14,7 @@ the test needs three to pass. One fleet on those cores makes about as many saves
 | | later builds, to 24854f9 | | 35 | 0 |
 | `poison::a_save_that_cannot_be_sealed_stays_readable_and_holds_no_other_up` | 9ed18ff | | 30 | 0 |
 
-So the short seeds have **not** passed 30 times in a row, and no run was made after the last fix.
+So the short seeds have **not** passed 30 times in a row, and of the last two runs of `make test`, at 4231ed3 and a33d562, they passed in the first and failed in the second.
 
 **Cause.** There were many.
 
@@ -41,7 +41,9 @@ and [a cold start leaves a stuck draft alone](../poison-commands.md). We never s
 - **The limit of 10 s needs the cores.** With a fleet to itself on 11 cores, the longest wait of a run was 35 to 59 % of its limit. With two or three fleets there it sometimes passed the limit. Each run now counts that figure.
   Much of that was probably [a stall of yielding threads](yielding-threads-stall-node.md), which was found last.
 
-- **A needless copy of a database after a busy backup.** Seed 1 once broke `NoNeedlessConflict` at 287b613, with an `edit-edit` copy of the restored site's own database in WAL mode. It is not traced.
+- **A needless copy of a database after a busy backup.** Seed 1 broke `NoNeedlessConflict` in two of its four runs from 287b613 to a33d562, with an `edit-edit` copy of
+  `own/terne/books/wal/rows.db`, which only the restored site writes. Its backup comes 0.3 s after its disks were full. It is not traced. Four slower runs at d4c99df did not show it,
+  so [the wait for the index](sqlite-gives-up-on-the-index-too-soon.md) or [the end of yielding](yielding-threads-stall-node.md) may have brought it out.
 
 Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delete-joins-first-save.md) and [14](full-disk-during-flush-stalls-node.md) are mended, and 99f92a5 stops a release from saving what its
 `close` was refused, as in 35. Seeds 40 and 41 are **not traced**: their records were not kept, and in one more run each 40 passed, and 41 broke only `NoWaiting`, on shared cores.

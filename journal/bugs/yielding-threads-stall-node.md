@@ -10,7 +10,7 @@ sleep: both ends of the channel to the thread that applies commands, and the sto
 **Fix.** The program's own `sched_yield` returns at once (`hawser/src/yielding.rs`), so those threads go to sleep and are woken like any other.
 
 **Test.** `a_yield_does_not_reach_the_kernel` shows only that the function is replaced. The evidence for the cure is thin: we looked at nine nodes in each run. Each of two runs
-without it had such stalls, and one run with the same function preloaded had none. The short seeds then passed in one run of `make test`.
+without it had such stalls, and one run with the same function preloaded had none. No seed broke `NoWaiting` in the next two runs of `make test`.
 
 **Cost.** A thread that spins for another no longer makes way for it, which may waste processor time on a machine with few cores. That is not measured.
 
