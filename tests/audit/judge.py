@@ -12,7 +12,7 @@ from itertools import accumulate
 from content import BLOCK, MISSING, block
 from fleet import SITES, site_of
 
-JUDGED = [*range(1, 28), 30, 32, 35, 38]
+JUDGED = [*range(1, 34), 35, 36, 38]
 LAG = 0.3        # by which a site's nodes may differ
 VACANCY = 1.8    # a save that leaves its name vacant for about 2 s may show elsewhere in steps
 PATIENCE = 20    # a call has waited if it took so long with nothing in its way
@@ -21,6 +21,9 @@ RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let p
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"}}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree"}
+COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36}
+FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38}
+GONE = "gone"
 RACES = {"ENOENT", "EINVAL", "ENOTEMPTY", "ESTALE"}  # in the tree that everybody changes
 
 
@@ -302,7 +305,49 @@ class Judge:
             self.expect(32, (restore.seen["shape"], restore.seen["versions"]) == ("whole", [restore.version]),
                         f"a restore of version {restore.version} of {restore.doc} succeeded, and gave {restore.seen}", restore)
         for command in self.of["command"]:
-            self.expect(30 if command.args[0] == "verify" else 38, command.code == 0, f"{' '.join(command.args)} at {command.at}: {command.said}", command)
+            self.expect(COMMANDS[command.args[0]], command.code == 0, f"{' '.join(command.args)} at {command.at}: {command.said}", command)
+
+    def archives(self):
+        """Only where no disk has filled and the retention stands. A version that another site has listed is no draft."""
+        for archive in self.of["archive"]:
+            saves = [save for save in self.of["save"] if save.doc == archive.doc]
+            listed = {version["id"]: version for version in archive.versions or []}
+            for version in listed.values():
+                seen = version.get("seen")
+                self.expect(32, seen, f"{archive.node} cannot read version {version} of {archive.doc}", archive)
+                if seen and all(save.ok for save in saves):
+                    honest = seen["shape"] == "whole" and seen["docs"] == [archive.doc] and seen["versions"][0] in {save.version for save in saves}
+                    self.expect(25, honest, f"version {version['id']} of {archive.doc} is {seen}", archive)
+            if "missing" not in STEPS[archive.style]:  # a save that comes apart takes the history to the backup's name
+                known = {history.listed["id"] for history in self.of["history"]
+                         if history.doc == archive.doc and history.listed and site_of(history.node) != site_of(archive.node)}
+                first = any(version.get("seen", MISSING)["versions"] == [saves[0].version] or "seen" not in version for version in listed.values())
+                self.expect(32, first and known <= set(listed), f"the history of {archive.doc} lacks {known - set(listed) or 'its first version'}", archive)
+
+    def finales(self):
+        """Each begins with a settled fleet, and must change nothing but what it says."""
+        def hashes(survey):
+            return {path: entry.get("hash") for path, entry in survey.tree.items()}
+
+        before = self.surveys[0] if self.surveys else None
+        for finale, settle in zip(self.of["finale"], self.of["resettle"]) if before else []:
+            promise = 29 if finale.primary == finale.site and finale.kind in ("old-site", "busy-backup") else FINALES[finale.kind]
+            what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if survey.finale == finale.kind]
+            self.expect(promise, finale.ok and not settle.failures and all(survey.ok for survey in after),
+                        f"{what}: {finale.error or settle.failures or 'a tree could not be read'}", finale)
+            for shown in finale.shown or []:
+                self.expect(promise, shown["hash"] == finale.changes[shown["path"]], f"during {finale.kind}, {shown}", finale)
+            wanted = {path: hash for path, hash in (hashes(before) | (finale.changes or {})).items() if hash != GONE}
+            for survey in [survey for survey in after if survey.ok]:
+                found = hashes(survey)
+                wrong, extra = [path for path in wanted if found.get(path, GONE) != wanted[path]], sorted(set(found) - set(wanted))
+                self.expect(promise, not wrong, f"{what}, {len(wrong)} paths are missing or changed at {survey.node}: {wrong[:3]}", finale)
+                self.expect(promise if finale.kind == "resolve" else 20, not extra, f"{what}, {survey.node} has {len(extra)} more paths: {extra[:3]}", finale)
+                still = {conflict["id"] for conflict in survey.conflicts or []} & set(finale.resolved or [])
+                self.expect(promise, not still, f"{what}, {survey.node} still lists {still}", finale)
+                self.expect(18, survey.tree == after[0].tree and all(entry.get("state") == "committed" for entry in survey.tree.values()),
+                            f"{what}, {survey.node} differs from {after[0].node}, or is not committed", finale)
+                before = survey
 
     def service(self):
         healed, dead = self.of["healed"][0].t0, {death.who for death in self.of["died"]}
@@ -325,7 +370,8 @@ class Judge:
         for log in self.of["log"]:
             endings = [line for line in log.lines if "panicked" in line or "lab: ended" in line and not re.search("SIGKILL|status: 0$", line)]
             self.expect(22, not endings, f"{log.node} logged {endings[:2]}")
-            alarms = [line for line in log.lines if "ALARM" in line and self.takeover == math.inf]
+            restored = any(finale.kind in ("old-site", "busy-backup") for finale in self.of["finale"])
+            alarms = [line for line in log.lines[:log.before_finales if restored else None] if "ALARM" in line and self.takeover == math.inf]
             self.expect(16, not alarms, f"{log.node} logged {alarms[:1]}")
 
     def secrets(self):
@@ -371,7 +417,7 @@ def judge(calls):
     """For each promise's number: how it was broken, and how many times it was put to the test."""
     court = Judge(calls)
     for part in (court.documents, court.shared, court.names, court.tree, court.logs, court.counters, court.databases,
-                 court.tables, court.claims, court.administration, court.service, court.secrets, court.convergence, court.succession):
+                 court.tables, court.claims, court.administration, court.archives, court.finales, court.service, court.secrets, court.convergence, court.succession):
         part()
     return dict(court.broken), court.tried
 
@@ -384,7 +430,7 @@ def report(calls):
         print("could not be tried: a node got a signal from outside the audit")
         return 2
     broken, tried = judge(calls)
-    print(f"{len(calls)} calls; faults:", dict(Counter(call.kind for call in calls if call.op in ("fault", "chore"))))
+    print(f"{len(calls)} calls; faults:", dict(Counter(call.kind for call in calls if call.op in ("fault", "chore", "finale"))))
     print("held:", ", ".join(f"P{number} ({tried[number]})" for number in JUDGED if tried[number] and number not in broken))
     print("not put to the test:", ", ".join(f"P{number}" for number in JUDGED if not tried[number]) or "none")
     for number, findings in sorted(broken.items()):

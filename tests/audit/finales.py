@@ -1,0 +1,143 @@
+"""What an administrator does to a fleet that has settled. Each finale records the `changes` that the tree should show afterwards."""
+import hashlib
+import os
+import time
+from contextlib import suppress
+
+from clients import get, put
+from content import fresh, make
+from fleet import SITES, nodes_of
+from judge import GONE
+from record import now
+
+HARMLESS = ["primary-away", "resolve", "bundle", "import"]
+DRASTIC = ["old-site", "busy-backup", "lost-majority", "lost-site", "retire"]
+KINDS = HARMLESS + DRASTIC
+
+
+def digest(data):
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+class Finales:
+    def __init__(self, trouble, dice):
+        self.trouble, self.fleet, self.lab, self.give, self.dice = trouble, trouble.fleet, trouble.lab, trouble.give, dice
+        self.primary, self.got = None, None
+
+    def run(self):
+        """After each, yields its kind and the sites that remain. One backup is restored, and then one site is lost in some way."""
+        self.primary = (self.fleet.ask("skarv-1", "status", limit=10) or {}).get("primary", self.trouble.primary)
+        others = [site for site in SITES if site != self.primary]
+        places = {"primary-away": others, "lost-majority": [site for site in SITES if SITES[site] > 1], "lost-site": others, "retire": others,
+                  "busy-backup": sorted(self.trouble.backed_up)}
+        for choice in [[kind] for kind in HARMLESS] + [DRASTIC[:2], DRASTIC[2:]]:
+            if choice := [kind for kind in choice if kind in self.trouble.kinds and places.get(kind, SITES)]:
+                kind = self.dice.choice(choice)
+                site = self.dice.choice(places.get(kind, list(SITES)))
+                with self.trouble.recorder.call("finale", kind=kind, site=site, primary=self.primary) as self.got:
+                    self.got.update(changes={}, shown=[], resolved=[])
+                    getattr(self, kind.replace("-", "_").replace("import", "bring_in"))(site)
+                self.lab("heal")
+                yield kind, [other for other in SITES if (kind, other) != ("retire", site)]
+
+    def node(self, site):
+        return self.dice.choice(nodes_of(site))
+
+    def hash_at(self, node, path):
+        with suppress(FileNotFoundError):
+            return digest(get(self.fleet.mount(node) / path))
+
+    def note(self, node):
+        version = fresh()
+        path = f"note{version}"
+        data = make(path, version, self.dice.choice([2, 700]))
+        put(self.fleet.mount(node) / path, data)
+        self.got["changes"][path] = digest(data)
+        return path
+
+    def look(self, node, path):
+        self.got["shown"].append({"node": node, "path": path, "hash": self.hash_at(node, path)})
+
+    def primary_away(self, site):
+        reader = self.node(next(other for other in SITES if other not in (site, self.primary)))
+        self.lab("cut", self.primary)
+        path = self.note(self.node(site))
+        self.give(reader, "wait", "--site", site, "--readable", "--timeout", "60")
+        self.look(reader, path)
+
+    def resolve(self, site):
+        """One copy of each file."""
+        node = self.node(site)
+        conflicts = [conflict for conflict in self.fleet.ask(node, "conflicts") or [] if conflict["kind"] == "edit-edit" and conflict["copy_path"]]
+        for path, conflict in {conflict["path"]: conflict for conflict in conflicts if "(conflict" not in conflict["path"]}.items():
+            keep, copy = self.dice.choice(["original", "copy"]), conflict["copy_path"]
+            if kept := self.hash_at(node, path if keep == "original" else copy):
+                self.got["changes"] |= {path: kept, copy: GONE}
+                self.got["resolved"].append(conflict["id"])
+                self.give(node, "resolve", "--id", conflict["id"], "--keep", keep)
+
+    def bundle(self, site):
+        """To a site that is cut off."""
+        here, there, disk = self.node(self.dice.choice([other for other in SITES if other != site])), self.node(site), str(self.fleet.folder / "bundle")
+        self.lab("cut", site)
+        path = self.note(here)
+        time.sleep(4)
+        self.give(here, "bundle", "export", disk)
+        self.give(there, "bundle", "apply", disk)
+        deadline = now() + 20
+        while not self.hash_at(there, path) and now() < deadline:
+            time.sleep(0.3)
+        self.look(there, path)
+
+    def bring_in(self, site):
+        source = self.fleet.folder / "source"
+        os.makedirs(source / "deep")
+        self.got["changes"] |= {"imported": None, "imported/deep": None}
+        for name, size in {"empty": 0, "small": 100, "deep/large": 1 << 20}.items():
+            data = self.dice.randbytes(size) + bytes(size)
+            put(source / name, data)
+            self.got["changes"][f"imported/{name}"] = digest(data)
+        self.give(self.node(site), "import", str(source), "--to", "imported")
+
+    def old_site(self, site, backup="old-site"):
+        """A backup from when the site had one node may be superseded, and is then recovered."""
+        node = self.node(site)
+        self.lab("roll-back", site, backup)
+        self.lab("start", site)
+        deadline = now() + 15
+        while now() < deadline:
+            if any(alarm["kind"] == "superseded" for alarm in (self.fleet.ask(node, "status", limit=10) or {}).get("alarms", [])):
+                self.give(node, "recover", "--yes")
+                self.trouble.whole(site)
+                break
+            time.sleep(0.5)
+        self.note(node)
+
+    def busy_backup(self, site):
+        self.old_site(site, "busy-backup")
+
+    def lost_majority(self, site):
+        survivor, *lost = self.dice.sample(nodes_of(site), SITES[site])
+        for node in lost:
+            self.lab("wipe", node)
+        time.sleep(3)
+        self.give(survivor, "recover", "--yes")
+        self.note(survivor)
+        for node in lost:
+            self.lab("start", node)
+
+    def lost_site(self, site):
+        self.lab("wipe", site)
+        time.sleep(10)  # a rebuild is refused while the site seems to answer
+        first, *rest = nodes_of(site)
+        self.trouble.join(first, self.node(self.primary), "--rebuild")
+        self.note(first)
+        for node in rest:
+            self.trouble.join(node, first)
+            self.note(node)
+
+    def retire(self, site):
+        self.note(self.node(site))
+        self.give(self.node(self.primary), "wait", "--site", site, "--timeout", "60")
+        self.give(self.node(self.primary), "site", "retire", site, "--yes")
+        self.lab("kill", site)
