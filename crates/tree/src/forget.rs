@@ -4,7 +4,8 @@
 //! may then be restored from an older backup, so the rules must have an answer all the same. Forgetting
 //! is an operation in the commit order, which makes that answer the same everywhere:
 //!
-//! - a forgotten version of a file that is still known counts as its first, so a save on it forks. A move of it revives nothing;
+//! - a forgotten version of a file that is still known counts as its first, so a save on it forks. Only its author may read
+//!   that, unless its site has saved the same bytes there before. A move of it revives nothing;
 //! - a save on a file that is forgotten altogether makes it again, under `Recovered/`;
 //! - anything else that is done to such a file holds no bytes, and does nothing.
 //!
@@ -26,6 +27,14 @@ impl Object {
         let first = version(id, &head.body, head.mtime, None, context);
         let attrs = Attrs::new(FILE_MODE, context.arrival.by.uid, 0);
         OldVersion { branch: 0, version: first, attrs, parent: self.trunk().place.parent }
+    }
+
+    /// The branch on which the site that saved `new` on a forgotten version has saved the same bytes already.
+    /// A site that is restored from a backup does that. With the rights of that branch, the two show as one file.
+    pub(crate) fn twin_of(&self, new: &Version) -> Option<&Branch> {
+        self.branches.iter().find(|Branch { place, head, .. }| {
+            (place, &head.body, head.by.site) == (&self.trunk().place, &new.body, new.by.site)
+        })
     }
 }
 

@@ -66,6 +66,8 @@ pub enum Outcome {
     AlreadyDone,
     /// Somebody else saved first, so this version starts a fork.
     Forked,
+    /// Likewise, from a version that has been forgotten. Its rights depend on what the other branches hold.
+    ForkedFromForgotten,
     /// The file had been deleted, and the edit brought it back.
     RevivedByWrite,
     /// It had been deleted, and the move brought it back.
@@ -155,8 +157,10 @@ pub fn apply(
         Action::Write { version: id, body, mtime } => {
             let new = version(*id, body, *mtime, Some(&seen.version), context);
             if branch.head.id != seen.version.id {
-                let attrs = attrs_seen(object, &seen);
-                return Ok(fork(object, &seen, (new, attrs), context));
+                let twin = object.twin_of(&new).filter(|_| is_forgotten);
+                let attrs = twin.map_or_else(|| attrs_seen(object, &seen), |twin| twin.attrs.clone());
+                fork(object, &seen, (new, attrs), context);
+                return Ok(if is_forgotten { Outcome::ForkedFromForgotten } else { Outcome::Forked });
             }
             around.keep_old_version(op.seen.object, seen);
             Ok(advance(branch, new, context))
@@ -341,12 +345,7 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     Outcome::RevivedByWrite
 }
 
-fn fork(
-    object: &mut Object,
-    seen: &OldVersion,
-    (new, attrs): (Version, Attrs),
-    context: &Context,
-) -> Outcome {
+fn fork(object: &mut Object, seen: &OldVersion, (new, attrs): (Version, Attrs), context: &Context) {
     let sibling = &object.branches[seen.branch];
     let mut fork = Branch::new(sibling.place.clone(), context.arrival, attrs, new);
     fork.guarding = sibling.guarding.for_fork();
@@ -357,7 +356,6 @@ fn fork(
         fork.note(NoteKind::DeleteMetEdit, removal.by);
     }
     object.branches.push(fork);
-    Outcome::Forked
 }
 
 /// Deleted ancestors count, because they are shown again as soon as something is in them.

@@ -61,7 +61,7 @@ impl Marks {
         );
         let edited = match step.outcome {
             _ if is_aside => 0..0,
-            Outcome::ChangedLate => 0..step.branches,
+            Outcome::ChangedLate | Outcome::ForkedFromForgotten => 0..step.branches,
             _ => step.branch..step.branch + 1,
         };
         self.edited.retain(|(branch, origin, _)| !edited.contains(branch) || *origin != arrival.origin);

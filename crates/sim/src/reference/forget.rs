@@ -19,6 +19,13 @@ impl Reference {
         (0..self.lines.len()).filter(move |index| self.lines[*index].object == object).filter(is_known)
     }
 
+    /// The attributes of a newest version at `place` that has these bytes, and is from the same site.
+    pub(super) fn twin(&self, place: &Place, object: ObjectId, body: &Body, deed: Deed) -> Option<Attrs> {
+        let lines = self.lines_of(object).map(|index| &self.lines[index]).filter(|line| line.place == *place);
+        let mut heads = lines.map(|line| &self.versions[&line.head]);
+        heads.find(|head| (&head.body, head.made.site) == (body, deed.site)).map(|head| head.attrs.clone())
+    }
+
     pub(super) fn forget(&mut self, seen: Seen) -> Rule {
         let version = self.versions.get_mut(&seen.version).expect("it was made");
         let index = version.line;

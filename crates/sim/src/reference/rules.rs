@@ -102,6 +102,8 @@ impl Reference {
         match action {
             Action::Write { version, body, mtime } => {
                 let forks = line.head != seen.version;
+                let twin = self.twin(&line.place, seen.object, body, deed).filter(|_| !is_known);
+                let attrs = twin.unwrap_or(attrs);
                 let index =
                     if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
                 self.lines[index].pinned_from = line.pinned_from;

@@ -156,6 +156,14 @@ fn a_file_that_is_kept_open_holds_nothing_back_and_its_save_is_kept() {
         .ends_with(&["f=4", "f (conflict from Skarv)=3", "g=5"], &["edit-edit f: Skarv"]);
 }
 
+#[test]
+fn a_file_that_was_open_on_a_backup_is_shown_once_though_its_earlier_version_is_forgotten() {
+    let story = Story::after(&[write("f", "1")]).step(Step::KeepNothing);
+    let story =
+        story.begin(SKARV, &[Act::Open("f".into()), Act::Close("2".into())]).step(Step::Backup(SKARV));
+    story.settle().tidy_all().step(Step::Restore(SKARV)).settle().ends_with(&["f=2"], &[]);
+}
+
 /// Skarv comes back from a backup whose files have all been saved over since, and has the log but no new bytes.
 fn restored_with_forgotten_versions() -> Story {
     let files = |text: &str| {
