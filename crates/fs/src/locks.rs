@@ -19,9 +19,6 @@ use crate::{Errno, FileSystem, HandleId, Result};
 /// How long a release may take to arrive from the kernel, or from another node.
 const RELEASE_GRACE: Duration = Duration::from_millis(100);
 
-/// SQLite gives up after asking for an index a hundred times. With this wait in each, that takes a minute.
-const INDEX_WAIT: Duration = Duration::from_millis(500);
-
 /// Who wants which bytes of a file.
 #[derive(Clone, Debug)]
 pub struct LockRequest {
@@ -124,7 +121,7 @@ impl FileSystem {
         let seen = || site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
         if seen().is_some() {
             let shared = Lock { mode: Mode::Shared, ..lock.clone() };
-            let _ = timeout(INDEX_WAIT, site.until_free(&shared)).await;
+            self.wait_for_index(&handle, database, &shared).await;
         }
         let held = match seen().filter(|_| !site.lease_left().is_zero()) {
             Some(held) => Some(held),

@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_site::{Family, Lock, Mode};
+use hawser_tree::Ino;
+use tokio::time::timeout_at;
 
 use crate::FileSystem;
 use crate::handles::Handle;
@@ -26,12 +28,18 @@ const SAME_WAIT_WITHIN: Duration = Duration::from_millis(500);
 /// allows. So a program that does not keep trying is never held back, and any other for a tenth of a second or so.
 const CUT_SHORT: [u8; 4] = [0, 0, 3, 7];
 
+/// SQLite asks for an index a hundred times, with growing pauses. If no two asks are closer than this, it gives up
+/// after some 17 s, however long its other calls take on a busy machine.
+const INDEX_ASKS_APART: Duration = Duration::from_millis(150);
+
 /// One connection's refusals in a row.
 #[derive(Default)]
 pub(crate) struct Backoff {
     refusals: usize,
     to_cut_short: u8,
     answered_at: Option<Instant>,
+    /// When it last stopped waiting for the index.
+    waited_at: Option<Instant>,
 }
 
 impl Backoff {
@@ -69,6 +77,15 @@ impl FileSystem {
         let is_busy = !self.0.site.seems_free(&wanted) && self.0.site.test_lock(wanted).await.is_some();
         handle.backoff.lock().note_answer(Instant::now());
         is_busy
+    }
+
+    /// Waits a little for another node to let go of the `index` of `database`, so that `lock` can be had.
+    pub(crate) async fn wait_for_index(&self, index: &Handle, database: Ino, lock: &Lock) {
+        let handles = self.0.handles.those(|it| (it.file.ino, it.process) == (database, index.process));
+        let Some(connection) = handles.first() else { return };
+        let last = connection.backoff.lock().waited_at.unwrap_or_else(Instant::now);
+        let _ = timeout_at((last + INDEX_ASKS_APART).into(), self.0.site.until_free(lock)).await;
+        connection.backoff.lock().waited_at = Some(Instant::now());
     }
 }
 
