@@ -12,6 +12,6 @@ know what the zeros replaced.
 `import::generated_and_damaged_archives_arrive_as_gnu_tar_unpacks_them_or_with_an_error` compares with GNU tar; its script fails on the old
 program.
 
-**Cost.** Archives in a row must be imported one by one. The import waits for its input to be closed. Zeros in place of a file's data, or of
-the whole rest of an archive, still cannot be noticed: tar has no checksum for them.
+**Cost.** Archives in a row must be imported one by one. The import waits for its input to be closed. For zeros in place of
+the whole rest of an archive, see [the next fix](import-misses-zeroed-end-of-archive.md).
 **Review.** An independent review cut an archive at five places and joined two. Each was an error, unless only padding was missing.

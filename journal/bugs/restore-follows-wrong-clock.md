@@ -12,4 +12,4 @@ when it heard of a delete. It now counts a delete as no earlier than the file's 
 **Test.** `tests/defects/fleet/restore-follows-wrong-clock.sh` held before this change, and still does.
 `a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back`.
 
-**Cost.** `--since` can still miss an old file that a site with a slow clock deleted; docs/history.md says so.
+**Cost.** None known. What it left is [fixed too](restore-since-misses-slow-clocks-delete.md).

@@ -1,8 +1,15 @@
-# `restore --since` misses a delete that was made under a slow clock
-Status: open
+# `restore --since` missed a delete that was made under a slow clock
+Status: fixed
 
-**How it showed.** It was left by the fix of [restore-follows-wrong-clock](restore-follows-wrong-clock.md).
-**Cause.** A site does not record when it heard of a delete, so `--since` goes by the deleter's clock.
-**Fix.** None yet.
-**Test.** `tests/defects/admitted/restore-since-misses-slow-clocks-delete.sh` showed it at d4c99df, and is expected to fail.
-**Cost.** None.
+**How it showed.** A vessel that was a day slow deleted two reports. Seconds later `restore --since 1h` at the office succeeded, and brought back one.
+
+**Cause.** A site did not record when it heard of a delete, so `--since` went by the deleter's clock.
+
+**Fix.** Each segment of the log keeps the time at which it arrived. A delete counts if it is recent by its author's clock, or arrived here since
+(`Log::news_since`). What was done before a site was admitted never counts as news to it.
+
+**Test.** `tests/defects/admitted/restore-since-misses-slow-clocks-delete.sh` failed before and passes now. `restore-since-goes-by-arrival.sh` has the
+variants: an old file, a delete that arrived before the time given, and a site that joined later.
+
+**Cost.** A slow clock cannot be told from a long absence, so `--since 1h` also brings back what a vessel deleted last week and reported just now.
+Entries that come with another site's state have no time of arrival. Six bytes for each segment; the data format and the version of messages are raised.

@@ -19,6 +19,9 @@ const MAX_HEADER_BYTES: usize = 8 << 20;
 /// A few bytes of map can stand for any number of zeros, and they all have to be read.
 const MAX_SPARSE_BYTES: u64 = 16 << 40;
 
+/// What `tar` writes after its first block of zeros, at most: a second, and the rest of a record of 20.
+const MAX_PADDING_BYTES: usize = 20 * 512;
+
 /// GNU's kind for a directory in an incremental backup. Its data lists the names in it.
 const LISTED_DIRECTORY: u8 = b'D';
 
@@ -39,7 +42,7 @@ pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> 
         // So that what is skipped is not taped.
         packer.skip(&mut entry)?;
     }
-    packer.skip(Padding(archive.into_inner().bytes))
+    packer.skip(Padding { bytes: archive.into_inner().bytes, zeros: 0 })
 }
 
 fn check_global_header(mut entry: impl Read) -> io::Result<()> {
@@ -120,16 +123,27 @@ fn decimal_time(text: &str) -> Option<Time> {
 }
 
 /// All that follows the first block of zeros. That ends an archive, but a damaged one may have it anywhere.
-struct Padding<R>(R);
+struct Padding<R> {
+    bytes: R,
+    zeros: usize,
+}
 
 impl<R: Read> Read for Padding<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read = self.0.read(buffer)?;
+        let read = self.bytes.read(buffer)?;
         if buffer[..read].iter().any(|&byte| byte != 0) {
             return Err(io::Error::other(
                 "the tar stream goes on after its end, so it is damaged or is several archives in a row; \
                  the rest was left out",
             ));
+        }
+        self.zeros += read;
+        if read == 0 && self.zeros > MAX_PADDING_BYTES {
+            return Err(io::Error::other(format!(
+                "the tar stream ends in {} bytes of zeros, so its last files may have been wiped out; \
+                 all before them was read, and nothing is missing if it was made with a blocking factor over 20",
+                self.zeros
+            )));
         }
         Ok(read)
     }

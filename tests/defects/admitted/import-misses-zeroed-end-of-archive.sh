@@ -7,6 +7,10 @@
 
 sites bergen
 mkdir "$T/old"
+for blocks in $(seq 0 20); do
+    head -c $((blocks * 512)) /dev/zero >"$T/old/blank"
+    tar c -C "$T/old" blank | on bergen-1 import - --to "sound-$blocks" >/dev/null || shows "a sound archive of $blocks blocks was refused"
+done
 echo drawing >"$T/old/a"
 head -c 3000000 /dev/urandom >"$T/old/b"
 must tar cf "$T/old.tar" -C "$T/old" a b

@@ -2,7 +2,7 @@
 # Harm: wrong answer
 # Needs: one fault
 # Story: A vessel whose clock is a day slow deletes two reports, one its own. Seconds later `hawser restore --since 1h` at the office succeeds,
-#   and brings back only the office's. docs/history.md admits it. Breaks P32.
+#   and brings back only the office's. Breaks P32.
 . "$(dirname "$0")/../lib.sh"
 
 up <<TOML

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, Time};
+use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
 use hawser_tree::{Branch, Imported, Item, Page, Remains, View, attributed_name};
 
 use super::DENIED;
@@ -25,12 +25,16 @@ const NAMES_BESIDE: i64 = 100;
 const IN_USE: &str = "its name is in use by something else; see `hawser history`";
 
 /// What was deleted before it stays deleted.
-#[derive(Clone, Copy)]
 pub(super) enum Line {
     /// In the order of the log, which no wrong clock upsets.
     Entry(Lamport),
-    /// Since 1970, by the clock of whichever site deleted.
-    Second(i64),
+    /// A moment. The deleter's clock may be slow, so a delete also counts if this site has only heard of it since.
+    Moment {
+        /// Since 1970.
+        seconds: i64,
+        /// See [`hawser_replica::Log::news_since`].
+        news: BTreeMap<SiteId, Lamport>,
+    },
 }
 
 impl Line {
@@ -47,11 +51,14 @@ impl Line {
         Self::Entry(start_of_run(&deletes, (removed_at(last), last.by.seconds)))
     }
 
-    pub fn admits(self, remains: &Remains) -> bool {
+    pub fn admits(&self, remains: &Remains) -> bool {
         match self {
-            Self::Entry(first) => removed_at(remains) >= first,
-            // However slow its deleter's clock, it went after it was saved.
-            Self::Second(first) => remains.by.seconds.max(remains.branch.head.by.seconds) >= first,
+            Self::Entry(first) => removed_at(remains) >= *first,
+            Self::Moment { seconds, news } => {
+                // It went after it was saved.
+                remains.by.seconds.max(remains.branch.head.by.seconds) >= *seconds
+                    || news.get(&remains.by.site).is_some_and(|first| removed_at(remains) >= *first)
+            }
         }
     }
 }
@@ -83,7 +90,7 @@ pub(super) fn contents(
     view: &View,
     dir: &Item,
     predecessors: &[ObjectId],
-    line: Line,
+    line: &Line,
 ) -> Contents {
     let mut contents = Contents::default();
     if !caller.may_browse(&dir.attrs) {

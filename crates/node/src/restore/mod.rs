@@ -147,7 +147,12 @@ impl Restorer<'_> {
         let removed = directories(&spot.deleted);
         let line = match (since, removed.first()) {
             (Some(since), _) => {
-                Line::Second(Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs()))
+                let seconds =
+                    Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs());
+                Line::Moment {
+                    seconds,
+                    news: block_in_place(|| self.node.site.view().log().news_since(seconds)),
+                }
             }
             (None, Some(last)) => self.read(|view| Line::before_removal(view, &spot.dirs, last)),
             (None, None) => {
@@ -163,7 +168,7 @@ impl Restorer<'_> {
                 self.enter(&parent, old).await?.add_to(&mut targets);
             }
         }
-        self.refill(targets.into_values().collect(), line).await
+        self.refill(targets.into_values().collect(), &line).await
     }
 
     /// Saves an old version over the one shown.
@@ -254,7 +259,7 @@ impl Restorer<'_> {
     }
 
     /// Puts back all beneath these directories that was deleted after `line`.
-    async fn refill(&mut self, mut pending: Vec<Target>, line: Line) -> Result<(), String> {
+    async fn refill(&mut self, mut pending: Vec<Target>, line: &Line) -> Result<(), String> {
         while let Some(target) = pending.pop() {
             let Contents { files, deleted_dirs, shown_dirs, left_out } =
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));

@@ -20,6 +20,8 @@ pub(crate) struct Entries {
     pub chain: Chain,
     /// The run that they arrived in, if they arrived tentative.
     pub run: Option<u64>,
+    /// When they came, by this site's clock, in seconds since 1970. Not known if they came with another site's state.
+    pub arrived: Option<i64>,
     /// As they are hashed.
     pub encoded: Vec<Bytes>,
 }
@@ -68,7 +70,7 @@ impl Entries {
         let origin = from.origin;
         let rows = rows.scan(Table::Log, Key::new().origin(origin).as_ref(), Self::key(from).as_ref());
         rows.map(move |(key, value)| {
-            let Self { mut chain, run, encoded } = decode_row(Table::Log, &value);
+            let Self { mut chain, run, encoded, .. } = decode_row(Table::Log, &value);
             let first = Key::split_number(Key::split_origin(&key).1).0 + 1 - encoded.len() as u64;
             let entries = encoded.into_iter().zip(first..).map(move |(encoded, seq)| {
                 let before = chain;
@@ -77,6 +79,20 @@ impl Entries {
             });
             entries.filter(move |held| held.id.seq >= from.seq)
         })
+    }
+
+    /// The first of the entries up to `last` that arrived at or after `seconds`.
+    pub fn first_since(rows: &dyn Rows, last: EntryId, seconds: i64) -> Option<Entry> {
+        let (prefix, mut unsure, mut first) = (Key::new().origin(last.origin), 1..last.seq + 1, None);
+        while !unsure.is_empty() {
+            let middle = EntryId { seq: unsure.start.midpoint(unsure.end), ..last };
+            let row = rows.scan(Table::Log, prefix.as_ref(), Self::key(middle).as_ref()).next();
+            match row.map(|(_, value)| decode_row::<Self>(Table::Log, &value)) {
+                Some(segment) if segment.arrived < Some(seconds) => unsure.start = middle.seq + 1,
+                segment => (unsure.end, first) = (middle.seq, segment),
+            }
+        }
+        Some(decode_row(Table::Log, first?.encoded.first()?))
     }
 
     /// Deletes the segments that end among `count` entries from `first` on.
@@ -111,13 +127,17 @@ impl Entries {
         let segments: Vec<_> = segments.take_while(|(start, ..)| first.seq.max(*start) <= last).collect();
         let (mut pieces, is_inside) =
             (Vec::new(), |(seq, _): &(u64, Bytes)| (first.seq..=last).contains(seq));
-        for (start, key, Self { mut chain, run, encoded }) in segments {
+        for (start, key, Self { mut chain, run, arrived, encoded }) in segments {
             txn.delete(Table::Log, key);
             for piece in Vec::from_iter((start..).zip(encoded)).chunk_by(|a, b| is_inside(a) == is_inside(b))
             {
                 let end = EntryId { seq: piece[piece.len() - 1].0, ..first };
-                let segment =
-                    Self { chain, run, encoded: piece.iter().map(|(_, entry)| entry.clone()).collect() };
+                let segment = Self {
+                    chain,
+                    run,
+                    arrived,
+                    encoded: piece.iter().map(|(_, entry)| entry.clone()).collect(),
+                };
                 chain = segment.encoded.iter().fold(chain, |chain, entry| chain.with_entry(entry));
                 if is_inside(&piece[0]) { pieces.push((end, segment)) } else { segment.store(txn, end) }
             }

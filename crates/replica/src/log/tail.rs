@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Csn, Entry, EntryId, ObjectId, Origin, VersionId, codec};
+use hawser_model::{Csn, Entry, EntryId, ObjectId, Origin, Time, VersionId, codec};
 use hawser_tree::storage::{Key, Rows, Table, Txn};
 
 use super::OriginRow;
@@ -38,13 +38,14 @@ impl Tail {
     }
 
     /// Adds the next entry of its origin.
-    pub fn hold(&mut self, txn: &mut Txn, entry: &Entry, run: Option<u64>) -> Held {
+    pub fn hold(&mut self, txn: &mut Txn, entry: &Entry, run: Option<u64>, now: Time) -> Held {
         let (id, encoded) = (entry.id, bytes::Bytes::from(codec::encode(entry)));
         let Growth { row, entries, .. } = self.growth(txn, id.origin);
         if let Some((ended, _)) = entries.take_if(|(entries, load)| entries.run != run || load.is_full()) {
             ended.store(txn, EntryId { seq: row.held, ..id });
         }
-        let begin = || (Entries { chain: row.tip.chain, run, encoded: Vec::new() }, Load::default());
+        let arrived = Some(now.parts().0);
+        let begin = || (Entries { chain: row.tip.chain, run, arrived, encoded: Vec::new() }, Load::default());
         let (entries, load) = entries.get_or_insert_with(begin);
         load.add(&encoded);
         entries.encoded.push(encoded.clone());

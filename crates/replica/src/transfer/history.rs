@@ -34,7 +34,7 @@ pub(super) fn pages(log: &Log, authority: Option<&SigningKey>, mut csn: Csn) -> 
     {
         let stretches = entries.chunk_by(|a, b| a.id.origin == b.id.origin).map(|stretch| {
             let encoded = stretch.iter().map(|held| held.encoded.clone()).collect();
-            (stretch[0].id, Entries { chain: stretch[0].before, run: None, encoded })
+            (stretch[0].id, Entries { chain: stretch[0].before, run: None, arrived: None, encoded })
         });
         let page = Page { stretches: stretches.collect(), end };
         (csn, bytes) = (end.point.csn, bytes + codec::encode(&page).len());
@@ -58,7 +58,10 @@ impl Page {
             }
         }
         let is_sound = (1..=MAX_ENTRIES).contains(&(end.csn.0 - start.csn.0))
-            && self.stretches.iter().all(|(_, entries)| !entries.encoded.is_empty() && entries.run.is_none())
+            && self
+                .stretches
+                .iter()
+                .all(|(_, it)| !it.encoded.is_empty() && (it.run, it.arrived) == (None, None))
             && end == self.end.point
             && self.end.is_signed(log.view.genesis());
         is_sound.then_some(()).ok_or(TransferError::Unproven)
