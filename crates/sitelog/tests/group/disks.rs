@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hawser_sitelog::{OpenError, Role, Stopped};
+use hawser_sitelog::{OpenError, Role};
 
 use crate::ledger::Disk;
 use crate::site::{Backup, Site, until};
@@ -218,9 +218,18 @@ fn a_disk_from_when_the_site_had_one_node_rejoins_or_stops() {
     site.start(1);
     site.on(1, |client| async move { client.log.ready().await }).wait().unwrap();
     site.heal();
-    assert_eq!(site.on(1, |client| async move { client.log.stopped().await }).wait(), Stopped::Outdated);
+    site.on(1, |client| async move { client.log.outdated().await }).wait();
     site.kill(1);
-    assert!(matches!(site.open(1), Err(OpenError::Outdated)));
+    let own = site.disks[&1].lock().committed.rows.clone();
+    site.open(1).unwrap();
+    assert_eq!(site.log(1).outdated_by().unwrap(), ["host-2", "host-3"]);
+    site.on(1, |client| async move { client.log.ready().await }).wait().unwrap();
+    site.write(2).wait();
+    let written = site.disks[&2].lock().committed.rows.last().unwrap().clone();
+    let now = site.disks[&1].lock().committed.rows.clone();
+    assert!(now.starts_with(&own) && !now.contains(&written));
+    assert_ne!(site.roles(2)[&1], Role::Follower);
+    site.kill(1);
     site.check();
 }
 
@@ -416,7 +425,7 @@ fn a_disk_from_when_a_second_node_was_joining_overrules_nobody() {
         }
     }
     site.heal();
-    assert_eq!(site.on(1, |client| async move { client.log.stopped().await }).wait(), Stopped::Outdated);
+    site.on(1, |client| async move { client.log.outdated().await }).wait();
     site.kill(1);
     site.write(3).wait();
     site.check();
