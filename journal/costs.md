@@ -20,3 +20,7 @@ the median of the three runs, and their range. The plain disk's p99 varied from 
 Writing its tree took 7.6 s (7.4 to 7.6) before and **17.0 s** (16.7 to 19.8) after.
 
 The local run took 30% more processor time. Probably most of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+
+**Since db3f671.**
+
+- Superseded nodes deliver their saves over a new kind of connection, which is TCP and does not give way to other traffic.

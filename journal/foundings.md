@@ -29,10 +29,20 @@ Each node keeps a mark of all that it has applied, which changes with each leade
 compare ten times a second. A node with another mark is a *rival*. Nothing is taken from it, and it counts as an empty disk.
 
 - A node whose rivals are a majority of its voters, and agree, drops its rows and log. If it has served, it stops first.
-- A sole voter that meets running voters with another history stops for good, and keeps its files.
+- A sole voter that meets running voters with another history unmounts its tree, delivers its saves, and stops for good.
 - Otherwise nobody gives way until `hawser recover` chooses.
 
 The rows are synced when a cold era begins, so that a power cut cannot hide which history a restored node belongs to.
+
+## Delivering what a twin has saved
+
+A twin confirms saves until it hears that it is one, since a vessel must work alone. From then on it takes in nothing, and *delivers* (`wan/src/delivery.rs`):
+it dials its site's later nodes, the primary or any other site, and sends the entries that are lacking there. They go as tentative ones, even if it has committed
+them itself. Each start has an origin of its own, so they meet the fleet's work like a vessel's, and moves, deletions and rights come along.
+
+- Bytes go before their entries. Otherwise the site's present nodes would hear of a save of their own that nobody has, and have it given up.
+- It is no link, since a gateway holds one link to each site, and a twin's would keep pushing out that of the nodes in force.
+- We considered importing its rescue instead. That would make every save twice if the twin were then reinstated, as a restored site is.
 
 ## `reset` goes by facts
 
@@ -51,6 +61,7 @@ listens for neighbours at its next start before it founds the site again.
 
 ## What is left
 
-- A twin confirms saves until it reaches a site that has heard of the later founding. They must be rescued by hand.
+- Three kinds of save at a twin must be rescued by hand, as its alarm says: those that the fleet had already given up, those whose entries a primary's twin has dropped by running
+  alone for longer than the retention, and all if it can dial nobody.
 - A node that gives way loses what only its abandoned history had. Copy its disk first if that matters.
 - Marks tell histories apart. They would not show two nodes that executed the same entries differently.

@@ -1,8 +1,10 @@
 # A superseded site confirms saves while it is cut off
-Status: open
+Status: fixed
 
 **How it showed.** It was left by the work on [foundings](../foundings.md#what-is-left).
 **Cause.** A site must take saves while it is cut off, and until it meets another, nothing tells it of the later founding.
-**Fix.** None yet.
-**Test.** `tests/defects/admitted/superseded-site-confirms-saves.sh` showed it at d4c99df, and is expected to fail.
-**Cost.** None.
+**Fix.** It still cannot know, so it goes on confirming. But once it is told, it *delivers* its entries and their bytes to the fleet by itself, on a connection of its own
+(`wan/src/delivery.rs`; [foundings](../foundings.md#delivering-what-a-twin-has-saved) has the reasons). The alarm says whether that is done, and names the rescue for what cannot be delivered.
+**Test.** `tests/defects/admitted/superseded-site-confirms-saves.sh` showed it before, and holds now. `an_old_disk_that_the_fleet_refuses_delivers_what_it_has_confirmed`
+adds a conflict, a move, a delete, a private directory and several batches.
+**Cost.** A new kind of connection, so the wire version and the data format were raised. It uses TCP, and does not give way to other traffic as a link does; `--max-rate` holds for it separately.

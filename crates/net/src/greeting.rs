@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     },
     Link,
     Join,
+    Delivery,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

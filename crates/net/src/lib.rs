@@ -2,9 +2,10 @@
 //!
 //! Every connection opens with a greeting that says what it is for, and the certificate decides
 //! whether that is allowed. Calls are for nodes of the same site, links for other sites of the fleet,
-//! and a client without a certificate may only ask to join.
+//! deliveries for either, and a client without a certificate may only ask to join.
 
 mod call;
+mod delivery;
 mod frame;
 mod greeting;
 mod join;
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
+pub use delivery::Delivery;
 pub use join::ask_to_join;
 pub use link::{
     FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
@@ -51,6 +53,7 @@ struct Shared {
     strays: call::Strays,
     handlers: serve::Handlers,
     doorman: Mutex<Option<join::Doorman>>,
+    receiver: Mutex<Option<delivery::Receiver>>,
     gateway: Mutex<Weak<link::Keeper>>,
     distrusted: Mutex<std::collections::HashMap<SiteId, u32>>,
 }
@@ -73,6 +76,7 @@ impl Net {
             strays: call::Strays::default(),
             handlers: serve::Handlers::default(),
             doorman: Mutex::default(),
+            receiver: Mutex::default(),
             gateway: Mutex::default(),
             distrusted: Mutex::default(),
         });
@@ -106,7 +110,8 @@ impl Net {
         self.shared.udp.iter().for_each(|port| port.close());
         let handlers = std::mem::take(&mut *self.shared.handlers.lock());
         let doorman = self.shared.doorman.lock().take();
-        drop((handlers, doorman));
+        let receiver = self.shared.receiver.lock().take();
+        drop((handlers, doorman, receiver));
     }
 }
 

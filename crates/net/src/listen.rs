@@ -11,7 +11,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
 use crate::link::{Port, answer_knock};
-use crate::{Shared, Stream, Unproven, join, serve, socket, violation, within};
+use crate::{Delivery, Shared, Stream, Unproven, join, serve, socket, violation, within};
 
 /// Beyond this many [`Unproven`], a QUIC client must first show that it is at the address which it claims.
 /// That costs it a round trip, and us no memory, so packets with forged addresses push nobody out.
@@ -114,6 +114,17 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
             }
             None => Refusal::NotGateway,
         },
+        (Purpose::Delivery, Some(peer)) => {
+            let receiver = shared.receiver.lock().clone();
+            match receiver {
+                Some(receiver) => {
+                    greeting::answer(&mut stream, Ok(())).await?;
+                    shared.spawn(receiver(peer, Delivery(stream)));
+                    return Ok(());
+                }
+                None => Refusal::Starting,
+            }
+        }
         (Purpose::Join, _) => {
             let doorman = shared.doorman.lock().clone();
             match doorman {

@@ -6,6 +6,7 @@ use hawser_content::BucketState;
 use hawser_model::Name;
 use hawser_site::Damage;
 use hawser_tree::View;
+use hawser_wan::Delivered;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
@@ -107,6 +108,29 @@ impl Node {
             }
         }
         alarms
+    }
+
+    pub(crate) async fn superseded_alarm(&self) -> Option<Alarm> {
+        if !self.site.is_superseded().await {
+            return None;
+        }
+        let saves = match self.wan.delivered().await {
+            Delivered::To(site) => format!(
+                "Their unsent saves have been delivered to {site}, but for any that the fleet had given up before \
+                 (`lost-save` in `hawser conflicts` there): get those out with `hawser site rescue`"
+            ),
+            Delivered::NotYet(why) => format!(
+                "DO NOT ERASE THEM: their unsent saves have yet to be delivered ({why}). If that lasts, get the \
+                 saves out with `hawser site rescue`"
+            ),
+        };
+        let next = match self.site.log().outdated_by() {
+            Some(_) => "This node has unmounted the tree, and stops after the delivery",
+            None => "If the others are gone, then run `hawser recover` here",
+        };
+        Some(AlarmKind::Superseded.because(format!(
+            "the fleet has gone on with other nodes as this site, so these take no changes. {saves}. {next}"
+        )))
     }
 
     /// Keeps a list of the damaged blobs on the disk, so that a restart does not silence the alarm.

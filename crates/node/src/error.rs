@@ -128,6 +128,12 @@ pub enum Error {
     /// The node's part in its site has ended.
     #[error(transparent)]
     Stopped(hawser_sitelog::Stopped),
+    /// The node ran as its site's only one, and then met others that know it from later.
+    #[error(
+        "this data directory is a copy from before the site had other nodes, and has run apart from them. What it \
+         saved meanwhile has been delivered\nhint: move it aside, and join the site again with an empty one"
+    )]
+    Outdated,
     /// A running node said no, and gave this reason.
     #[error("{0}")]
     Refused(String),

@@ -50,10 +50,10 @@ impl Node {
 
     /// Fails at a site that has been superseded, which no longer speaks for anybody.
     pub(crate) async fn require_current(&self) -> Result<(), String> {
-        self.site
-            .superseded_by()
-            .await
-            .map_or(Ok(()), |_| Err(hawser_tree::CallError::Superseded.to_string()))
+        match self.site.is_superseded().await {
+            true => Err(hawser_tree::CallError::Superseded.to_string()),
+            false => Ok(()),
+        }
     }
 
     /// This node's keys, with the fleet's authority if the log has brought that to its site.

@@ -9,9 +9,10 @@ use std::time::Duration;
 use hawser_content::{Bucket, RemoteOptions};
 use hawser_fs::{EarlyMount, FileSystem, Mount, MountOptions};
 use hawser_net::Net;
+use hawser_replica::Command;
 use hawser_site::Site;
 use hawser_sitelog::Stopped;
-use hawser_wan::Wan;
+use hawser_wan::{Delivered, Wan};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -23,6 +24,7 @@ use crate::{Console, Error, control, neighbours};
 const STOP_STEP_LIMIT: Duration = Duration::from_secs(5);
 
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+const LOOK_FOR_DELIVERY_EVERY: Duration = Duration::from_millis(250);
 
 /// Where a node runs.
 #[derive(Clone, Debug)]
@@ -128,7 +130,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     };
     tracing::info!("stopping");
     tasks.shutdown().await;
-    if let Err(Error::Stopped(Stopped::Removed | Stopped::Outdated)) = outcome {
+    if let Err(Error::Stopped(Stopped::Removed) | Error::Outdated) = outcome {
         // It has no place in the site that a reset could give back to it.
         home.forget_surroundings();
     } else if node.is_serving() {
@@ -199,13 +201,41 @@ impl Node {
     ) -> Error {
         // Mounting first makes programs wait for the site, where they would find an empty directory.
         let options = MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned(), early };
-        let mount = match hawser_fs::mount(self.site.clone(), options).await {
+        let mounted = match hawser_fs::mount(self.site.clone(), options).await {
             Ok(mounted) => mount.insert(mounted),
             Err(error) => return error.into(),
         };
+        let serve = async {
+            self.site.ready().await;
+            self.answer_neighbours(mounted.file_system());
+            self.start_work(home, tasks);
+            tracing::info!(mount = %mountpoint.display(), "serving");
+            mounted.ended().await;
+        };
+        tokio::select! {
+            biased;
+            () = self.site.log().outdated() => {}
+            () = serve => {
+                let hint = "hint: stop a node with SIGTERM instead";
+                return Error::Refused(format!("{} was unmounted\n{hint}", mountpoint.display()));
+            }
+        }
+        // Programs must not take its tree for the site's. It stays only to deliver their saves.
+        tracing::error!("ALARM: this node has run apart from its site's other nodes; see `hawser status`");
+        detach(mount.take()).await;
         self.site.ready().await;
+        let _ = self.site.execute(Command::NodeGone(self.identity.node)).await;
+        if !self.is_serving() {
+            self.start_work(home, tasks);
+        }
+        while !matches!(self.wan.delivered().await, Delivered::To(_)) {
+            tokio::time::sleep(LOOK_FOR_DELIVERY_EVERY).await;
+        }
+        Error::Outdated
+    }
+
+    fn start_work(self: &Arc<Self>, home: &Arc<Home>, tasks: &mut JoinSet<()>) {
         self.record_surroundings(home);
-        self.answer_neighbours(mount.file_system());
         let (node, home) = (self.clone(), home.clone());
         tasks.spawn(async move {
             tokio::join!(
@@ -218,25 +248,22 @@ impl Node {
         let wan = self.wan.clone();
         tasks.spawn(async move { wan.run().await });
         self.serving.store(true, Ordering::Release);
-        tracing::info!(mount = %mountpoint.display(), "serving");
-        mount.ended().await;
-        Error::Refused(format!(
-            "{} was unmounted\nhint: stop a node with SIGTERM instead",
-            mountpoint.display()
-        ))
     }
 
     async fn close(&self, mount: Option<Mount>) {
-        if let Some(mount) = mount {
-            if self.is_serving() {
-                self.save_open_files(&mount).await;
-            }
-            match timeout(STOP_STEP_LIMIT, mount.unmount()).await {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => tracing::warn!(%error, "cannot unmount"),
-                Err(_) => tracing::warn!("gave up waiting for the mount to be detached"),
-            }
+        if let Some(mount) = mount.as_ref().filter(|_| self.is_serving()) {
+            self.save_open_files(mount).await;
         }
+        detach(mount).await;
         self.site.shutdown().await;
+    }
+}
+
+async fn detach(mount: Option<Mount>) {
+    let Some(mount) = mount else { return };
+    match timeout(STOP_STEP_LIMIT, mount.unmount()).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => tracing::warn!(%error, "cannot unmount"),
+        Err(_) => tracing::warn!("gave up waiting for the mount to be detached"),
     }
 }

@@ -24,7 +24,7 @@ impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
         let fresh = async { (self.unsaved().await, self.fresh().await) };
         let ((unsaved, fresh), contact) = tokio::join!(fresh, self.wan.contact());
-        let is_superseded = self.site.superseded_by().await.is_some();
+        let superseded = self.superseded_alarm().await;
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (view, log) = (rows.tree(), rows.log());
         let (totals, frozen) = (view.totals(), block_in_place(|| view.frozen()));
@@ -61,14 +61,11 @@ impl Node {
                fleet's authority; run `hawser primary take-over --authority FILE` here";
             report.alarms.push(AlarmKind::NoAuthority.because(message));
         }
-        if is_superseded {
-            let message = "the fleet has gone on with other nodes as this site, so these take no changes and trade nothing. \
-                Get their unsent saves out with `hawser site rescue`. If the others are gone, then run `hawser recover` here";
-            report.alarms.push(AlarmKind::Superseded.because(message));
-        }
+        report.alarms.extend(superseded);
         self.report_peers(caller, &view, contact, &mut report);
         let alarms = block_in_place(|| self.alarms(caller, &view, &report));
         report.alarms.splice(..0, alarms);
+        report.usable &= self.site.log().outdated_by().is_none();
         report
     }
 

@@ -8,7 +8,12 @@ use crate::Site;
 use crate::order::Order;
 
 impl Site {
-    /// The later life of this site that the fleet has, if it has one. This site then takes no changes and trades nothing.
+    /// Whether the fleet, or the site's other nodes, have gone on without these. They then take no changes and hold no links.
+    pub async fn is_superseded(&self) -> bool {
+        self.0.log.outdated_by().is_some() || self.superseded_by().await.is_some()
+    }
+
+    /// The later life of this site that the fleet has, if it has one.
     pub async fn superseded_by(&self) -> Option<Founding> {
         let (known, position) = {
             let rows = self.view();

@@ -20,9 +20,6 @@ pub enum OpenError {
         /// What was found.
         reason: String,
     },
-    /// An earlier run ended with [`Stopped::Outdated`].
-    #[error("{}", Stopped::Outdated)]
-    Outdated,
     /// A log is never founded twice.
     #[error("{0} already holds a site log")]
     Exists(PathBuf),
@@ -42,12 +39,6 @@ pub enum Stopped {
         "this node was removed from its site; to use the machine again, join with an empty data directory"
     )]
     Removed,
-    /// The node ran as its site's only one, and then met others that know it from later.
-    #[error(
-        "this data directory is a copy from before the site had other nodes, and has run apart from them; \
-         keep it aside, and join the site again with an empty one"
-    )]
-    Outdated,
     /// It had served, when it found that the site has gone on with another history.
     #[error(
         "the site's other nodes have gone on from a backup, without entries that this node has applied; \
@@ -97,6 +88,9 @@ pub enum RecoverError {
     /// What was agreed to is no longer what would be done.
     #[error("nodes have come or gone since the plan was made; nothing was changed, so look at it again")]
     PlanChanged,
+    /// See [`SiteLog::outdated_by`](crate::SiteLog::outdated_by).
+    #[error("this node has run apart from its site's other nodes, and cannot take their place")]
+    Outdated,
     /// The outcome is unknown.
     #[error("the node that was to carry on did not answer; look at the site's status, and try again")]
     NoAnswer,

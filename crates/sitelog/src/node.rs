@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub standing: Mutex<Standing>,
     /// Tells the supervisor to drop this node's history.
     pub give_way: tokio::sync::Notify,
+    /// See [`SiteLog::outdated_by`](crate::SiteLog::outdated_by).
+    pub outdated_by: watch::Sender<Option<Vec<String>>>,
     /// `None` until the node is admitted, and while its state machine is failing.
     pub raft: Mutex<Option<Raft>>,
     /// The leader that the running Raft follows, or is.
@@ -76,6 +78,10 @@ impl Node {
 
     pub fn standing(&self) -> Standing {
         *self.standing.lock()
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.outdated_by.borrow().is_some()
     }
 
     pub fn is_leading(&self) -> bool {

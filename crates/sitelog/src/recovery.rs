@@ -145,6 +145,9 @@ impl Node {
     }
 
     pub fn plan_recovery(&self, after: Option<Founding>) -> Result<RecoveryPlan, RecoverError> {
+        if self.is_outdated() {
+            return Err(RecoverError::Outdated);
+        }
         let contacts = self.contacts().into_values().chain([self.config.me.clone()]).collect();
         plan(&self.all_reports(), contacts, after)
     }

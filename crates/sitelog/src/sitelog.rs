@@ -117,9 +117,6 @@ impl Drop for Handle {
 /// unless all that was lost had been applied.
 async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
-    if outdated::is_marked(&dir) {
-        return Err(OpenError::Outdated);
-    }
     let mut found =
         tokio::task::spawn_blocking(move || wal::read(&dir)).await.map_err(std::io::Error::from)??;
     machine.open().await?;
@@ -181,6 +178,7 @@ impl SiteLog {
     ) -> Result<Self, OpenError> {
         let machine = Machine::new(config.me.id.0, Box::new(machine));
         let store = load(&config, &machine).await?;
+        let outdated_by = watch::Sender::new(outdated::read(&config.dir)?);
         let (recoveries, orders) = mpsc::channel(1);
         let run = rand::random();
         let node = Arc::new(Node {
@@ -191,6 +189,7 @@ impl SiteLog {
             link: Arc::new(Link::new(Box::new(transport), run)),
             standing: Mutex::new(Standing::Asking),
             give_way: tokio::sync::Notify::new(),
+            outdated_by,
             raft: Mutex::default(),
             leader: watch::Sender::default(),
             ready: watch::Sender::default(),
@@ -238,6 +237,7 @@ impl SiteLog {
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Bytes {
         let node = self.node();
         let response = match (request.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(&request)) {
+            _ if node.is_outdated() => None,
             Some(Ok(request)) => node.unless_stopped(node.handle(from.0, request)).await.ok().flatten(),
             _ => {
                 tracing::warn!("node {from} sent the site log a request that it cannot read");
@@ -330,6 +330,18 @@ impl SiteLog {
     /// Which life of the site this is, by what this node has applied.
     pub fn founding(&self) -> Founding {
         self.node().machine.progress.borrow().founding()
+    }
+
+    /// The addresses of the site's nodes, if this one has run as the only one, and then met others that know it from later.
+    ///
+    /// It goes on by itself, so that what it has can be got out, and never deals with another node again.
+    pub fn outdated_by(&self) -> Option<Vec<String>> {
+        self.node().outdated_by.borrow().clone()
+    }
+
+    /// Waits until there are such nodes.
+    pub async fn outdated(&self) {
+        drop(self.node().outdated_by.subscribe().wait_for(Option::is_some).await);
     }
 
     /// The site's nodes and their roles.

@@ -69,7 +69,7 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
             probing.remove(&id);
         }
         for (id, contact) in node.contacts() {
-            if probing.insert(id) {
+            if !node.is_outdated() && probing.insert(id) {
                 probes.spawn(probe(node.clone(), contact));
             }
         }
@@ -121,11 +121,16 @@ async fn probe(node: Arc<Node>, to: Member) -> u64 {
             if is_rival { history::judge(node.id(), &node.report(), &rivals) } else { Verdict::CarryOn };
         match verdict {
             Verdict::RanApart => {
-                if let Err(error) = outdated::mark(&node.config.dir) {
+                let nodes = rivals.values().flat_map(|rival| rival.applied_roster.nodes()).map(member);
+                let mut addresses = BTreeSet::from_iter(nodes.chain([to.clone()]).map(|node| node.address));
+                addresses.remove(&node.config.me.address);
+                let addresses = Vec::from_iter(addresses);
+                if let Err(error) = outdated::mark(&node.config.dir, &addresses) {
                     tracing::error!("cannot mark the site log as outdated: {error}");
                 }
-                node.stop(Stopped::Outdated);
+                node.outdated_by.send_replace(Some(addresses));
             }
+            _ if node.is_outdated() => {}
             _ if removed && (!is_rival || is_later || verdict == Verdict::GiveWay) => {
                 node.stop(Stopped::Removed)
             }

@@ -41,7 +41,7 @@ async fn settle(site: &Site, doubted: &[(Seen, Content)]) -> usize {
     if !found.is_empty() {
         let _ = site.execute_remote(Command::Land(found.iter().map(|(seen, _)| *seen).collect())).await;
     }
-    if !lacked.is_empty() && site.superseded_by().await.is_none() {
+    if !lacked.is_empty() && !site.is_superseded().await {
         let files = lacked.len();
         tracing::warn!(
             files,

@@ -2,7 +2,8 @@
 //!
 //! Each end of a link first says which life of its site it is, and the latest of the other's that it knows.
 //! An earlier life is traded nothing. So it never hears the later one give up on saves whose bytes are with it,
-//! and never gives up on the later one's. Told of that life, it closes its links and takes no more changes.
+//! and never gives up on the later one's. Told of that life, it closes its links, takes no more changes,
+//! and [delivers](crate::delivery) what it has saved.
 
 use std::time::Duration;
 
@@ -77,7 +78,7 @@ pub(crate) async fn announce(site: &Site, key: &SigningKey) -> bool {
     {
         tracing::error!(%error, "cannot tell the fleet that this site was founded again");
     }
-    site.superseded_by().await.is_none()
+    !site.is_superseded().await
 }
 
 /// Goes on announcing until that returns `wanted`.

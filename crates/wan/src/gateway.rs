@@ -35,9 +35,8 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub(crate) fn open(site: Site, net: &Net, config: &Config) -> Self {
         let (rows, key) = (site.view(), config.credentials.signing_key());
-        let (view, credentials) = (rows.tree(), &config.credentials);
-        let authority =
-            credentials.with_authority(view.sealed_authority()).commit_key(&view.genesis().primary.name);
+        let view = rows.tree();
+        let authority = config.authority(&view);
         let exchange = Exchange::for_log(&rows.log(), key.clone(), authority, Duration::ZERO);
         net.distrust(
             view.key_generations().into_iter().chain(view.retired().into_iter().map(|site| (site, u32::MAX))),
@@ -47,11 +46,7 @@ impl Gateway {
             trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), key).into(),
-            first_contact: Route {
-                site: config.primary,
-                addresses: config.primary_addresses.clone(),
-                vital: true,
-            },
+            first_contact: config.first_contact(),
             remembered: config.other_sites.clone(),
             progress: Default::default(),
             site,
@@ -128,7 +123,7 @@ impl Gateway {
     async fn watch_fleet(&self) {
         let mut before = Contact::default();
         loop {
-            self.links.set_routes(&self.routes());
+            self.links.set_routes(&routes(&self.site, &self.first_contact, &self.remembered));
             let totals = self.site.view().tree().totals();
             self.links.set_busy(totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES);
             let now = self.contact();
@@ -161,29 +156,31 @@ impl Gateway {
         }
     }
 
-    fn routes(&self) -> Vec<Route> {
-        let rows = self.site.view();
-        let view = rows.tree();
-        let first = &self.first_contact;
-        let others = view.members().into_iter().filter(|member| member.id != view.site());
-        let route = |mut member: hawser_model::Member| {
-            if member.id == first.site {
-                member.addresses.extend(first.addresses.iter().cloned());
-            }
-            Route { site: member.id, addresses: member.addresses, vital: member.id == view.primary() }
-        };
-        // A new site has yet to read the admission of any primary but the founder.
-        let remembered = self.remembered.iter().filter(|(site, _)| *site != first.site).cloned();
-        let unread = remembered
-            .map(|(site, addresses)| Route { site, addresses, vital: false })
-            .chain([first.clone()]);
-        others.map(route).chain(unread.filter(|route| view.member(route.site).is_none())).collect()
-    }
-
     fn name(&self, site: SiteId) -> String {
-        let member = self.site.view().tree().member(site);
-        member.map_or_else(|| site.to_string(), |member| member.name.to_string())
+        name(&self.site, site)
     }
+}
+
+/// How to reach each other site. `first` and `remembered` are for those whose admissions it has yet to read.
+pub(crate) fn routes(site: &Site, first: &Route, remembered: &[(SiteId, Vec<String>)]) -> Vec<Route> {
+    let rows = site.view();
+    let view = rows.tree();
+    let others = view.members().into_iter().filter(|member| member.id != view.site());
+    let route = |mut member: hawser_model::Member| {
+        if member.id == first.site {
+            member.addresses.extend(first.addresses.iter().cloned());
+        }
+        Route { site: member.id, addresses: member.addresses, vital: member.id == view.primary() }
+    };
+    // A new site has yet to read the admission of any primary but the founder.
+    let remembered = remembered.iter().filter(|(site, _)| *site != first.site).cloned();
+    let unread =
+        remembered.map(|(site, addresses)| Route { site, addresses, vital: false }).chain([first.clone()]);
+    others.map(route).chain(unread.filter(|route| view.member(route.site).is_none())).collect()
+}
+
+pub(crate) fn name(site: &Site, id: SiteId) -> String {
+    site.view().tree().member(id).map_or_else(|| id.to_string(), |member| member.name.to_string())
 }
 
 async fn report(site: impl Display, lane: impl Future<Output = Result<(), LinkError>>) {

@@ -3,6 +3,7 @@
 //! Every node runs a [`Wan`], but only the site's leader, as its *gateway*, holds links. A gateway
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
+mod delivery;
 mod doubt;
 mod drain;
 mod fetch;
@@ -23,8 +24,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ed25519_dalek::SigningKey;
 use hawser_model::{ObjectId, SiteId, codec};
-use hawser_net::{Net, Service};
+use hawser_net::{Net, Route, Service};
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
 use hawser_trust::Credentials;
@@ -32,6 +34,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use delivery::Delivered;
 pub use drain::Drain;
 use gateway::Gateway;
 pub use hurry::Scope;
@@ -59,6 +62,17 @@ pub struct Config {
     pub max_rate: Option<NonZeroU64>,
 }
 
+impl Config {
+    fn first_contact(&self) -> Route {
+        Route { site: self.primary, addresses: self.primary_addresses.clone(), vital: true }
+    }
+
+    /// The key that signs commits, if this site has it.
+    fn authority(&self, view: &hawser_tree::View) -> Option<SigningKey> {
+        self.credentials.with_authority(view.sealed_authority()).commit_key(&view.genesis().primary.name)
+    }
+}
+
 /// One node's part in its site's dealings with other sites. It needs a multi-threaded runtime.
 #[derive(Clone)]
 pub struct Wan(Arc<Inner>);
@@ -68,6 +82,7 @@ struct Inner {
     net: Net,
     config: Config,
     gateway: Mutex<Weak<Gateway>>,
+    delivery: Mutex<delivery::Attempt>,
 }
 
 /// How a site stands with the others.
@@ -91,6 +106,7 @@ pub struct Contact {
 #[derive(Serialize, Deserialize)]
 enum Question {
     Contact,
+    Delivered,
     Report(SiteId, Topic),
     Hurry(Vec<ObjectId>),
     Recall(hawser_model::Content),
@@ -99,6 +115,7 @@ enum Question {
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Contact(Contact),
+    Delivered(Delivered),
     Report(Vec<u8>),
     /// How many bytes of the files to hurry are here already.
     Arrived(u64),
@@ -108,12 +125,13 @@ enum Answer {
 impl Wan {
     /// Does nothing until [`Self::run`].
     pub fn new(site: Site, net: Net, config: Config) -> Self {
-        Self(Arc::new(Inner { site, net, config, gateway: Mutex::default() }))
+        let delivery = Mutex::new(Err(delivery::UNDER_WAY.to_owned()));
+        Self(Arc::new(Inner { site, net, config, gateway: Mutex::default(), delivery }))
     }
 
     /// Acts as the gateway whenever this node leads its site. Returns when the site has shut down.
     pub async fn run(&self) {
-        let Inner { site, net, config, gateway } = &*self.0;
+        let Inner { site, net, config, gateway, .. } = &*self.0;
         let wan = self.clone();
         net.serve(Service::Gateway, move |_, question| {
             let wan = wan.clone();
@@ -122,6 +140,8 @@ impl Wan {
                 Bytes::from(codec::encode(&answer.await))
             }
         });
+        let receiver = site.clone();
+        net.serve_deliveries(move |peer, sender| delivery::receive(receiver.clone(), peer, sender));
         let (mut leading, mut taken_back) = (site.leading(), None);
         let key = config.credentials.signing_key();
         while leading.wait_for(|leading| *leading).await.is_ok() {
@@ -129,7 +149,11 @@ impl Wan {
                 tracing::error!(
                     "ALARM: the fleet has gone on with other nodes as this site; see `hawser status`"
                 );
-                founding::until_current_is(true, site, &key).await;
+                tokio::select! {
+                    () = self.deliver() => {}
+                    () = founding::until_current_is(true, site, &key) => {}
+                    _ = leading.wait_for(|leading| !leading) => {}
+                }
                 continue;
             }
             tracing::info!("this node is the site's gateway, and opens its links");
@@ -155,6 +179,14 @@ impl Wan {
         match tokio::time::timeout(Duration::from_secs(2), self.ask(Question::Contact)).await {
             Ok(Some(Answer::Contact(contact))) => Some(contact),
             _ => None,
+        }
+    }
+
+    /// For a site that has been superseded: whether its saves have reached the fleet.
+    pub async fn delivered(&self) -> Delivered {
+        match tokio::time::timeout(Duration::from_secs(2), self.ask(Question::Delivered)).await {
+            Ok(Some(Answer::Delivered(delivered))) => delivered,
+            _ => Delivered::NotYet("they have no leader".to_owned()),
         }
     }
 
@@ -229,26 +261,24 @@ impl Wan {
     }
 
     async fn answer(&self, question: Question) -> Option<Answer> {
-        let gateway = self.0.gateway.lock().upgrade()?;
+        // No question holds on to it, since that would keep its links open after it is deposed.
+        let gateway = || self.0.gateway.lock().upgrade();
         match question {
-            Question::Contact => Some(Answer::Contact(gateway.contact())),
+            Question::Contact => Some(Answer::Contact(gateway()?.contact())),
+            Question::Delivered => Some(Answer::Delivered(self.judge_delivery())),
             Question::Hurry(objects) => {
-                let fetcher = gateway.fetcher.clone();
-                drop(gateway);
+                let fetcher = gateway()?.fetcher.clone();
                 tokio::time::timeout(QUESTION_LIMIT, fetcher.hurry(objects)).await.ok()?.map(Answer::Arrived)
             }
             Question::Recall(content) => {
-                let fetcher = gateway.fetcher.clone();
-                drop(gateway);
+                let fetcher = gateway()?.fetcher.clone();
                 tokio::time::timeout(QUESTION_LIMIT, fetcher.recall(content))
                     .await
                     .ok()?
                     .map(Answer::Recalled)
             }
             Question::Report(site, topic) => {
-                // Only the marks: holding the gateway would keep its links open after it is deposed.
-                let (marks, open) = (gateway.marks.clone(), Arc::downgrade(&gateway));
-                drop(gateway);
+                let (marks, open) = gateway().map(|it| (it.marks.clone(), Arc::downgrade(&it)))?;
                 let closed = async {
                     while open.strong_count() > 0 {
                         tokio::time::sleep(Duration::from_millis(200)).await;

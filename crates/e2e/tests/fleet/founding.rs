@@ -1,7 +1,9 @@
 //! Two sets of nodes with one site's keys: the fleet trades with the later, and the earlier loses nothing.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::process::Output;
 
 use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, eventually, fleet, noise, privileged, sh};
@@ -111,4 +113,80 @@ fn a_disk_from_when_its_site_had_one_node_is_refused_and_once_reset_joins_the_ot
     assert_eq!(lab.status("oslo-1").unwrap().raw["nodes"].as_array().unwrap().len(), 3);
     assert_eq!(fs::read_to_string(lab.mount("oslo-1").join("hull")).unwrap(), "lines");
     converge(&lab);
+}
+
+/// What an old disk does while it cannot know, and what the site's present nodes do meanwhile.
+fn work_apart(lab: &Lab, old: &str, present: &str) -> Vec<u8> {
+    let survey = noise(2, 3 << 20);
+    let (apart, site) = (lab.mount(old), lab.mount(present));
+    fs::write(site.join("hull"), "the site's").unwrap();
+    sh(&apart, "mkdir -m 700 private && echo -n apart >hull && mv keel private/keel && rm scrap");
+    fs::write(apart.join("private/survey"), &survey).unwrap();
+    (0..200).for_each(|n| fs::write(apart.join(format!("private/sounding-{n}")), n.to_string()).unwrap());
+    survey
+}
+
+fn assert_delivered(lab: &Lab, node: &str, survey: &[u8]) {
+    let tree = lab.mount(node);
+    eventually("the last save", || fs::read(tree.join("private/sounding-199")).is_ok_and(|it| it == b"199"));
+    eventually("the rest", || {
+        let files = fs::read_dir(&tree).unwrap().filter_map(|file| fs::read(file.unwrap().path()).ok());
+        BTreeSet::from_iter(files) == [b"apart".to_vec(), b"the site's".to_vec()].into()
+            && fs::read(tree.join("private/survey")).is_ok_and(|it| it == survey)
+            && fs::read_dir(tree.join("private")).unwrap().count() == 202
+    });
+    assert_eq!(fs::metadata(tree.join("private")).unwrap().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn an_old_disk_that_the_fleet_refuses_delivers_what_it_has_confirmed() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site::new("oslo").spares(1)]));
+    sh(lab.mount("oslo-1"), "for name in hull keel scrap; do echo old >$name; done");
+    converge(&lab);
+    lab.snapshot_disk("oslo-1", "alone").unwrap();
+    lab.start("oslo-2").unwrap();
+    succeeded(run(&lab, "oslo-2", &format!("node remove {}", lab.address("oslo-1"))));
+    lab.wait("oslo-2", &[], PATIENCE).unwrap();
+    lab.roll_back("oslo-1", "alone").unwrap();
+    lab.cut("oslo-1").unwrap();
+    lab.start("oslo-1").unwrap();
+    let survey = work_apart(&lab, "oslo-1", "oslo-2");
+
+    lab.heal_all().unwrap();
+    await_superseded(&lab, "oslo-1");
+    ["bergen", "oslo-2"].into_iter().for_each(|node| assert_delivered(&lab, node, &survey));
+    eventually("the alarm to say so", || {
+        succeeded(run(&lab, "oslo-1", "status")).contains("have been delivered to bergen")
+    });
+    assert!(!succeeded(run(&lab, "bergen", "conflicts --json")).contains("lost-save"));
+}
+
+/// It has committed them too, and one is in a file that is still open.
+#[test]
+fn an_old_disk_of_the_primary_delivers_its_saves_to_its_neighbours_and_then_stops() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen").spares(2)]));
+    sh(lab.mount("bergen-1"), "for name in hull keel scrap; do echo old >$name; done");
+    converge(&lab);
+    lab.snapshot_disk("bergen-1", "installed").unwrap();
+    ["bergen-2", "bergen-3"].into_iter().for_each(|node| lab.start(node).unwrap());
+    lab.cut("bergen-1").unwrap();
+    lab.roll_back("bergen-1", "installed").unwrap();
+    lab.start("bergen-1").unwrap();
+    let survey = work_apart(&lab, "bergen-1", "bergen-2");
+    fs::create_dir(lab.mount("bergen-1").join("logs")).unwrap();
+    let mut open = fs::File::create(lab.mount("bergen-1").join("logs/engine")).unwrap();
+    open.write_all(b"running").and_then(|()| open.sync_all()).unwrap();
+
+    lab.heal_all().unwrap();
+    eventually("the old disk to stop", || lab.pid("bergen-1").is_none());
+    assert_delivered(&lab, "bergen-3", &survey);
+    assert_eq!(fs::read(lab.mount("bergen-3").join("logs/engine")).unwrap(), b"running");
+    lab.wait("bergen-2", &[], PATIENCE).unwrap();
+    assert!(!succeeded(run(&lab, "bergen-2", "conflicts --json")).contains("lost-save"));
 }

@@ -24,7 +24,7 @@ pub struct Keys<'a> {
 
 impl Keys<'_> {
     /// Another site's entries need this only if this site had committed them, and has taken that back.
-    fn sign_entries(self, log: &Log, last: &Held) -> Option<(Signature, Option<Salvage>)> {
+    pub(super) fn sign_entries(self, log: &Log, last: &Held) -> Option<(Signature, Option<Salvage>)> {
         let fleet = log.view.genesis().fleet;
         if last.id.origin.site == log.view.site() {
             return Some((Statement::Entries(last.id, last.chain).sign(fleet, self.site), None));
@@ -89,7 +89,7 @@ impl Feed {
         Some(Commits { first, runs, signature, state, term })
     }
 
-    fn tentative(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Vec<Run> {
+    pub fn tentative(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Vec<Run> {
         let mut runs = Vec::new();
         for (number, RunRow { last, signature, salvage }) in
             RunRow::scan(log.rows, self.next_run.max(log.head.first_run))

@@ -12,6 +12,7 @@ mod audit;
 mod feed;
 mod impasse;
 mod lacking;
+mod leftovers;
 mod message;
 mod rift;
 
@@ -25,6 +26,7 @@ use hawser_tree::Regime;
 pub(crate) use feed::next_commits;
 pub use impasse::Impasse;
 pub use lacking::Lacking;
+pub use leftovers::{Leftovers, Undeliverable};
 pub use message::{MAX_MESSAGE_BYTES, Message, Status};
 pub use rift::Stance;
 

@@ -1,0 +1,255 @@
+//! Brings the saves of nodes that have been superseded into the fleet.
+//!
+//! An old disk cannot know that it is old, so it confirms saves until it is told. From then on it takes in
+//! nothing, but *delivers* its entries and their bytes to any node that is in force. They have origins of their
+//! own, so they meet the fleet's like those of any site that was away, and delivering twice changes nothing.
+//!
+//! Bytes go before the entries that name them. Otherwise the site's present nodes would hear of a save of
+//! their own that nobody has, and have it given up.
+
+use std::io;
+use std::time::Duration;
+
+use hawser_content::{Assembly, Blob, BlobId, Pin, Purpose};
+use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
+use hawser_net::Delivery;
+use hawser_replica::{Batch, Keys, Leftovers, Vector};
+use hawser_site::{BytesError, Site};
+use hawser_trust::Peer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::{Wan, gateway, mark};
+
+const BLOBS_AT_ONCE: usize = 256;
+const BYTES_AT_ONCE: u64 = 1 << 20;
+const FILES_AT_ONCE: usize = 256;
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// How far a superseded site has come with that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivered {
+    /// Why not, for people.
+    NotYet(String),
+    /// The site that has all of its entries.
+    To(String),
+}
+
+/// How the last attempt ended: with a site and all that it then had, or with a reason.
+pub(crate) type Attempt = Result<(String, Leftovers), String>;
+
+pub(crate) const UNDER_WAY: &str = "it is under way";
+
+/// What the receiver says. It leads, and the sender answers.
+#[derive(Serialize, Deserialize)]
+enum Ask {
+    /// Comes first, with the entries that it holds, and has no answer.
+    Begin(Vector),
+    /// For the next batch, if there is one.
+    Entries,
+    /// Whether the sender has each of these.
+    Holds(Vec<(Seen, Content)>),
+    Blobs(Vec<BlobId>),
+    /// All is durable at its site, or why it gives up.
+    End(Result<(), String>),
+}
+
+async fn send(to: &mut Delivery, message: &impl Serialize) -> io::Result<()> {
+    to.send(&codec::encode(message)).await
+}
+
+async fn recv<T: DeserializeOwned>(from: &mut Delivery) -> io::Result<T> {
+    codec::decode(&from.recv().await?).map_err(io::Error::other)
+}
+
+async fn ask<T: DeserializeOwned>(sender: &mut Delivery, question: Ask) -> io::Result<T> {
+    send(sender, &question).await?;
+    recv(sender).await
+}
+
+/// Refuses whom a link would be refused.
+fn check(site: &Site, peer: Peer) -> io::Result<()> {
+    let rows = site.view();
+    if rows.tree().is_retired(peer.site) || peer.generation < rows.tree().key_generation(peer.site) {
+        return Err(io::Error::other("the site has been retired, or these keys of its are revoked"));
+    }
+    Ok(())
+}
+
+impl Wan {
+    /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
+    pub(crate) async fn deliver(&self) {
+        let (site, mut pause) = (&self.0.site, FIRST_RETRY);
+        mark::await_sealed(site, |draft| draft.timed).await;
+        loop {
+            let attempt = self.deliver_to_any().await;
+            match &attempt {
+                Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
+                Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
+            }
+            pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
+            *self.0.delivery.lock() = attempt;
+            tokio::time::sleep(pause).await;
+            while self.0.delivery.lock().as_ref().is_ok_and(|(_, sent)| sent.are_sent(&site.view().log())) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
+    /// Goes by what this node shows now.
+    pub(crate) fn judge_delivery(&self) -> Delivered {
+        let rows = self.0.site.view();
+        match &*self.0.delivery.lock() {
+            Err(why) => Delivered::NotYet(why.clone()),
+            Ok((_, sent)) if !sent.are_sent(&rows.log()) => Delivered::NotYet(UNDER_WAY.to_owned()),
+            Ok(_) if !rows.tree().drafts().is_empty() => Delivered::NotYet("files are still open".to_owned()),
+            Ok((site, _)) => Delivered::To(site.clone()),
+        }
+    }
+
+    /// Tries the site's own later nodes, then the primary, and then the rest. Says what stopped the first that answered.
+    async fn deliver_to_any(&self) -> Attempt {
+        let (site, config) = (&self.0.site, &self.0.config);
+        let mut routes = gateway::routes(site, &config.first_contact(), &config.other_sites);
+        routes.sort_by_key(|route| !route.vital);
+        let neighbours = (self.0.net.site(), site.log().outdated_by().unwrap_or_default());
+        let sites = [neighbours].into_iter().chain(routes.into_iter().map(|it| (it.site, it.addresses)));
+        let mut failure = None;
+        for (id, addresses) in sites {
+            for address in addresses {
+                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address).await else { continue };
+                let name = gateway::name(site, id);
+                match self.answer_receiver(peer, receiver).await {
+                    Ok(leftovers) => return Ok((name, leftovers)),
+                    Err(error) => _ = failure.get_or_insert(format!("{name}: {error}")),
+                }
+            }
+        }
+        Err(failure.unwrap_or_else(|| "no node of the fleet answers".to_owned()))
+    }
+
+    async fn answer_receiver(&self, peer: Peer, mut receiver: Delivery) -> io::Result<Leftovers> {
+        let (site, config) = (&self.0.site, &self.0.config);
+        check(site, peer)?;
+        let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
+        let keys = Keys { site: &key, authority: authority.as_ref() };
+        let mut leftovers = Leftovers::new(Vector::default());
+        loop {
+            let answer = match recv(&mut receiver).await? {
+                Ask::Begin(held) => {
+                    leftovers = Leftovers::new(held);
+                    continue;
+                }
+                Ask::Entries => {
+                    let batch = block_in_place(|| leftovers.next_batch(&site.view().log(), keys));
+                    codec::encode(&batch.map_err(io::Error::other)?)
+                }
+                Ask::Holds(versions) => {
+                    let mut held = Vec::new();
+                    for (seen, content) in versions {
+                        held.push(holds(site, seen, content).await?);
+                    }
+                    codec::encode(&held)
+                }
+                Ask::Blobs(ids) => {
+                    let blobs = ids.into_iter().take(BLOBS_AT_ONCE).map(|id| site.content().get(id));
+                    let blobs = block_in_place(|| blobs.collect::<Result<Vec<_>, _>>());
+                    codec::encode(&blobs.map_err(io::Error::other)?)
+                }
+                Ask::End(outcome) => return outcome.map(|()| leftovers).map_err(io::Error::other),
+            };
+            receiver.send(&answer).await?;
+            if let Some(rate) = config.max_rate {
+                tokio::time::sleep(Duration::from_secs_f64(answer.len() as f64 / rate.get() as f64)).await;
+            }
+        }
+    }
+}
+
+/// Whether this node has the bytes of a version, once it has asked its neighbours.
+async fn holds(site: &Site, seen: Seen, content: Content) -> io::Result<bool> {
+    if !block_in_place(|| site.view().tree().has_landed(seen)) {
+        return Ok(false);
+    }
+    match site.hold(content).await {
+        Ok(()) => Ok(true),
+        Err(BytesError::Lost) => Ok(false),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+/// Takes one delivery in.
+pub(crate) async fn receive(site: Site, peer: Peer, mut sender: Delivery) {
+    let outcome = take_in(&site, peer, &mut sender).await.map_err(|error| error.to_string());
+    if let Err(error) = &outcome {
+        let site = gateway::name(&site, peer.site);
+        tracing::warn!(site, error, "cannot take in what superseded nodes of a site have saved");
+    }
+    let _ = send(&mut sender, &Ask::End(outcome)).await;
+}
+
+async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<()> {
+    let held = site.fresh().await.log().held();
+    check(site, peer)?;
+    if site.is_superseded().await {
+        return Err(io::Error::other("that node has been superseded too"));
+    }
+    send(sender, &Ask::Begin(held)).await?;
+    while let Some(batch) = ask::<Option<Batch>>(sender, Ask::Entries).await? {
+        let files = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops).filter_map(file_made));
+        let (versions, _pins) = fetch(site, sender, &files).await?;
+        site.ingest(&[batch]).await.map_err(io::Error::other)?;
+        site.land(&versions).await.map_err(io::Error::other)?;
+    }
+    for files in block_in_place(|| awaited_from(site, peer.site)).chunks(FILES_AT_ONCE) {
+        let (versions, _pins) = fetch(site, sender, files).await?;
+        site.land(&versions).await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+fn file_made(op: &Op) -> Option<(Seen, Content)> {
+    match &op.action {
+        Action::Create { body, .. } | Action::Write { body, .. } => op.made().zip(body.bytes_apart()),
+        _ => None,
+    }
+}
+
+/// The saves of `author` whose entries have come without their bytes.
+fn awaited_from(site: &Site, author: SiteId) -> Vec<(Seen, Content)> {
+    let rows = site.view();
+    let view = rows.tree();
+    let wants = view.wants(None).filter(|want| want.author == author && !want.stored);
+    wants.map(|want| (want.seen, want.content)).collect()
+}
+
+/// Makes those of `files` durable that the sender has, and returns them.
+async fn fetch(
+    site: &Site,
+    sender: &mut Delivery,
+    files: &[(Seen, Content)],
+) -> io::Result<(Vec<Seen>, Vec<Pin>)> {
+    let held: Vec<bool> = ask(sender, Ask::Holds(files.to_vec())).await?;
+    let (versions, contents): (Vec<_>, Vec<_>) =
+        files.iter().zip(held).filter_map(|(file, is_held)| is_held.then_some(*file)).unzip();
+    let mut pins = Vec::new();
+    for content in &contents {
+        let assembly = block_in_place(|| Assembly::new(site.content(), *content, Purpose::Incoming));
+        let mut assembly = assembly.map_err(io::Error::other)?;
+        while !assembly.is_complete() {
+            let ids = assembly.request(BLOBS_AT_ONCE, BYTES_AT_ONCE);
+            if ids.is_empty() {
+                return Err(io::Error::other("some of a file's bytes were not sent"));
+            }
+            let blobs: Vec<Blob> = ask(sender, Ask::Blobs(ids)).await?;
+            block_in_place(|| blobs.iter().try_for_each(|it| assembly.accept(it)))
+                .map_err(io::Error::other)?;
+        }
+        pins.push(assembly.finish());
+    }
+    site.secure_all(&contents, Purpose::Incoming).await.map_err(io::Error::other)?;
+    Ok((versions, pins))
+}
