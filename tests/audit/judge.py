@@ -19,7 +19,8 @@ PATIENCE = 20    # a call has waited if it took so long with nothing in its way
 RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let pass
 # What a save may show, besides a whole version, while it is under way or after it was cut short.
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
-         "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"}}
+         "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
+         "stale-slow": {"missing"}}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36}
 FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38}
