@@ -25,6 +25,8 @@ pub struct Node {
     pub item: Item,
     /// The versions that show as this one thing.
     pub members: Vec<Seen>,
+    /// The log has one of them as saved over or deleted behind a closed directory.
+    pub is_concealed: bool,
 }
 
 /// What a site shows.
@@ -40,7 +42,13 @@ impl Tree {
     pub fn read(view: &View) -> Checked<Self> {
         let mut tree = Self { rules: view.genesis().names, nodes: BTreeMap::new() };
         let root = view.stat(Ino::ROOT).map_err(|error| ValidTree.broken(format!("the root: {error}")))?;
-        let mut unread = vec![Node { at: None, path: Path::new(), members: vec![root.seen], item: root }];
+        let mut unread = vec![Node {
+            at: None,
+            path: Path::new(),
+            members: vec![root.seen],
+            item: root,
+            is_concealed: false,
+        }];
         while let Some(node) = unread.pop() {
             let (ino, path) = (node.item.ino, &node.path);
             ensure!(!tree.nodes.contains_key(&ino), ValidTree, "{path} is reached twice");
@@ -127,8 +135,11 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
             let item = item.map_err(|error| ValidTree.broken(format!("{path} is listed, but: {error}")))?;
             let agree = (item.ino, item.body.kind()) == (listed.ino, listed.kind);
             ensure!(agree, ValidTree, "list and lookup differ on {path}");
-            let members = view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen).collect();
-            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members });
+            let members =
+                Vec::from_iter(view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen));
+            let mut versions = members.iter().filter_map(|seen| view.find(&view.object(seen.object)?, *seen));
+            let is_concealed = versions.any(|found| !found.version.concealed_by.is_empty());
+            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members, is_concealed });
         }
         cursor = page.next;
         if cursor.is_none() {

@@ -1,7 +1,7 @@
 //! A local call has exactly its POSIX effect on what the site shows.
 //!
 //! The model below is a file system of one site. It knows nothing of versions or conflicts, and
-//! shares no code with the tree. Only the stale editor departs from it, as [`super::stale`] says.
+//! shares no code with the tree. Only the stale editor departs from it, as [`super::stale`] says, and [`allow_for_closing`].
 
 use std::collections::BTreeMap;
 
@@ -54,6 +54,7 @@ impl Called<'_> {
             self.allow_for_stale_editor(written, &mut expected, &shown)?;
         }
         let Self { call, before, after, .. } = self;
+        allow_for_closing(before, after, &mut expected);
         compare(&expected, &shown)
             .map_err(|fault| Posix.broken(format!("{call:?} turns {before} into {after}: {fault}")))
     }
@@ -159,7 +160,21 @@ impl Called<'_> {
 pub fn unchanged(before: &Tree, after: &Tree) -> Checked {
     let (mut was, mut is) = (inodes(before), inodes(after));
     ignore_merged_times(before, [&mut was, &mut is]);
+    allow_for_closing(before, after, &mut was);
     compare(&was, &is).map_err(|fault| Posix.broken(format!("unasked, {before} turns into {after}: {fault}")))
+}
+
+/// Bytes that were saved over in private may be closed to all but their owner when they go on as another version.
+fn allow_for_closing(before: &Tree, after: &Tree, expected: &mut Inodes) {
+    for old in before.nodes().filter(|node| node.is_concealed) {
+        let new = after.node(old.item.ino).map(|node| &node.item);
+        if let Some((new, expected)) = new.zip(expected.get_mut(&old.item.ino))
+            && !old.members.contains(&new.seen)
+            && (&new.body, new.attrs.mode) == (&old.item.body, expected.attrs.mode & !0o077)
+        {
+            expected.attrs.mode = new.attrs.mode;
+        }
+    }
 }
 
 /// A merged file shows the time of whichever of its members is first in the log, which sealing one can change.
