@@ -100,6 +100,13 @@ impl View<'_> {
         displaced.dedup();
         displaced
     }
+
+    /// What keeps a file that is brought back private, if it was deleted behind a barrier that has fallen since.
+    fn closing_of_reinstated(&self, seen: Seen) -> Option<Op> {
+        let Branch { head, attrs, place, .. } = self.branch_of(seen)?;
+        let changes = attrs.changes_to(&self.attrs_for_reuse(&head, attrs.clone(), place.parent));
+        (!changes.is_empty()).then_some(Op { seen, action: Action::SetAttrs(changes) })
+    }
 }
 
 impl Record {
@@ -179,7 +186,10 @@ impl Tree<'_> {
             }
             None => ops.extend(Op::delete(seen, &branch.place, &branch.keepers)),
         }
-        ops.extend(displaced.into_iter().map(|seen| Op { seen, action: Action::Reinstate }));
+        for seen in displaced {
+            ops.push(Op { seen, action: Action::Reinstate });
+            ops.extend(self.view().closing_of_reinstated(seen));
+        }
         ops
     }
 }

@@ -60,7 +60,9 @@ impl Tree<'_> {
 
     /// Saves an earlier version again on top of `head`, with the attributes that it had.
     pub(crate) fn put_back(&mut self, object: &Object, head: Seen, earlier: OldVersion) -> [Op; 2] {
-        let (version, attrs) = (self.header.next_version(), object.attrs_of(&earlier));
+        let (version, view) = (self.header.next_version(), self.view());
+        let directory = view.branch_of(head).map_or(earlier.parent, |branch| branch.place.parent);
+        let attrs = view.attrs_for_reuse(&earlier.version, object.attrs_of(&earlier), directory);
         let Version { body, mtime, .. } = earlier.version;
         [
             Op { seen: head, action: Action::Write { version, body, mtime } },

@@ -18,7 +18,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Action, Attrs, Barrier, Barriers, Lamport, MAX_BARRIERS, ObjectId, Op, Passage, Place, Seen,
+    Action, Attrs, Barrier, Barriers, Kind, Lamport, MAX_BARRIERS, ObjectId, Op, Passage, Place, Seen,
 };
 use serde::{Deserialize, Serialize};
 
@@ -169,6 +169,15 @@ impl View<'_> {
         } else {
             &version.concealed_by - &self.barriers(directory)
         }
+    }
+
+    /// The attributes with which the bytes of `version`, which had `attrs`, may be saved again in `directory`. Nothing
+    /// withholds the new version, so if a barrier has fallen, it is for its owner alone.
+    pub fn attrs_for_reuse(&self, version: &Version, mut attrs: Attrs, directory: ObjectId) -> Attrs {
+        if version.body.kind() == Kind::File && !self.fallen_barriers(version, directory).is_empty() {
+            attrs.mode &= !0o077;
+        }
+        attrs
     }
 
     /// Whether moving something from one directory to the other takes it from behind a barrier.

@@ -152,6 +152,8 @@ impl View<'_> {
             Body::Directory => Vec::new(),
             // Its writer's save will do as well.
             _ if self.is_being_written(kept.ino) => Vec::new(),
+            // Saved again, its bytes would be open to all. The version that replaces it is a save already.
+            _ if self.is_withheld(&kept) => Vec::new(),
             Body::File(content) => vec![Call::overwrite(kept.ino, content, kept.mtime)],
             body => vec![
                 Call::Unlink(at.clone()),

@@ -255,10 +255,8 @@ pub(super) fn is_directory(remains: &Remains) -> bool {
 
 /// A file whose directory has been opened up since it was deleted comes back for its owner alone.
 pub(super) fn goods(view: &View, remains: &Remains) -> Imported {
-    let (head, mut attrs) = (&remains.branch.head, remains.branch.attrs.clone());
-    if head.body.kind() == Kind::File && !view.fallen_barriers(head, remains.branch.place.parent).is_empty() {
-        attrs.mode &= !0o077;
-    }
+    let Branch { head, attrs, place, .. } = &remains.branch;
+    let attrs = view.attrs_for_reuse(head, attrs.clone(), place.parent);
     Imported { name: remains.name().clone(), body: head.body.clone(), mtime: head.mtime, attrs }
 }
 

@@ -184,6 +184,17 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
 }
 
 #[test]
+fn a_backup_of_a_withheld_version_is_for_its_owner_alone() {
+    for rest in [vec![], vec![write("home/d/f", "newer")]] {
+        let story = opened_up(&[write("home/d/f", "clean"), chmod("home", 0o755)]);
+        let story = by(story, SKARV, KARI, &[vec![mv("home/d/f", "home/d/f.bak")], rest].concat()).settle();
+        let shown = story.0.shown(SKARV);
+        let backup = &shown.find("home/d/f.bak").expect("it stays").item;
+        assert_eq!((describe(&backup.body).as_str(), backup.attrs.mode & 0o077), ("=secret", 0));
+    }
+}
+
+#[test]
 fn what_was_opened_up_before_it_was_saved_over_stays_readable() {
     assert!(is_secret_open_aboard(&opened_up(&[chmod("home", 0o755), write("home/d/f", "newer")])));
 }

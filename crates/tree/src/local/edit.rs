@@ -223,6 +223,18 @@ impl<'t, 'a> Edit<'t, 'a> {
         Inode { ino, body, mtime, attrs, hold }
     }
 
+    /// A thing's inode, as it may go on in `directory` as a version of another object.
+    pub fn inode_for_reuse(&mut self, slots: &[SlotRef], directory: ObjectId) -> Inode {
+        let mut inode = self.inode(slots);
+        for slot in slots {
+            let (seen, view) = (self.face(*slot).seen, self.tree.view());
+            if let Some(found) = view.object(seen.object).and_then(|object| view.find(&object, seen)) {
+                inode.attrs = view.attrs_for_reuse(&found.version, inode.attrs, directory);
+            }
+        }
+        inode
+    }
+
     /// Removes a thing from its slots.
     pub fn take(&mut self, slots: &[SlotRef]) -> Inode {
         let inode = self.inode(slots);

@@ -152,7 +152,8 @@ impl Edit<'_, '_> {
         let is_finished = (is_save || replaced.is_some()) && !is_backup_of(&from.name, &to.name);
         self.saved = is_finished.then_some(source.ino());
         if let Some(replaced) = replaced {
-            let inode = self.take(&moving);
+            let inode = self.inode_for_reuse(&moving, to_dir.members[0]);
+            self.take(&moving);
             self.replace(&to_dir, &to.name, &replaced, inode, basis);
         } else {
             self.move_to(&moving, &to_dir, &to.name);
@@ -179,7 +180,14 @@ impl Edit<'_, '_> {
             }
             let slots = if is_save { self.slots_to_save(dir, thing) } else { self.slots_to_move(dir, thing) };
             let others = self.slots_of(other);
-            ends.push((dir, thing, slots, self.inode(&others), to_dir, &other.name));
+            ends.push((
+                dir,
+                thing,
+                slots,
+                self.inode_for_reuse(&others, dir.members[0]),
+                to_dir,
+                &other.name,
+            ));
         }
         for (dir, thing, slots, inode, to_dir, name) in ends {
             slots.iter().for_each(|slot| self.record(*slot).makers.retain(|it| it.ino != thing.ino()));

@@ -154,7 +154,10 @@ impl Edit<'_, '_> {
             if self.still_shows(&backup) {
                 self.slots_to_move(&dir, &backup);
             }
-            moved.push((dir, self.face(slot).clone(), self.take(&[slot])));
+            let face = self.face(slot).clone();
+            let inode = self.inode_for_reuse(&[slot], face.place.parent);
+            self.take(&[slot]);
+            moved.push((dir, face, inode));
         }
         // Files that had merged moved together, and make one backup.
         moved.sort_by_key(|(dir, face, _)| (dir.ino, face.place.name.clone(), face.ino));
