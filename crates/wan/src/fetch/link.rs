@@ -181,7 +181,8 @@ impl Link<'_> {
         to_borrow: &mpsc::UnboundedSender<Pending>,
     ) -> Ended {
         let queued = if way == Way::Express { &self.express_queued } else { &self.bulk_queued };
-        let store = self.shared.site.content().clone();
+        // A blob in a bucket that is down counts as lacking, or it would hold up all that is asked for after it.
+        let store = self.shared.site.content().without_waiting();
         let mut supplier = Supplier { peer: self.id.peer, store, parceller: Parceller::new(way) };
         let mut gave_way = Instant::now();
         loop {
