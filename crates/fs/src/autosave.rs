@@ -137,10 +137,11 @@ impl FileSystem {
 
     /// The files with writes that are on no disk yet.
     pub async fn unsaved(&self) -> Vec<Ino> {
-        let mut unsaved = Vec::new();
+        // One limit for all, since a neighbour that asks does not wait for long.
+        let (mut unsaved, limit) = (Vec::new(), tokio::time::Instant::now() + LOOK_EVERY / 5);
         for file in self.0.files.all() {
             // A save keeps the state for as long as it waits for the site.
-            match tokio::time::timeout(LOOK_EVERY / 5, file.state.lock()).await {
+            match tokio::time::timeout_at(limit, tokio::task::unconstrained(file.state.lock())).await {
                 Ok(state) => unsaved.extend(state.unsaved.as_ref().map(|_| state.item.ino)),
                 Err(_) => unsaved.push(file.ino),
             }
