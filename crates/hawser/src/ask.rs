@@ -10,7 +10,7 @@ use hawser_model::Name;
 use hawser_node::{Client, Goal, Request, Response};
 
 use crate::args::{self, BadUsage, Running};
-use crate::escape::{progress, say, stdout};
+use crate::escape::{plain, progress, say, stdout};
 use crate::print;
 
 /// Only `wait` should take longer than this. A node that does is paused or stuck.
@@ -47,7 +47,7 @@ pub(crate) fn follow(mut client: Client, timeout: Option<Duration>) -> Result<Re
     let outcome = loop {
         let left = timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
         match client.next(left) {
-            Ok(Some(Response::Waiting(news))) => obstacle = news,
+            Ok(Some(Response::Waiting(news))) => obstacle = plain(&news),
             Ok(Some(response)) => break Ok(response),
             Ok(None) => break Err(anyhow!("timed out waiting for {obstacle}\nhint: see `hawser status`")),
             Err(error) => break Err(error.into()),
