@@ -145,11 +145,22 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
     let mut write = || loop {
         match client.next(None)? {
             Some(Response::Bytes(bytes, _)) => file.write_all(&bytes)?,
-            Some(Response::Done) => return Ok(file.sync_all()?),
+            Some(Response::Paths(damaged)) => return Ok(file.sync_all().map(|()| damaged)?),
             other => other.map(unexpected).map_or(Ok(()), Err)?,
         }
     };
-    write().inspect_err(|_| _ = std::fs::remove_file(path))
+    let damaged: Result<Vec<_>> = write();
+    let damaged = damaged.inspect_err(|_| _ = std::fs::remove_file(path))?;
+    for path in &damaged {
+        say!("damaged: {}", plain(&Vec::from_iter(path.iter().map(ToString::to_string)).join("/")));
+    }
+    if !damaged.is_empty() {
+        bail!(
+            "the archive has all but {}\nhint: `dd conv=noerror,sync` copies from the mount what is left of a file",
+            crate::print::count(damaged.len() as u64, "damaged file")
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn rekey(Rekey { node, token }: Rekey) -> Result<()> {

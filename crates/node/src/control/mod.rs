@@ -101,7 +101,8 @@ pub enum Request {
     },
     /// For administrators: the files that are here and not at the primary. Answered with [`Response::Paths`].
     Unsent,
-    /// For administrators: those files as a tar stream. Answered with any number of [`Response::Bytes`], then [`Response::Done`].
+    /// For administrators: those files as a tar stream. Answered with any number of [`Response::Bytes`], then the
+    /// [`Response::Paths`] that were left out because they are damaged.
     Rescue,
     /// For administrators. Answered with [`Response::Poison`].
     Poison {

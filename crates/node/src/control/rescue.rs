@@ -6,6 +6,8 @@ use std::collections::HashSet;
 use std::io;
 
 use hawser_import::{TAR_BLOCK_BYTES, tar_header};
+use hawser_model::{Content, Name};
+use hawser_site::Site;
 use hawser_tree::Item;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -18,24 +20,41 @@ use crate::serve::Starting;
 
 pub(super) async fn converse(mut stream: UnixStream, caller: &Caller, node: &Starting) -> io::Result<()> {
     let outcome = send_archive(&mut stream, caller, node).await;
-    stream.write_all(&frame(&outcome.map(|()| Response::Done))).await
+    stream.write_all(&frame(&outcome.map(Response::Paths))).await
 }
 
-async fn send_archive(stream: &mut UnixStream, caller: &Caller, node: &Starting) -> Result<(), String> {
+/// Returns the files that were left out, because they are damaged.
+async fn send_archive(
+    stream: &mut UnixStream,
+    caller: &Caller,
+    node: &Starting,
+) -> Result<Vec<Vec<Name>>, String> {
     if !caller.is_administrator() {
         return Err(ADMINISTRATORS_ONLY.to_owned());
     }
     let mut send = async |bytes: Vec<u8>| {
         stream.write_all(&frame(&Ok::<_, String>(Response::Bytes(bytes, 0)))).await.map_err(text)
     };
-    let (node, mut sent) = (serving(node)?, HashSet::new());
+    let (node, mut sent, mut damaged) = (serving(node)?, HashSet::new(), Vec::new());
     let (unsent, rows) = (node.unsent().await?, node.fresh().await?);
     let with_ancestors = unsent.iter().flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
     for path in with_ancestors.filter(|path| sent.insert(*path)).collect::<Vec<_>>() {
         let item = block_in_place(|| Ok(rows.tree().stat(caller.resolve(&rows.tree(), path)?)?));
-        let Item { body, mtime, attrs, .. } = item.map_err(|_: crate::access::PathError| {
+        let item: Item = item.map_err(|_: crate::access::PathError| {
             "the tree changed meanwhile\nhint: have people stop working, and run this again".to_owned()
         })?;
+        let is_withheld = block_in_place(|| rows.tree().is_withheld(&item));
+        let Item { body, mtime, mut attrs, .. } = item;
+        // Nothing withholds the imported file.
+        if is_withheld {
+            attrs.mode &= !0o077;
+        }
+        if let Some(content) = body.bytes_apart()
+            && !is_readable(&node.site, content).await
+        {
+            damaged.push(path.to_vec());
+            continue;
+        }
         send(tar_header(path, &body, mtime, &attrs).map_err(text)?).await?;
         let Some(content) = body.bytes_apart() else { continue };
         let mut offset = 0;
@@ -46,5 +65,15 @@ async fn send_archive(stream: &mut UnixStream, caller: &Caller, node: &Starting)
         }
         send(vec![0; (offset.next_multiple_of(TAR_BLOCK_BYTES as u64) - offset) as usize]).await?;
     }
-    send(vec![0; 2 * TAR_BLOCK_BYTES]).await
+    send(vec![0; 2 * TAR_BLOCK_BYTES]).await.map(|()| damaged)
+}
+
+/// Reads a file through. Once its header has been sent, it can no longer be left out.
+async fn is_readable(site: &Site, content: Content) -> bool {
+    let mut offset = 0;
+    while offset < content.size {
+        let Ok(bytes) = site.read(content, offset, READ_BYTES).await else { return false };
+        offset += bytes.len() as u64;
+    }
+    true
 }
