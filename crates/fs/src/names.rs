@@ -171,6 +171,7 @@ impl FileSystem {
             attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
         }
         site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
+        site.admit_rewrite(caller.uid, attrs.xattr_bytes()).await.map_err(Cause::errno)?;
         let name = self.name_key(&at);
         let basis = self.0.editors.lock().basis(process, name);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
@@ -189,6 +190,7 @@ impl FileSystem {
         if !is_lock_name(&at.name) && self.deletes_earlier_version(caller, &at).await {
             return Ok(());
         }
+        self.admit_rewrite_at(caller, &at).await?;
         self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;
@@ -198,10 +200,9 @@ impl FileSystem {
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
-        self.call_for(caller.into(), Call::RemoveDir(self.at(caller, dir, name)?))
-            .await?
-            .map(drop)
-            .map_err(Cause::errno)
+        let at = self.at(caller, dir, name)?;
+        self.admit_rewrite_at(caller, &at).await?;
+        self.call_for(caller.into(), Call::RemoveDir(at)).await?.map(drop).map_err(Cause::errno)
     }
 
     /// Moves or renames, atomically for the whole site.
@@ -221,6 +222,8 @@ impl FileSystem {
         let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
+        self.admit_rewrite_at(caller, &from).await?;
+        self.admit_rewrite_at(caller, &to).await?;
         let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
@@ -242,6 +245,14 @@ impl FileSystem {
             self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);
         }
         Ok(())
+    }
+
+    /// Waits for room to write again the attributes of whatever has a name.
+    async fn admit_rewrite_at(&self, caller: Caller, at: &At) -> Result<()> {
+        let site = &self.0.site;
+        let attrs_bytes =
+            site.view().tree().lookup(at.dir, &at.name).map_or(0, |item| item.attrs.xattr_bytes());
+        site.admit_rewrite(caller.uid, attrs_bytes).await.map_err(Cause::errno)
     }
 
     fn has_just_closed(&self, caller: Caller, at: &At) -> bool {

@@ -158,11 +158,15 @@ impl Site {
     /// Whether its user may hold as many ranges as there would be with `lock`, or with its range unlocked.
     pub async fn has_room_for(&self, lock: &Lock, unlocks: bool) -> bool {
         let has_room = |more| self.0.holdings.1.lock().has_room(lock.uid, lock.file, more);
+        let held = self.0.holdings.1.lock().on_file(lock.uid, lock.file);
         // A change of mode in the middle of a range makes three of it.
-        has_room(2) || {
+        has_room(2) && held <= limits::FEW_RANGES || {
             let turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
             let after = turn.holding.with(&lock.range, (!unlocks).then_some(lock.mode));
+            // They are all written again, which on a full disk comes out of the user's allowance.
+            let is_free = held <= limits::FEW_RANGES || after.ranges.is_empty();
             has_room(after.ranges.len().saturating_sub(turn.holding.ranges.len()))
+                && (is_free || self.admit_change(lock.uid, held * limits::RANGE_BYTES).is_ok())
         }
     }
 
