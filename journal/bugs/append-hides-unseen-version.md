@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** The site notes when a file is another site's version with only appends since (`LastSaves::appended_to`). For a process that read it before that, it still counts as unseen.
 **Test.** `tests/defects/admitted/append-hides-unseen-version.sh`, which failed before and passes now.
 **Cost.** Stored rows changed shape.
+**Review.** Run: several appends, and appends by another process or node, all kept the copy. A line added by `lseek` and `write`, or an append that its program reads
+back, did not: see [stale-editor-missed](stale-editor-missed.md).

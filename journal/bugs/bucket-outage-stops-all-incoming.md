@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `tests/defects/bytes/bucket-outage-stops-all-incoming.sh` failed before, and passes now.
 
 **Cost.** Edits cost the link more during an outage.
+**Review.** The other direction was run, and hung: [bucket-outage-stops-all-outgoing](bucket-outage-stops-all-outgoing.md).

@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** A superseded version keeps the rights and the directory that it had. See [No outcome widens access](../private-work.md).
 **Test.** `tests/defects/wrong-answers/history-after-replacing.sh`, which was written to show it at 0e48e28, and holds since 11c8d10. In Rust: `privacy::replacing_a_file_gives_no_right_to_its_past`.
 **Cost.** Stored rows and messages changed shape.
+**Review.** Run: another user asked for every listed version of some twenty files that had been cleaned and then opened up or moved, at two sites, and got none. Reading
+`restore` found [old-version-comes-back-open](old-version-comes-back-open.md). Replacing with other kinds of file was only read.

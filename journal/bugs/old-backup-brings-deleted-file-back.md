@@ -8,3 +8,5 @@ Status: fixed
 **Test.** `tests/defects/admitted/old-backup-brings-deleted-file-back.sh`. It was written after 11c8d10, and has never been seen to fail. The checker no
 longer keeps forgetting and restores apart.
 **Cost.** As there.
+**Review.** Run with the backup at a former primary, an heir, and two sites at once: see
+[restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md). The deleted file never came back.

@@ -10,3 +10,4 @@ is put back or since the branch began (`displaced_by` in `tree/src/abandon.rs`).
 the two after it in `sim/tests/all/resolving.rs`.
 **Cost.** A new operation, in record version 7. A copy that the lost site had deleted on purpose may come back. One that the fleet has forgotten by
 then does not.
+**Review.** Run with files in a folder that had been opened since. They came back, but readable by all: [old-version-comes-back-open](old-version-comes-back-open.md).

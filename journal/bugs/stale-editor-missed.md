@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** Only a read counts. See [Saving files that stay open](../open-files.md).
 **Test.** `tests/defects/wrong-answers/stale-editor-missed.sh`, which was written to show it at 0e48e28, and holds since 11c8d10. In Rust: `editors::opening_the_new_version_without_reading_it_is_not_seeing_it`.
 **Cost.** Such an open drops the kernel's pages of the file.
+**Review.** Run: 34 ways of reading, probing and saving, on one node and on three. 29 kept the unseen version as a copy. It was only in the history after a read beyond
+the end, `posix_fadvise(WILLNEED)`, reading back one's own append, renaming the file away and back, and another program's write at the end by offset.
