@@ -24,3 +24,4 @@ The local run took 30% more processor time. Probably most of that is because the
 **Since db3f671.**
 
 - Superseded nodes deliver their saves over a new kind of connection, which is TCP and does not give way to other traffic.
+- A node whose disk alone stalls for some 13 s loses its programs' locks. Followers knock at absent sites, and a site that keeps being turned away shakes hands to say so: little traffic, but on links that may be metered. Reports and greetings have changed.

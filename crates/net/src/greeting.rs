@@ -27,6 +27,8 @@ pub(crate) enum Purpose {
     Link,
     Join,
     Delivery,
+    /// Another site shows that it gets through to this node, though it has no link.
+    Hail,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

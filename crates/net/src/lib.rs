@@ -55,6 +55,7 @@ struct Shared {
     doorman: Mutex<Option<join::Doorman>>,
     receiver: Mutex<Option<delivery::Receiver>>,
     gateway: Mutex<Weak<link::Keeper>>,
+    visits: Arc<link::Visits>,
     distrusted: Mutex<std::collections::HashMap<SiteId, u32>>,
 }
 
@@ -78,6 +79,7 @@ impl Net {
             doorman: Mutex::default(),
             receiver: Mutex::default(),
             gateway: Mutex::default(),
+            visits: Arc::default(),
             distrusted: Mutex::default(),
         });
         shared.spawn(listen::accept_all(shared.clone(), listener));

@@ -125,6 +125,10 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
                 None => Refusal::Starting,
             }
         }
+        (Purpose::Hail, Some(peer)) if peer.site != me.site => {
+            shared.visits.note(peer);
+            return greeting::answer(&mut stream, Ok(())).await;
+        }
         (Purpose::Join, _) => {
             let doorman = shared.doorman.lock().clone();
             match doorman {

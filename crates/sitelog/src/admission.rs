@@ -6,11 +6,13 @@
 //! whose log ends below the other. `journal/restart-rule.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_model::Founding;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
+use crate::fitness::Fitness;
 use crate::group::is_majority;
 use crate::history::Point;
 use crate::types::{LeaderId, LogId, Roster, Vote};
@@ -61,6 +63,9 @@ pub(crate) struct Report {
     pub point: Option<Point>,
     /// The nodes that it hears, and that have applied nothing else than it has.
     pub kin: BTreeSet<u64>,
+    pub fitness: Fitness,
+    /// How long a request that needs its disk must expect to wait.
+    pub delay: Duration,
 }
 
 impl Report {
@@ -81,7 +86,14 @@ impl Report {
             founding: Founding::default(),
             point: None,
             kin: BTreeSet::new(),
+            fitness: Fitness::default(),
+            delay: Duration::ZERO,
         }
+    }
+
+    /// Whether it answers calls, and remembers all that it must.
+    pub fn is_sound(&self) -> bool {
+        self.ready && self.standing == Standing::Trusted
     }
 
     pub fn promise(&self) -> Option<LeaderId> {

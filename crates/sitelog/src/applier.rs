@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::delay::Delay;
 use crate::history::{History, Point};
 use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
 use crate::submit::{Handling, LANES};
@@ -269,6 +270,7 @@ pub(crate) struct Machine {
     applier: Arc<Mutex<Option<Applier>>>,
     pub progress: watch::Receiver<Progress>,
     pub index: watch::Receiver<Index>,
+    pub delay: Arc<Delay>,
 }
 
 impl Machine {
@@ -284,7 +286,12 @@ impl Machine {
             progress,
             index,
         };
-        Self { applier: Arc::new(Mutex::new(Some(applier))), progress: progress_watch, index: index_watch }
+        Self {
+            applier: Arc::new(Mutex::new(Some(applier))),
+            progress: progress_watch,
+            index: index_watch,
+            delay: Arc::default(),
+        }
     }
 
     /// The applied members. Use this rather than a borrow of `progress`: a second borrow while one
@@ -297,8 +304,12 @@ impl Machine {
         &self,
         work: impl FnOnce(&mut Option<Applier>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let applier = self.applier.clone();
-        tokio::task::spawn_blocking(move || work(&mut applier.lock())).await?
+        let (applier, delay) = (self.applier.clone(), self.delay.clone());
+        let work = move || {
+            let mut applier = applier.lock();
+            delay.time(false, || work(&mut applier))
+        };
+        tokio::task::spawn_blocking(work).await?
     }
 
     async fn with<T: Send + 'static>(

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot};
 
-use crate::link::SLOW;
 use crate::machine::Index;
 use crate::node::Node;
 use crate::wire::{Request, Response};
@@ -17,7 +16,7 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<oneshot::Send
     // A reader may share only a question that is asked after it came.
     while queue.recv_many(&mut readers, QUEUE_READERS).await > 0 {
         let index = loop {
-            if let Response::ReadIndex(index) = node.ask_leader(&Request::ReadIndex, SLOW).await {
+            if let Response::ReadIndex(index) = node.ask_leader(&Request::ReadIndex).await {
                 break index;
             }
         };

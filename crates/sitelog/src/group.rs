@@ -49,7 +49,7 @@ pub struct NodeStatus {
     pub role: Role,
     /// Whether it counts toward the majority.
     pub voter: bool,
-    /// Whether it is up and applying the log. One whose disk is full is not, and its calls are stuck.
+    /// Whether it is up and applying the log. One whose disk is full or hangs is not, and its calls are stuck.
     pub applying: bool,
 }
 

@@ -6,10 +6,8 @@ use std::sync::Arc;
 use hawser_model::Founding;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
-use tokio::time::timeout;
 
 use crate::admission::{Report, Standing};
-use crate::link::SLOW;
 use crate::machine::Index;
 use crate::node::Node;
 use crate::snapshot::Spool;
@@ -100,7 +98,11 @@ impl Node {
                 // What falls due may be sent to other sites, so it must not be forgotten.
                 let is_synced = batch.handling != Handling::Unsynced;
                 batch.elapsed_ms = if is_synced { self.clock.lock().take_elapsed_ms() } else { 0 };
-                timeout(SLOW, raft.client_write(batch)).await.ok()?.ok().map(|_| Response::Done)
+                self.link
+                    .wait_for_disks(self.id(), raft.client_write(batch))
+                    .await?
+                    .ok()
+                    .map(|_| Response::Done)
             }
             // A majority confirms the leadership anew. No lease is involved, so no clock or pause matters.
             Request::ReadIndex => {

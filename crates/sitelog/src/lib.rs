@@ -7,13 +7,16 @@
 //!   from any node, both of which wait rather than fail;
 //! - the restart rule (`admission`), because Raft assumes that a disk never forgets;
 //! - a check that all nodes have applied the same (`history`), because a backup can bring old terms back;
+//! - a leader that gives way to a fitter node, and patience with slow disks (`fitness`);
 //! - changes of membership (`membership`), and a way out when a majority is gone (`recovery`).
 
 mod admission;
 mod applier;
 mod barrier;
 mod clock;
+mod delay;
 mod error;
+mod fitness;
 mod group;
 mod handler;
 mod history;

@@ -1,10 +1,10 @@
 //! Calls to other nodes, and openraft's network on top of them.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::{NodeId, codec};
@@ -15,7 +15,9 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotRe
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
+use crate::fitness::SYNCS_PER_STEP;
 use crate::group::Member;
 use crate::machine::Pieces;
 use crate::peers::Peers;
@@ -25,7 +27,7 @@ use crate::wire::{Request, Response};
 
 /// For a request that needs no disk. A lost heartbeat must be given up on before anyone campaigns.
 pub(crate) const QUICK: Duration = Duration::from_millis(500);
-/// For a request that may wait for a disk.
+/// For a request that may wait for a disk, besides the time that the disk is known to take.
 pub(crate) const SLOW: Duration = Duration::from_secs(2);
 
 /// The reply to a call. The log drops it to cancel the call.
@@ -62,9 +64,33 @@ impl Link {
 
     /// Every failure is the same to the caller, who tries again later.
     pub async fn call(&self, to: &Member, request: &Request, patience: Duration) -> Option<Response> {
+        timeout(patience, self.exchange(to, request)).await.ok()?
+    }
+
+    /// Like [`Self::call`], for a request that may need a sync.
+    pub async fn call_slow(&self, to: &Member, request: &Request) -> Option<Response> {
+        self.wait_for_disks(to.id.0, self.exchange(to, request)).await?
+    }
+
+    /// Waits for `work`, for as long as the disks of `node` or of a majority can account for. To ask again
+    /// sooner would only take more syncs, and be too late in its turn.
+    pub async fn wait_for_disks<T>(&self, node: u64, work: impl Future<Output = T>) -> Option<T> {
+        let (began, mut work) = (Instant::now(), pin!(work));
+        let mut patience = SLOW;
+        loop {
+            if let Ok(outcome) = timeout(patience, &mut work).await {
+                return Some(outcome);
+            }
+            let peers = self.peers.lock();
+            let delay = peers.report(node).map_or(Duration::ZERO, |report| report.delay).max(peers.pace);
+            patience = (SLOW + SYNCS_PER_STEP * delay).checked_sub(began.elapsed())?.min(QUICK);
+        }
+    }
+
+    async fn exchange(&self, to: &Member, request: &Request) -> Option<Response> {
         let address = self.peers.lock().address(to.id.0).unwrap_or_else(|| to.address.clone());
         let call = self.transport.call(&Member { id: to.id, address }, codec::encode(request).into());
-        let reply = tokio::time::timeout(patience, call).await.ok()?.ok()?;
+        let reply = call.await.ok()?;
         let response = codec::decode(&reply)
             .inspect_err(|error| tracing::warn!("cannot read a reply from node {}: {error}", to.id))
             .ok()?;
@@ -95,7 +121,7 @@ fn unreachable() -> Unreachable<Types> {
 impl Client {
     async fn canvass(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let Some(Response::Voted { response, ticket, cold_from }) =
-            self.link.call(&self.to, &request, SLOW).await
+            self.link.call_slow(&self.to, &request).await
         else {
             return Err(unreachable().into());
         };
@@ -117,8 +143,13 @@ impl RaftNetworkV2<Types> for Client {
         if self.link.deaf.load(Ordering::Relaxed) {
             return Err(unreachable().into());
         }
-        let patience = if request.entries.is_empty() { QUICK } else { SLOW };
-        match self.link.call(&self.to, &Request::Append { run: self.link.run, request }, patience).await {
+        let is_heartbeat = request.entries.is_empty();
+        let request = Request::Append { run: self.link.run, request };
+        let response = match is_heartbeat {
+            true => self.link.call(&self.to, &request, QUICK).await,
+            false => self.link.call_slow(&self.to, &request).await,
+        };
+        match response {
             Some(Response::Appended(last)) => Ok(Ok(last)),
             Some(Response::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
             Some(Response::Follows(vote)) => Ok(Err(AppendError::HigherVote(vote))),

@@ -10,7 +10,6 @@ use openraft::{BasicNode, ChangeMembers};
 use crate::admission::Standing;
 use crate::error::RemoveError;
 use crate::group::is_majority;
-use crate::link::SLOW;
 use crate::node::Node;
 use crate::types::{Raft, Roster};
 use crate::wire::{Change, Request, Response};
@@ -48,7 +47,7 @@ pub(crate) async fn enlist(node: Arc<Node>) {
         if node.is_leading() {
             node.lead(node.id(), Request::Change(change)).await;
         } else if let Some(leader) = leader.and_then(|(id, _)| node.contacts().remove(id)) {
-            node.link.call(&leader, &Request::Change(change), SLOW).await;
+            node.link.call_slow(&leader, &Request::Change(change)).await;
         }
     }
 }
@@ -76,7 +75,7 @@ impl Node {
             Change::Promote if voters.contains(&from) => return Some(Response::Done),
             Change::Promote => {
                 let report = self.link.peers.lock().report(from)?.clone();
-                if !report.ready || report.standing != Standing::Trusted {
+                if !report.is_sound() {
                     return None;
                 }
                 // A node that answers at another's address is that machine with a new disk.

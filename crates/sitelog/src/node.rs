@@ -110,6 +110,7 @@ impl Node {
             let peers = self.link.peers.lock();
             (peers.cold_from, peers.kin())
         };
+        let (fitness, delay) = (self.fitness(), self.delay());
         let progress = self.machine.progress.borrow().clone();
         let members = &progress.members;
         let log = self.store.log();
@@ -117,7 +118,7 @@ impl Node {
             run: self.run,
             standing,
             incomplete: log.head.incomplete,
-            ready: ready && !self.store.writer().is_stalled(),
+            ready: ready && fitness.writes,
             serves: self.serves.load(Ordering::Relaxed),
             leading: log.head.vote.is_some_and(|vote| {
                 vote.committed && Some(vote.leader_id) == leader && vote.leader_id.node_id == self.id()
@@ -130,6 +131,8 @@ impl Node {
             founding: progress.founding(),
             point: progress.point(),
             kin,
+            fitness,
+            delay,
         }
     }
 
@@ -169,8 +172,8 @@ impl Node {
     }
 
     /// Asks whoever leads, for as long as it takes. A new leader is asked at once, without waiting
-    /// for the old one's `patience` to run out.
-    pub async fn ask_leader(self: &Arc<Self>, request: &Request, patience: Duration) -> Response {
+    /// for the old one to answer.
+    pub async fn ask_leader(self: &Arc<Self>, request: &Request) -> Response {
         let mut leaders = self.leader.subscribe();
         loop {
             let leader = *leaders.borrow_and_update();
@@ -181,9 +184,7 @@ impl Node {
                         self.lead(self.id(), request.clone()).await
                     }
                     Some(leader) => match self.roster().get_node(&leader.node_id) {
-                        Some(node) => {
-                            self.link.call(&member((&leader.node_id, node)), request, patience).await
-                        }
+                        Some(node) => self.link.call_slow(&member((&leader.node_id, node)), request).await,
                         None => None,
                     },
                 };

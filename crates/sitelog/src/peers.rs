@@ -35,6 +35,10 @@ pub(crate) struct Peers {
     pub snapshot_active: Option<Instant>,
     /// The latest point from which anyone thinks that the site may have forgotten entries.
     pub cold_from: Option<u64>,
+    /// The delay of the quickest majority's disks. See [`crate::fitness`].
+    pub pace: Duration,
+    /// For how many looks in a row each node has been fitter than this one or, if negative, less fit.
+    pub streaks: BTreeMap<u64, i32>,
 }
 
 impl Peers {

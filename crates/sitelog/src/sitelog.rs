@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
-use crate::link::{Link, SLOW, Transport};
+use crate::link::{Link, Transport};
 use crate::machine::{Index, Notes, StateMachine};
 use crate::membership::{self, is_voter};
 use crate::node::{Node, member};
@@ -360,17 +360,16 @@ impl SiteLog {
             .is_majority(holders)
     }
 
-    /// If this node leads and `heir` serves, asks `heir` to lead instead. Returns whether it asked.
+    /// If this node leads, and `heir` serves and is as fit to lead, asks `heir` to. Returns whether it asked.
     pub async fn hand_over_to(&self, heir: NodeId) -> bool {
-        self.node().hand_over(|id| id == heir.0).await
+        !self.node().is_less_fit(heir.0) && self.node().hand_over(|id| id == heir.0).await.is_some()
     }
 
     /// Removes a node for good. If it is running, it stops with [`Stopped::Removed`].
     pub async fn remove(&self, id: NodeId) -> Result<(), RemoveError> {
         let node = self.node();
         let removal = async {
-            if let Response::NotRemoved(error) =
-                node.ask_leader(&Request::Change(Change::Remove(id.0)), SLOW).await
+            if let Response::NotRemoved(error) = node.ask_leader(&Request::Change(Change::Remove(id.0))).await
             {
                 return Err(error);
             }
@@ -419,7 +418,7 @@ impl SiteLog {
         let node = self.node();
         let mut leaders = node.leader.subscribe();
         let hand_over = async {
-            if node.hand_over(|_| true).await {
+            if node.hand_over(|_| true).await.is_some() {
                 leaders
                     .wait_for(|leader| leader.is_some_and(|leader| leader.node_id != node.id()))
                     .await

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::applier::{Progress, Session};
-use crate::link::SLOW;
 use crate::machine::Index;
 use crate::node::Node;
 use crate::types::{Batch, command_bytes};
@@ -152,7 +151,7 @@ async fn propose(node: &Arc<Node>, mut batch: Batch) -> std::convert::Infallible
     loop {
         leaders.wait_for(Option::is_some).await.ok();
         batch.cold_from = node.link.peers.lock().cold_from;
-        node.ask_leader(&Request::Propose(batch.clone()), SLOW).await;
+        node.ask_leader(&Request::Propose(batch.clone())).await;
         leaders.changed().await.ok();
     }
 }

@@ -14,8 +14,8 @@ use crate::link::Network;
 use crate::node::Node;
 use crate::recovery::Order;
 use crate::types::{Raft, Vote};
-use crate::upkeep;
 use crate::wal::Record;
+use crate::{fitness, upkeep};
 
 const PERIOD: Duration = Duration::from_millis(10);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
@@ -149,11 +149,10 @@ impl Node {
         *self.raft.lock() = Some(raft.clone());
         let chores = async {
             self.catch_up().await;
-            raft.runtime_config().elect(true);
             if self.roster().voter_ids().eq([self.id()]) {
                 raft.trigger().elect(false).await.ok();
             }
-            upkeep::tend(self, &raft).await
+            tokio::join!(fitness::watch(self, &raft), upkeep::tend(self, &raft)).0
         };
         tokio::select! {
             never = chores => match never {},

@@ -11,12 +11,11 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::task::JoinSet;
 
-use crate::admission::{Report, Standing};
+use crate::admission::Standing;
 use crate::error::Stopped;
 use crate::group::{Group, Member, NodeStatus, Role, is_majority};
 use crate::history::{self, Verdict};
 use crate::link::QUICK;
-use crate::membership::is_voter;
 use crate::node::{Node, member};
 use crate::outdated;
 use crate::peers::DOWN_AFTER;
@@ -81,6 +80,7 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
             spool.drop_if_abandoned();
         }
         node.link.deaf.store(!node.hears_majority(DEAF_AFTER), Ordering::Relaxed);
+        node.measure_pace();
         node.publish_group();
         tokio::time::sleep(if node.standing() == Standing::Trusted { PERIOD } else { PERIOD / 4 }).await;
     }
@@ -147,11 +147,7 @@ async fn probe(node: Arc<Node>, to: Member) -> u64 {
 pub(crate) async fn tend(node: &Node, raft: &Raft) -> Infallible {
     loop {
         tokio::time::sleep(PERIOD).await;
-        let stalled = node.store.writer().is_stalled();
-        raft.runtime_config().elect(!stalled);
-        if stalled {
-            node.hand_over(|_| true).await;
-        } else if node.is_leading() {
+        if node.is_leading() {
             node.finish_change(raft).await;
         }
         if let Some(index) = node.purgeable()
@@ -190,7 +186,8 @@ impl Node {
     fn observe_group(&self) -> Group {
         let own = self.report();
         let leader = self.leader.borrow().map(|leader| leader.node_id);
-        let leader = leader.filter(|&id| id != self.id() || self.hears_majority(DOWN_AFTER));
+        // A Raft that waits for its disk does not say that it has been deposed, but its vote does.
+        let leader = leader.filter(|&id| id != self.id() || own.leading && self.hears_majority(DOWN_AFTER));
         let peers = self.link.peers.lock();
         let status = |mut member: Member| {
             let id = member.id.0;
@@ -201,7 +198,7 @@ impl Node {
                 Some(_) if leader == Some(id) => Role::Leader,
                 Some(report)
                     if has_seat([&own.applied_roster, &own.roster], id)
-                        && is_fit(report)
+                        && report.is_sound()
                         && report.serves =>
                 {
                     Role::Follower
@@ -216,19 +213,6 @@ impl Node {
             term: own.promise().map_or(0, |promise| promise.term),
             nodes: own.roster.nodes().map(member).map(status).collect(),
             voters: own.roster.get_joint_config().clone(),
-        }
-    }
-
-    /// If this node leads, asks the fittest `eligible` voter to. Returns whether it did.
-    pub async fn hand_over(&self, eligible: impl Fn(u64) -> bool) -> bool {
-        let Some(raft) = self.raft() else { return false };
-        let (roster, reports) = (self.roster(), self.link.peers.lock().reports());
-        let fit = reports
-            .into_iter()
-            .filter(|(id, report)| eligible(*id) && is_voter(&roster, *id) && is_fit(report));
-        match fit.max_by_key(|(_, report)| report.last) {
-            Some((heir, _)) if self.is_leading() => raft.trigger().transfer_leader(heir).await.is_ok(),
-            _ => false,
         }
     }
 
@@ -272,10 +256,6 @@ impl Node {
         }
         None
     }
-}
-
-fn is_fit(report: &Report) -> bool {
-    report.ready && report.standing == Standing::Trusted
 }
 
 /// Whether `id` votes before, during and after any change that is under way. Until a newcomer does,

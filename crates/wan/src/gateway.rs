@@ -20,8 +20,9 @@ use crate::{Config, Contact, LinkError, Progress, doubt, founding, progress};
 const BUSY_FROM_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Gateway {
-    site: Site,
-    links: Links,
+    pub(crate) site: Site,
+    pub(crate) net: Net,
+    pub(crate) links: Links,
     trader: Arc<Trader>,
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
@@ -38,10 +39,9 @@ impl Gateway {
         let view = rows.tree();
         let authority = config.authority(&view);
         let exchange = Exchange::for_log(&rows.log(), key.clone(), authority, Duration::ZERO);
-        net.distrust(
-            view.key_generations().into_iter().chain(view.retired().into_iter().map(|site| (site, u32::MAX))),
-        );
+        distrust(&site, net);
         Self {
+            net: net.clone(),
             links: net.open_links(config.max_rate),
             trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
@@ -77,6 +77,7 @@ impl Gateway {
                 self.serve_links(),
                 self.watch_fleet(),
                 self.watch_primary(),
+                self.watch_uplink(),
                 doubt::answer(&self.site)
             )
         };
@@ -123,7 +124,7 @@ impl Gateway {
     async fn watch_fleet(&self) {
         let mut before = Contact::default();
         loop {
-            self.links.set_routes(&routes(&self.site, &self.first_contact, &self.remembered));
+            self.links.set_routes(&self.routes());
             let totals = self.site.view().tree().totals();
             self.links.set_busy(totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES);
             let now = self.contact();
@@ -156,6 +157,10 @@ impl Gateway {
         }
     }
 
+    pub(crate) fn routes(&self) -> Vec<Route> {
+        routes(&self.site, &self.first_contact, &self.remembered)
+    }
+
     fn name(&self, site: SiteId) -> String {
         name(&self.site, site)
     }
@@ -181,6 +186,13 @@ pub(crate) fn routes(site: &Site, first: &Route, remembered: &[(SiteId, Vec<Stri
 
 pub(crate) fn name(site: &Site, id: SiteId) -> String {
     site.view().tree().member(id).map_or_else(|| id.to_string(), |member| member.name.to_string())
+}
+
+/// Tells `net` which sites are retired, and which keys revoked.
+pub(crate) fn distrust(site: &Site, net: &Net) {
+    let rows = site.view();
+    let retired = rows.tree().retired().into_iter().map(|site| (site, u32::MAX));
+    net.distrust(rows.tree().key_generations().into_iter().chain(retired));
 }
 
 async fn report(site: impl Display, lane: impl Future<Output = Result<(), LinkError>>) {

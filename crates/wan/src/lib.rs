@@ -15,10 +15,11 @@ mod mark;
 mod progress;
 mod recall;
 mod transfer;
+mod uplink;
 mod wait;
 pub mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -110,6 +111,8 @@ enum Question {
     Report(SiteId, Topic),
     Hurry(Vec<ObjectId>),
     Recall(hawser_model::Content),
+    /// The one that the gateway asks of them.
+    Survey(uplink::Survey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +123,7 @@ enum Answer {
     /// How many bytes of the files to hurry are here already.
     Arrived(u64),
     Recalled(fetch::Recalled),
+    Reached(BTreeSet<SiteId>),
 }
 
 impl Wan {
@@ -266,6 +270,7 @@ impl Wan {
         match question {
             Question::Contact => Some(Answer::Contact(gateway()?.contact())),
             Question::Delivered => Some(Answer::Delivered(self.judge_delivery())),
+            Question::Survey(survey) => Some(Answer::Reached(survey.answer(&self.0.site, &self.0.net).await)),
             Question::Hurry(objects) => {
                 let fetcher = gateway()?.fetcher.clone();
                 tokio::time::timeout(QUESTION_LIMIT, fetcher.hurry(objects)).await.ok()?.map(Answer::Arrived)

@@ -20,15 +20,19 @@ use crate::{socket, within};
 
 /// Short, because the kernel resends a connection request ever more slowly and a fresh one is prompt.
 pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-const GREETING_LIMIT: Duration = Duration::from_secs(8);
+pub(super) const GREETING_LIMIT: Duration = Duration::from_secs(8);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 const LONGEST_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(30);
+/// The first [hail](super::reach) waits out any election. Each takes a handshake, so the later ones grow rare.
+const HAIL_AFTER: Duration = Duration::from_secs(10);
+const LONGEST_PAUSE_AFTER_HAIL: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: String) {
     let mut beat = keeper.beat.subscribe();
     let mut last_attempt: Option<Instant> = None;
     let mut refused_since: Option<Instant> = None;
+    let mut last_hail: Option<Instant> = None;
     let mut last_complaint = String::new();
     loop {
         loop {
@@ -59,6 +63,12 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
             }
             refused_since =
                 refused_since.or(Some(started)).filter(|_| error.kind() != io::ErrorKind::TimedOut);
+            let refused_for = refused_since.map_or(Duration::ZERO, |since| since.elapsed());
+            let pause = (refused_for / 3).min(LONGEST_PAUSE_AFTER_HAIL);
+            if refused_for >= HAIL_AFTER && last_hail.is_none_or(|at| at.elapsed() >= pause) {
+                last_hail = Some(Instant::now());
+                let _ = keeper.hail(site, &address).await;
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
-use hawser_trust::Identity;
+use hawser_trust::{Identity, Peer};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -18,7 +18,7 @@ use super::carry::{Carrier, Frame, Wire};
 use super::pace::Pace;
 use super::pulse::{self, Health};
 use super::thrift::Thrift;
-use super::{Link, Port, dial};
+use super::{Link, Port, Visits, dial};
 use crate::Net;
 
 const BEAT: Duration = Duration::from_millis(200);
@@ -56,6 +56,7 @@ pub(crate) struct Keeper {
     cap: Option<NonZeroU64>,
     /// See [`Net::distrust`].
     distrusted: HashMap<SiteId, u32>,
+    visits: Arc<Visits>,
     outgoing: Arc<Mutex<Throttle>>,
     pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
     /// Locked after `peers`.
@@ -136,6 +137,7 @@ impl Net {
             udp: self.shared.udp.clone(),
             cap,
             distrusted: self.shared.distrusted.lock().clone(),
+            visits: self.shared.visits.clone(),
             outgoing: Arc::new(Throttle::new(cap, Instant::now()).into()),
             peers: Mutex::default(),
             thrift: Mutex::default(),
@@ -208,12 +210,12 @@ impl Keeper {
 
     /// Puts a new link in the place of the old. When two cross, both ends keep the same one.
     pub(crate) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, wire: Wire) -> io::Result<()> {
-        if wire.peer.is_none_or(|peer| self.distrusted.get(&site).is_some_and(|good| peer.generation < *good))
-        {
+        let is_trusted = |node: &Peer| self.distrusted.get(&site).is_none_or(|good| node.generation >= *good);
+        let Some(node) = wire.peer.filter(is_trusted) else {
             return Err(crate::violation(format!(
                 "site {site} has been retired, or these keys of its are revoked"
             )));
-        }
+        };
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
@@ -243,12 +245,13 @@ impl Keeper {
         let _ = self.opened.try_send(link);
         tokio::spawn(async move {
             let ended = closed.run_until_cancelled(carrying).await.unwrap_or(Ok(()));
-            self.forget(site, &carrier, ended);
+            self.forget(node, &carrier, ended);
         });
         Ok(())
     }
 
-    fn forget(&self, site: SiteId, carrier: &Arc<Carrier>, ended: io::Result<()>) {
+    fn forget(&self, node: Peer, carrier: &Arc<Carrier>, ended: io::Result<()>) {
+        let site = node.site;
         match ended {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%site, %error, "closed a link that broke the protocol");
@@ -259,6 +262,9 @@ impl Keeper {
         let peer = peers.entry(site).or_default();
         if let Some(held) = peer.link.take_if(|held| Arc::ptr_eq(&held.carrier, carrier)) {
             peer.short_lives = if held.since.elapsed() < SHORT_LIFE { peer.short_lives + 1 } else { 0 };
+            if peer.short_lives > 0 {
+                self.visits.note(node);
+            }
         }
         drop(peers);
         self.beat.send_replace(());

@@ -3,6 +3,7 @@
 //! A [`Link`] is four lanes of messages, and says nothing of how they travel.
 //!
 //! - `keeper` holds one link to each site, `dial` opens them, and `thrift` says which can wait.
+//! - `reach` tells a node that is not the gateway which sites it could link to.
 //! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked.
 //! - `pace` decides how fast to send (`governor` fits it into QUIC), `cap` how fast at most, and `pulse` whether the other end is there.
 
@@ -14,6 +15,7 @@ mod keeper;
 mod pace;
 mod pulse;
 mod quic;
+mod reach;
 mod thrift;
 
 use std::array;
@@ -27,6 +29,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub(crate) use keeper::Keeper;
 pub use keeper::{Links, Route};
 pub(crate) use quic::Port;
+pub(crate) use reach::Visits;
 pub(crate) use thrift::answer_knock;
 
 /// The longest message on a lane. Sending a longer one closes the link.

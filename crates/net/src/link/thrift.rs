@@ -68,7 +68,7 @@ impl Keeper {
         &self,
         site: SiteId,
         address: &str,
-        mut tcp: TcpStream,
+        tcp: TcpStream,
         round_trip: Duration,
     ) -> Option<TcpStream> {
         let can_wait = self.peers.lock().get(&site).is_some_and(|peer| {
@@ -78,11 +78,7 @@ impl Keeper {
         if !can_wait || self.thrift.lock().accepts(Instant::now()) {
             return Some(tcp);
         }
-        // A reset ends it in one packet.
-        let _ = SockRef::from(&tcp).set_linger(Some(Duration::ZERO));
-        let knock = async { tcp.write_u8(KNOCK).await.and(tcp.read_u8().await) };
-        let is_wanted = within(CONNECT_LIMIT, knock).await.ok()? != 0;
-        if is_wanted {
+        if knock(tcp).await.ok()? {
             return socket::connect(address, CONNECT_LIMIT).await.ok();
         }
         self.peers.lock().entry(site).and_modify(|peer| peer.spared = true);
@@ -94,6 +90,14 @@ impl Keeper {
             self.peers.lock().entry(site).and_modify(|peer| peer.spared = false);
         }
     }
+}
+
+/// Whether the other end wants a link.
+pub(super) async fn knock(mut tcp: TcpStream) -> io::Result<bool> {
+    // A reset ends it in one packet.
+    let _ = SockRef::from(&tcp).set_linger(Some(Duration::ZERO));
+    let knock = async { tcp.write_u8(KNOCK).await.and(tcp.read_u8().await) };
+    Ok(within(CONNECT_LIMIT, knock).await? != 0)
 }
 
 /// Answers a new connection if it is a knock, and otherwise hands it back.

@@ -9,7 +9,6 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::join_all;
 use hawser_content::{BucketState, Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
@@ -358,6 +357,16 @@ impl Site {
         }
     }
 
+    /// If this node leads, asks `heir` to, unless that would only hand the lead back. Returns whether it asked.
+    pub async fn hand_over_to(&self, heir: &NodeAddr) -> bool {
+        (!has_room(self.content()) || self.has_room_at(heir).await) && self.0.log.hand_over_to(heir.id).await
+    }
+
+    async fn has_room_at(&self, node: &NodeAddr) -> bool {
+        let answer = self.ask(node, Service::Content, codec::encode(&Give::Room).into());
+        timeout(NEIGHBOUR_DEADLINE, answer).await == Ok(Some(true))
+    }
+
     /// The leader is the one that takes in other sites' work, so it should be a node that can store it.
     async fn hand_over_if_pressed(&self) {
         let store = self.content();
@@ -366,11 +375,9 @@ impl Site {
         {
             return;
         }
-        let request = Bytes::from(codec::encode(&Give::Room));
         for node in self.nodes().iter().filter(|node| node.role == Role::Follower) {
             let address = address_of(node);
-            let has_room = timeout(NEIGHBOUR_DEADLINE, self.ask(&address, Service::Content, request.clone()));
-            if has_room.await == Ok(Some(true)) && self.0.log.hand_over_to(address.id).await {
+            if self.has_room_at(&address).await && self.0.log.hand_over_to(address.id).await {
                 return tracing::warn!(
                     to = address.address,
                     "this disk is nearly full, or has failed a write; handing the lead over"

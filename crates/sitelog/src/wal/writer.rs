@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::spare::{SEGMENT_BYTES, Spare};
 use super::{Files, Head, Opening, Record, Segment, frame, path, sync_dir};
+use crate::delay::Delay;
 
 /// A round takes no more jobs once it is this large.
 const ROUND_BYTES: usize = 1 << 20;
@@ -38,6 +39,7 @@ struct Job {
 struct Flags {
     stalled: AtomicBool,
     closed: AtomicBool,
+    delay: Delay,
 }
 
 pub(crate) struct Writer {
@@ -75,6 +77,11 @@ impl Writer {
         self.flags.stalled.load(Ordering::Relaxed)
     }
 
+    /// How long its rounds take.
+    pub fn delay(&self) -> &Delay {
+        &self.flags.delay
+    }
+
     /// Writes what is queued, if the disk allows, and waits for the thread.
     pub fn close(&self) {
         self.flags.closed.store(true, Ordering::Relaxed);
@@ -98,7 +105,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
             Ok(first) => first,
             Err(idle_or_closed) => {
                 // If this fails, the next round tries again.
-                tail.sync().ok();
+                flags.delay.time(false, || tail.sync()).ok();
                 if idle_or_closed == mpsc::RecvTimeoutError::Timeout { continue } else { return }
             }
         };
@@ -112,7 +119,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
                 break;
             }
         }
-        while let Err(error) = tail.write(&records, sync) {
+        while let Err(error) = flags.delay.time(sync, || tail.write(&records, sync)) {
             if !flags.stalled.swap(true, Ordering::Relaxed) {
                 tracing::error!("cannot write the site log, and will keep trying: {error}");
             }

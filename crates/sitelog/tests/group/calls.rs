@@ -141,6 +141,38 @@ fn the_leadership_can_be_handed_over() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_hands_over() {
+    let site = Site::of(3);
+    let [leader, a, b] = site.settle()[..] else { panic!() };
+    let hung = site.disks[&leader].lock();
+    site.write(a).wait();
+    until("it is shown as stuck", || site.roles(a)[&leader] == Role::CatchingUp);
+    site.write(b).wait();
+    drop(hung);
+    site.settle();
+    site.check();
+}
+
+#[test]
+fn a_node_that_is_cut_from_the_leader_alone_is_served() {
+    let site = Site::of(3);
+    let [leader, cut, between] = site.settle()[..] else { panic!() };
+    site.part(&[leader], &[cut]);
+    site.write(cut).wait();
+    site.check();
+    until("the node that reaches both leads", || site.roles(cut)[&between] == Role::Leader);
+}
+
+#[test]
+fn a_node_that_can_answer_the_leader_but_not_call_it_is_served() {
+    let site = Site::of(5);
+    let [leader, mute, ..] = site.settle()[..] else { panic!() };
+    site.network.lock().refusals.insert((mute, leader));
+    site.write(mute).wait();
+    site.check();
+}
+
+#[test]
 fn shutting_down_ends_waiting_calls() {
     let site = Site::of(3);
     let [leader, follower, _] = site.settle()[..] else { panic!() };
