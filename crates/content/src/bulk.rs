@@ -63,12 +63,15 @@ impl Store {
     /// Stores `chunks` as a file. Also returns the chunks that were new to this node.
     pub fn save_chunks(&self, chunks: &Chunks) -> Result<(Saved, Vec<Blob>)> {
         let (mut writer, mut fresh) = (self.writer(Purpose::Save), Vec::<Blob>::new());
+        let ends = [chunks.0.first(), chunks.0.last()];
         for batch in chunks.0.chunks(CHUNKS_PER_APPEND) {
             let (first, mut pinned) = (fresh.len(), Vec::new());
             for chunk in batch {
                 let id = BlobId::of(0, chunk);
                 pinned.push((Child { id, size: chunk.len() as u64 }, self.pin_blob(id)));
-                if fresh[first..].iter().all(|blob| blob.id != id) && !self.has_sound_copy(id)? {
+                let is_end = ends.iter().flatten().any(|end| std::ptr::eq(*end, chunk));
+                let is_here = if is_end { Self::has_copy_at_hand } else { Self::has_sound_copy };
+                if fresh[first..].iter().all(|blob| blob.id != id) && !is_here(self, id)? {
                     fresh.push(Blob::seal_shared(id, 0, chunk));
                 }
             }

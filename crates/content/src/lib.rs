@@ -48,6 +48,7 @@ pub use delta::Delta;
 pub use edit::Patch;
 pub use error::{Error, Result};
 pub use hint::{Described, Hint};
+pub use offload::Stay;
 pub use pin::Pin;
 pub use reclaim::{Effort, Waste};
 pub use remote::{Bucket, BucketState, RemoteOptions};

@@ -1,9 +1,60 @@
 //! Moving closed packs to the store's [bucket](crate::remote).
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
 use crate::record::PackId;
-use crate::{BucketState, Result, Store};
+use crate::{BlobId, BucketState, Result, Store};
+
+/// While this exists, what is written after it was taken stays on the disk, as far as there is room.
+///
+/// A large file is stored in pieces, and each save reads their lists and ends to join them. That must not
+/// wait for a bucket that has gone down meanwhile.
+#[must_use]
+pub struct Stay {
+    _first: Arc<PackId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stays {
+    /// The first pack of each, in order.
+    firsts: Mutex<Vec<Weak<PackId>>>,
+    is_room_wanted: AtomicBool,
+}
+
+impl Stays {
+    fn list(&self) -> Vec<PackId> {
+        self.firsts.lock().iter().filter_map(|first| Some(*first.upgrade()?)).collect()
+    }
+}
 
 impl Store {
+    /// `None` for a store that keeps all its packs on its own disk anyway.
+    pub fn stay(&self) -> Option<Stay> {
+        self.0.packs.remote.as_ref()?;
+        let mut firsts = self.0.stays.firsts.lock();
+        let first = Arc::new(self.0.packs.end().pack);
+        firsts.retain(|first| first.strong_count() > 0);
+        firsts.push(Arc::downgrade(&first));
+        Some(Stay { _first: first })
+    }
+
+    /// Whether there is a sound copy that every [`Stay`] covers.
+    pub(crate) fn has_copy_at_hand(&self, id: BlobId) -> Result<bool> {
+        let is_outside = match self.0.stays.list().last() {
+            Some(&first) => self.locate(id)?.is_some_and(|location| location.at.pack < first),
+            None => false,
+        };
+        Ok(!is_outside && self.has_sound_copy(id)?)
+    }
+
+    /// Has the next [`Self::offload`] move all packs, due or not.
+    pub fn hurry_offload(&self) {
+        self.0.stays.is_room_wanted.store(true, Ordering::Relaxed);
+    }
+
     /// `None` for a store that keeps all its packs on its own disk.
     pub fn bucket_state(&self) -> Option<BucketState> {
         self.0.packs.remote.as_ref().map(|remote| remote.state())
@@ -21,10 +72,20 @@ impl Store {
         if remote.state() == BucketState::Down {
             remote.probe()?;
         }
-        let is_short = self.space()?.incoming_bytes == 0 && remote.state() == BucketState::Up;
+        let is_hurried = self.0.stays.is_room_wanted.swap(false, Ordering::Relaxed);
+        let mut room = if is_hurried { 0 } else { self.space()?.incoming_bytes };
+        let is_short = room == 0 && remote.state() == BucketState::Up;
         packs.close_after(if is_short { Default::default() } else { remote.options.linger });
         let open = packs.end().pack;
-        let closed: Vec<PackId> = packs.local().into_iter().filter(|&pack| pack < open).collect();
+        let mut closed: Vec<PackId> = packs.local().into_iter().filter(|&pack| pack < open).collect();
+        // Those that stay leave as much room as they take, since an outage will need some.
+        let first_to_stay = self.0.stays.list().first().map_or(open, |&first| first);
+        while let Some(&pack) = closed.last().filter(|&&pack| pack >= first_to_stay)
+            && let Some(left) = room.checked_sub(packs.length(pack)?)
+        {
+            room = left;
+            closed.pop();
+        }
         if !closed.is_empty() {
             // A start reads the packs that the index lacks, and should not need the bucket for that.
             self.sync_index()?;

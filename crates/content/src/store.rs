@@ -16,6 +16,7 @@ use quick_cache::sync::Cache;
 use crate::blob::Node;
 use crate::flush::Flusher;
 use crate::list::{self, Child};
+use crate::offload::Stays;
 use crate::packs::Packs;
 use crate::pin::Pins;
 use crate::record::{self, Location, Position};
@@ -64,6 +65,7 @@ pub(crate) struct Shared {
     /// How far they are indexed. Held by the one thread that indexes, and taken before `durable`.
     pub indexed: Mutex<Position>,
     pub reserve: Reserve,
+    pub stays: Stays,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
     written_bytes: AtomicU64,
@@ -118,6 +120,7 @@ impl Store {
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
             reserve,
+            stays: Stays::default(),
             written_bytes: AtomicU64::new(0),
             damage_found: AtomicU64::new(0),
             has_forgotten_damage: false.into(),

@@ -203,7 +203,8 @@ impl Writer {
     fn emit(&mut self, level: u8, plain: &[u8], size: u64) -> Result<()> {
         let id = BlobId::of(level, plain);
         let pin = self.store.pin_blob(id);
-        if !self.store.has_sound_copy(id)? {
+        let is_here = if level > 0 { Store::has_copy_at_hand } else { Store::has_sound_copy };
+        if !is_here(&self.store, id)? {
             self.store.append(&[Blob::seal(id, level, plain)], self.purpose)?;
             if self.fresh.len() < MAX_FRESH {
                 self.fresh.push(id);

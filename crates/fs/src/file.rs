@@ -65,6 +65,8 @@ pub(crate) struct State {
     /// Keeps the bytes of `item` on the disk.
     _pin: Pin,
     pub unsaved: Option<Unsaved>,
+    /// Taken once much has been written. A file that stays open is saved many times, each on top of the last.
+    pub stay: Option<hawser_content::Stay>,
     /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
     pub holders: Vec<HandleId>,
     /// Handles whose writes were thrown away, and the error that their writes and saves now get.
@@ -149,6 +151,7 @@ impl OpenFile {
             position,
             _pin,
             unsaved: None,
+            stay: None,
             holders: Vec::new(),
             abandoned: HashMap::new(),
             discards: 0,

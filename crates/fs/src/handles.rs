@@ -527,6 +527,9 @@ impl FileSystem {
                 none.insert(Unsaved::new(stage, now))
             }
         };
+        if state.stay.is_none() && unsaved.stage.is_large() {
+            state.stay = self.0.site.content().stay();
+        }
         (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.uid);
         let appends = matches!(edit, Edit::Append(_));
         if !appends {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_content::{Bucket, BucketState, Effort, RemoteOptions};
+use hawser_content::{Bucket, BucketState, Cutter, Effort, Purpose, RemoteOptions};
 use parking_lot::Mutex;
 
 use super::*;
@@ -85,6 +85,42 @@ fn packs_in_a_bucket_are_read_indexed_again_and_compacted() {
     store.offload().unwrap();
     assert!(bucket.objects.lock().values().map(Vec::len).sum::<usize>() < 3 * MIB + 100 * KIB);
     assert_reads(&store, kept, &noise(1, 3 * MIB));
+}
+
+#[test]
+fn pieces_are_joined_without_the_bucket_even_if_it_had_their_bytes_already() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::<Map>::default());
+    let (store, bytes) = (open_on(dir.path(), &bucket), noise(1, 12 * MIB));
+    let store_pieces = || {
+        let mut cutter = Cutter::default();
+        let piece = |part: &[u8]| store.save_chunks(&cutter.cut([part.to_vec().into()])).unwrap().0;
+        Vec::from_iter(bytes.chunks(4 * MIB).map(piece))
+    };
+    let mut contents = Vec::new();
+    for _new_and_then_known in 0..2 {
+        let (stay, pieces) = (store.stay(), store_pieces());
+        store.offload().unwrap();
+        let objects = std::mem::take(&mut *bucket.objects.lock());
+        let mut writer = store.without_waiting().writer(Purpose::Save);
+        pieces.iter().for_each(|piece| writer.copy(piece.content, 0..piece.content.size).unwrap());
+        contents.push(writer.finish().unwrap().content);
+        *bucket.objects.lock() = objects;
+        drop(stay);
+        store.offload().unwrap();
+        assert_eq!(pack_bytes(dir.path()), 0);
+    }
+    assert_eq!(contents[0], contents[1]);
+    assert_reads(&store, contents[1], &bytes[..contents[1].size as usize]);
+}
+
+#[test]
+fn packs_do_not_stay_when_their_room_is_wanted() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    let (_stay, _saved) = (store.stay(), store.save(&noise(1, MIB)).unwrap());
+    assert_eq!(store.offload().unwrap(), 0);
+    store.hurry_offload();
+    assert_eq!(store.offload().unwrap(), 1);
 }
 
 #[test]

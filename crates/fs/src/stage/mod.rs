@@ -186,6 +186,11 @@ impl Stage {
         }
     }
 
+    /// Whether it has so many bytes that it may store some before they are saved.
+    pub fn is_large(&self) -> bool {
+        self.room_needed() >= SEAM_BYTES
+    }
+
     /// About how much more of the disk saving it will take.
     pub fn room_needed(&self) -> u64 {
         self.extents.seam_bytes() + self.allowance.taken_bytes() as u64

@@ -206,7 +206,7 @@ impl RoomSearch<'_> {
                     return true;
                 }
                 Advice::Wait => {}
-                _ if is_offloading => {}
+                _ if is_offloading => site.content().hurry_offload(),
                 Advice::Sweep => {
                     rounds.want(waiting.round, self.needed_bytes);
                     if outlook.is_too_slow() {
