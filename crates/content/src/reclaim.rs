@@ -14,13 +14,14 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::Content;
 
 use crate::blob::Node;
-use crate::marks::Marks;
+use crate::marks::{LEAVES_BYTES, Leaves, Marks};
 use crate::record::{self, Location, PackId, Position};
 use crate::store::Shared;
 use crate::{BlobId, Result, Store};
@@ -66,6 +67,7 @@ impl Waste {
 struct Sweep<'a> {
     store: &'a Store,
     marks: &'a Marks,
+    leaves: Leaves,
     /// Of the index. One that is made again has the blobs that were removed, so the sweep then fails.
     generation: u64,
     /// What was written after this is pinned, or is left to the next sweep.
@@ -81,7 +83,11 @@ impl Sweep<'_> {
     fn level(&mut self, level: u8) -> Result<Option<u8>> {
         let (store, mut after, mut below) = (self.store, None, None);
         loop {
-            let mut page = store.0.index.read(&store.0.packs, |index| index.page(after, PAGE_ENTRIES))?;
+            let mut page = store.page(after)?;
+            if let Some(&(first, _)) = page.first().filter(|_| level == 0) {
+                self.turn_to_slice_of(first)?;
+                page.retain(|&(id, _)| self.leaves.covers(id));
+            }
             let Some(&(last, _)) = page.last() else { return Ok(below) };
             after = Some(last);
             below = page.iter().map(|(_, at)| at.level).filter(|&other| other < level).max().max(below);
@@ -97,6 +103,30 @@ impl Sweep<'_> {
         }
     }
 
+    /// Sweeping the lowest lists has marked the first slice of chunks. For each other, those that are left are read again.
+    fn turn_to_slice_of(&mut self, chunk: BlobId) -> Result<()> {
+        if self.leaves.covers(chunk) {
+            return Ok(());
+        }
+        self.forget_dead_damage();
+        self.leaves.turn_to(chunk);
+        let mut after = None;
+        loop {
+            let page = self.store.page(after)?;
+            let Some(&(last, _)) = page.last() else { return Ok(()) };
+            after = Some(last);
+            page.iter().filter(|(_, at)| at.level == 1).try_for_each(|&(id, _)| self.mark_children(id))?;
+        }
+    }
+
+    fn keeps(&self, id: BlobId, level: u8) -> bool {
+        level == 0 && self.leaves.keeps(id) || self.marks.keeps(id)
+    }
+
+    fn forget_dead_damage(&self) {
+        self.store.0.damaged.lock().retain(|&id| self.keeps(id, 0));
+    }
+
     /// Returns the rest. Whoever pins one of them finds it either gone or safe.
     fn remove_unmarked(
         &mut self,
@@ -104,7 +134,7 @@ impl Sweep<'_> {
         level: u8,
     ) -> Result<Vec<(BlobId, Location)>> {
         let is_marked = |&(id, location): &(BlobId, Location)| {
-            self.marks.keeps(id, level) || self.spared.is_some_and(|first| location.at.pack >= first)
+            self.keeps(id, level) || self.spared.is_some_and(|first| location.at.pack >= first)
         };
         let (mut kept, mut dead): (Vec<_>, Vec<_>) = page.into_iter().partition(is_marked);
         if !dead.is_empty() {
@@ -121,7 +151,7 @@ impl Sweep<'_> {
     fn mark_children(&self, id: BlobId) -> Result<()> {
         match self.store.load(id) {
             Ok(Node::List(list)) if list.level() == 1 => {
-                list.children().iter().for_each(|child| self.marks.mark_chunk(child.id));
+                list.children().iter().for_each(|child| self.leaves.mark(child.id));
             }
             Ok(Node::List(list)) => list.children().iter().for_each(|child| self.marks.mark(child.id)),
             Ok(Node::Chunk(_)) => {}
@@ -143,15 +173,25 @@ impl Store {
         effort: Effort,
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
     ) -> Result<Waste> {
+        self.sweep_within(&LEAVES_BYTES, effort, roots)
+    }
+
+    fn sweep_within(
+        &self,
+        leaves_bytes: &RangeInclusive<usize>,
+        effort: Effort,
+        roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
+    ) -> Result<Waste> {
         let _alone = self.0.reclaiming.lock();
         let Shared { index, packs, pins, .. } = &*self.0;
         let spared = match effort {
             Effort::Sparing(period) => packs.first_written_within(period),
             _ => None,
         };
-        let marks = Arc::new(Marks::new(index.read(packs, |index| Ok(index.rough_len()))?));
+        let blobs = index.read(packs, |index| Ok(index.rough_len()))?;
+        let marks = Arc::new(Marks::new(blobs));
         pins.lock().start_marking(&marks);
-        let swept = self.mark_and_sweep(&marks, spared, roots);
+        let swept = self.mark_and_sweep(&marks, Leaves::new(blobs, leaves_bytes), spared, roots);
         pins.lock().stop_marking();
         let Sweep { removed, live_bytes, end, .. } = swept?;
 
@@ -177,6 +217,7 @@ impl Store {
     fn mark_and_sweep<'a>(
         &'a self,
         marks: &'a Marks,
+        leaves: Leaves,
         spared: Option<PackId>,
         roots: impl FnOnce(&mut dyn FnMut(Content)) -> io::Result<()>,
     ) -> Result<Sweep<'a>> {
@@ -184,14 +225,22 @@ impl Store {
         self.sync_index()?;
         let generation = self.0.index.generation();
         roots(&mut |content| marks.mark(content.into()))?;
-        let mut sweep =
-            Sweep { store: self, marks, generation, end, spared, removed: 0, live_bytes: HashMap::new() };
+        let mut sweep = Sweep {
+            store: self,
+            marks,
+            leaves,
+            generation,
+            end,
+            spared,
+            removed: 0,
+            live_bytes: HashMap::new(),
+        };
         // No list is that high, so the first pass only finds the highest.
         let mut next = Some(u8::MAX);
         while let Some(level) = next {
             next = sweep.level(level)?;
         }
-        self.0.damaged.lock().retain(|&id| marks.keeps(id, 0));
+        sweep.forget_dead_damage();
         Ok(sweep)
     }
 
@@ -223,11 +272,15 @@ impl Store {
         Ok(Some(length.saturating_sub(copied)))
     }
 
+    fn page(&self, after: Option<BlobId>) -> Result<Vec<(BlobId, Location)>> {
+        self.0.index.read(&self.0.packs, |index| index.page(after, PAGE_ENTRIES))
+    }
+
     /// For a pack whose readable blobs have been copied: whether the index still has others there.
     fn note_damage_left_in(&self, pack: PackId) -> Result<bool> {
         let (mut after, mut found) = (None, false);
         loop {
-            let page = self.0.index.read(&self.0.packs, |index| index.page(after, PAGE_ENTRIES))?;
+            let page = self.page(after)?;
             let Some(&(last, _)) = page.last() else { return Ok(found) };
             after = Some(last);
             for (id, _) in page.into_iter().filter(|(_, location)| location.at.pack == pack) {
@@ -235,5 +288,31 @@ impl Store {
                 found = true;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_with_too_many_chunks_for_its_marks_is_swept_clean() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        let [kept, dead] = [b"kept", b"dead"].map(|seed| {
+            let mut bytes = vec![0; 24 << 20];
+            blake3::Hasher::new().update(seed).finalize_xof().fill(&mut bytes);
+            store.save(&bytes).unwrap().content
+        });
+        let dead = store.blobs(dead, usize::MAX).unwrap().unwrap();
+        store.sync_index().unwrap();
+        let roots = |keep: &mut dyn FnMut(Content)| {
+            keep(kept);
+            Ok(())
+        };
+        store.sweep_within(&(128..=128), Effort::Thorough, roots).unwrap();
+        assert_eq!(store.verify(kept).unwrap(), []);
+        let left = dead.iter().filter(|&&id| store.is_stored(id).unwrap()).count();
+        assert!(left * 20 < dead.len(), "{left} of {} dead blobs are left", dead.len());
     }
 }
