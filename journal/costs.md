@@ -27,3 +27,4 @@ The local run took 30% more processor time. Probably most of that is because the
 - A node whose disk alone stalls for some 13 s loses its programs' locks. Followers knock at absent sites, and a site that keeps being turned away shakes hands to say so: little traffic, but on links that may be metered. Reports and greetings have changed.
 - With a bucket, packs stay on the disk while a large file is open for writing, in up to half of the free room.
 - Beyond 8 TB, a round of reclaiming makes one more pass over the index and the lists for each further 8 TB.
+- In a store that takes over a minute to sweep, a save on a full disk may wait for two sweeps, or for a minute before it is refused.

@@ -244,6 +244,11 @@ impl Store {
         Ok(sweep)
     }
 
+    /// Whether a sweep is under way, or a pack is being rewritten.
+    pub fn is_reclaiming(&self) -> bool {
+        self.0.reclaiming.is_locked()
+    }
+
     /// Rewrites the emptiest pack of `waste`, and returns the bytes that this freed. `None` once there is
     /// none left that the disk has room to copy. After an error, `waste` has the other packs.
     pub fn compact(&self, waste: &mut Waste) -> Result<Option<u64>> {

@@ -72,6 +72,7 @@ pub(crate) struct Published {
     pub time_passed_at: Mutex<Instant>,
     /// How much it has brought in this run. It falls behind the clock whenever the site stalls.
     pub time_passed: Mutex<Duration>,
+    pub retired: crate::bytes::Retired,
 }
 
 impl Published {
@@ -85,6 +86,7 @@ impl Published {
             called_at: Mutex::default(),
             time_passed_at: Instant::now().into(),
             time_passed: Mutex::default(),
+            retired: Default::default(),
         }
     }
 

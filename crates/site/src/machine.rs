@@ -183,7 +183,11 @@ impl Machine {
             true => Some(Change::Missed),
             false => (!events.is_empty()).then(|| Change::Applied(Arc::new(Applied { position, events }))),
         };
-        self.published.publish(View { rows: self.store.snapshot().clone(), position }, change);
+        let view = View { rows: self.store.snapshot().clone(), position };
+        if let Some(change) = &change {
+            self.published.retired.count(change, [&self.published.view(), &view], &self.content);
+        }
+        self.published.publish(view, change);
         self.pins.clear();
         if has_skipped {
             self.jury.skipped.notify_one();

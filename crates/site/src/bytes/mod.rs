@@ -14,6 +14,7 @@ mod history;
 mod missing;
 mod pull;
 mod reach;
+mod retired;
 mod room;
 mod scrub;
 mod search;
@@ -36,6 +37,7 @@ pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
 use pull::{Goal, Trouble};
+pub(crate) use retired::Retired;
 pub use scrub::Scrub;
 pub use search::RoomSearch;
 

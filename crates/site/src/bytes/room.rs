@@ -64,8 +64,6 @@ struct Swept {
     /// `None` if the sweep failed.
     waste: Option<Waste>,
     started: Instant,
-    /// How long the store worked.
-    took: Duration,
 }
 
 fn cannot_reclaim(error: &hawser_content::Error) {
@@ -73,7 +71,7 @@ fn cannot_reclaim(error: &hawser_content::Error) {
 }
 
 /// Whether other sites' work is about to stop for lack of space.
-fn is_pressed(space: &Space) -> bool {
+pub(super) fn is_pressed(space: &Space) -> bool {
     space.incoming_bytes < space.headroom_bytes / 4
 }
 
@@ -137,7 +135,7 @@ impl Site {
             let bucket = self.content().bucket_state();
             let can_make_room = bucket.is_none_or(|state| state == BucketState::Full);
             if (is_wanted && !can_make_room) || bucket == Some(BucketState::Down) {
-                rounds.report(rounds.begin(), Duration::ZERO, 0);
+                rounds.report(rounds.begin(), 0);
                 self.hand_over_if_pressed().await;
                 continue;
             }
@@ -240,7 +238,8 @@ impl Site {
     pub(crate) async fn reclaim_everything(&self) {
         let rounds = &self.0.keeper.room.rounds;
         let (round, _) = (rounds.begin(), rounds.take_needed_bytes());
-        let swept = self.find_waste(Effort::Thorough, Horizon::KEEP_NONE).await;
+        let sweep = self.find_waste(Effort::Thorough, Horizon::KEEP_NONE);
+        let swept = self.0.published.retired.during(|| self.view(), sweep).await;
         self.compact(Effort::Thorough, swept, Some(round)).await;
     }
 
@@ -265,16 +264,15 @@ impl Site {
                 Ok(())
             })
         };
-        let sweeping_since = Instant::now();
         let waste = self.with_store(sweep).await.inspect_err(cannot_reclaim).ok();
-        Swept { waste, started, took: sweeping_since.elapsed() }
+        Swept { waste, started }
     }
 
     /// Tells the calls that wait for `round` what is to be had, and frees it. It ends early for a call that
     /// needs a newer sweep, since the next finds the same waste.
-    async fn compact(&self, effort: Effort, Swept { waste, started, took }: Swept, round: Option<u64>) {
+    async fn compact(&self, effort: Effort, Swept { waste, started }: Swept, round: Option<u64>) {
         let (room, mut waste) = (&self.0.keeper.room, waste.unwrap_or_default());
-        let report = |waste: &Waste| round.map(|round| room.rounds.report(round, took, waste.bytes()));
+        let report = |waste: &Waste| round.map(|round| room.rounds.report(round, waste.bytes()));
         report(&waste);
 
         // Calls that keep asking for sweeps must leave some time for compacting.

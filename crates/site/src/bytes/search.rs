@@ -4,6 +4,9 @@
 //! which is slow and frees it a pack at a time. A call waits for no more of that than it needs: it
 //! goes on at the first pack that makes room for it, and is refused as soon as a sweep that began after
 //! it shows that compacting could not help.
+//!
+//! A very large store takes an hour to sweep. A call outwaits that only if room may be on its way: if files
+//! have been deleted or replaced that no sweep has yet looked for.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::BytesError;
 use crate::Site;
 
-/// The longest that a call waits for space to be reclaimed before it is refused.
+/// The longest that a call waits with no sign that room is on its way.
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// Another program may free the disk at any moment.
@@ -45,8 +48,6 @@ pub(super) struct Rounds {
 struct Outlook {
     round: u64,
     reclaimable_bytes: u64,
-    /// How long the sweep worked.
-    took: Duration,
 }
 
 impl Rounds {
@@ -67,8 +68,8 @@ impl Rounds {
         self.needed_bytes.swap(0, Relaxed)
     }
 
-    pub fn report(&self, round: u64, took: Duration, reclaimable_bytes: u64) {
-        self.outlook.send_replace(Outlook { round, reclaimable_bytes, took });
+    pub fn report(&self, round: u64, reclaimable_bytes: u64) {
+        self.outlook.send_replace(Outlook { round, reclaimable_bytes });
     }
 
     fn next(&self) -> u64 {
@@ -96,11 +97,6 @@ enum Advice {
 }
 
 impl Outlook {
-    /// Whether the store is so large that no call could outwait a sweep.
-    fn is_too_slow(self) -> bool {
-        self.took > MAX_WAIT
-    }
-
     /// For a call that wants `bytes`, and may be refused on the word of `round` or a later one.
     fn advice(self, space: &Space, bytes: u64, round: u64) -> Advice {
         let to_be_had = (space.free_bytes + self.reclaimable_bytes).saturating_sub(space.deficit_bytes);
@@ -199,7 +195,12 @@ impl RoomSearch<'_> {
             && Instant::now() < waiting.until
         {
             let outlook = *outlooks.borrow_and_update();
-            match outlook.advice(&space, self.bytes, waiting.round) {
+            let advice = outlook.advice(&space, self.bytes, waiting.round);
+            let is_on_its_way = advice == Advice::Wait || site.0.published.retired.bytes() >= LEAST_BYTES;
+            if is_on_its_way && site.content().is_reclaiming() {
+                waiting.until = Instant::now() + MAX_WAIT;
+            }
+            match advice {
                 Advice::Go => {
                     // If this turns out to be too little, the estimate was wrong or others took the room.
                     self.bytes = self.bytes.saturating_mul(2);
@@ -207,12 +208,7 @@ impl RoomSearch<'_> {
                 }
                 Advice::Wait => {}
                 _ if is_offloading => site.content().hurry_offload(),
-                Advice::Sweep => {
-                    rounds.want(waiting.round, self.needed_bytes);
-                    if outlook.is_too_slow() {
-                        break;
-                    }
-                }
+                Advice::Sweep => rounds.want(waiting.round, self.needed_bytes),
                 Advice::GiveUp => {
                     let hope = std::mem::take(&mut waiting.deleted_bytes);
                     if hope < LEAST_BYTES
@@ -249,8 +245,7 @@ mod tests {
             reserve_bytes: 64 * MIB,
             headroom_bytes: 100 * MIB,
         };
-        Outlook { round, reclaimable_bytes: reclaimable_mib * MIB, took: Duration::ZERO }
-            .advice(&space, MIB, 2)
+        Outlook { round, reclaimable_bytes: reclaimable_mib * MIB }.advice(&space, MIB, 2)
     }
 
     #[test]
