@@ -102,6 +102,9 @@ An access list lives as long as the attributes, and a lookup renews those withou
   its own kernel and its own commands change an open file there.
 - **What is left is refreshed**: the size, and the pages of mappings and of `sendfile`. FUSE's own messages can grow a file but not shrink it, and they discard answers too.
   A lookup does all that is needed, and an answer that it displaces is older than its own. So the node looks the inode up on its own mount, by number, in a directory whose
-  name is secret and too long for a real one. If its user may not enter the root, it falls back on the messages.
+  name is secret and too long for a real one. If its user may not enter the root, it has the pages dropped by message.
+
+A refresh is repeated until the kernel has taken its answer, and every other answer with that file's size waits for it. `sendfile` is
+[made to ask first](bugs/paused-node-sends-old-version.md), so only mappings still depend on what follows.
 
 The node confirms a change only after the refresh, or after 0.2 s, and does not wait for a file that it is saving itself: two nodes would wait for each other.

@@ -75,6 +75,10 @@ impl FileSystem {
         drop_set_id: bool,
     ) -> Result<bool> {
         let handle = self.0.handles.get(id)?;
+        // The end of a write makes the kernel discard a refresh. One through the cache holds a page that it needs.
+        if handle.bypasses_cache {
+            drop(handle.file.refreshing.lock().await);
+        }
         let write = match self.may_be_more_than_it_says(&handle, offset, &edit).await {
             true => hawser_site::blocking(move || WriteCall::of(caller.thread)).await,
             false => None,

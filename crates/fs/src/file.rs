@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, RwLock};
 use crate::appends::HalfAppended;
 use crate::database::Index;
 use crate::lost_locks::{Maker, Program};
-use crate::open_files::OpenFiles;
+use crate::open_files::{Cached, OpenFiles};
 use crate::pages::PageCache;
 use crate::process::Process;
 use crate::progress::{Change, Progress, SAVE_AFTER};
@@ -138,10 +138,12 @@ impl OpenFile {
         table: OpenFiles,
         item: Item,
         position: Position,
-        cached: Option<Content>,
+        cached: Option<Cached>,
     ) -> Self {
         let content = content_of(&item);
-        let pages = PageCache::new(cached == Some(content));
+        let cached = cached.filter(|cached| cached.content == content);
+        let has_pages = cached.is_some_and(|cached| cached.has_pages);
+        let pages = PageCache::new(cached.is_some(), has_pages.then_some(content.size));
         let (ino, _pin) = (item.ino, site.content().pin(content));
         let state = State {
             item,
@@ -171,7 +173,7 @@ impl OpenFile {
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
-            has_pages: false.into(),
+            has_pages: has_pages.into(),
             is_database: false.into(),
             giving_way: Default::default(),
             is_autosaving: false.into(),
@@ -219,7 +221,8 @@ impl OpenFile {
 impl Drop for OpenFile {
     fn drop(&mut self) {
         let state = self.state.get_mut();
-        let cached = (state.pages.is_current() && state.unsaved.is_none()).then(|| state.base());
+        let cached = (state.pages.is_current() && state.unsaved.is_none())
+            .then(|| Cached { content: state.base(), has_pages: *self.has_pages.get_mut() });
         self.table.closed(self.ino, cached);
     }
 }

@@ -329,7 +329,8 @@ impl FileSystem {
             state.observe(site, &rows);
             self.check_lock_for_reading(&handle, &state.item)?;
             if is_for_cache {
-                state.pages.read(&(offset..offset.saturating_add(len as u64)));
+                let size = state.size();
+                state.pages.read(&(offset..offset.saturating_add(len as u64)), size);
             }
             let base = state.base();
             let _pin = site.content().pin(base);

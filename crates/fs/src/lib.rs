@@ -48,7 +48,7 @@ pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use autosave::{UNFINISHED_XATTR, WritesPaused};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
-pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
+pub use fuse::{EarlyMount, Gate, Mount, MountError, MountOptions, keep_gate, mount};
 pub use handles::{Access, HandleId, Opened, Seek};
 pub use listing::{DirItem, Listing};
 pub use locate::{Located, locate, overlaps};

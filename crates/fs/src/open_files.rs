@@ -19,8 +19,16 @@ pub(crate) struct OpenFiles(Arc<Mutex<Table>>);
 
 struct Table {
     open: HashMap<Ino, Weak<OpenFile>>,
-    /// For files that are not open: the content that any pages in the kernel's cache belong to.
-    cached: Recent<Ino, Content>,
+    cached: Recent<Ino, Cached>,
+}
+
+/// What the kernel has of a file that is not open.
+#[derive(Clone, Copy)]
+pub(crate) struct Cached {
+    /// What any pages in its cache belong to.
+    pub content: Content,
+    /// See [`OpenFile::has_pages`].
+    pub has_pages: bool,
 }
 
 impl OpenFiles {
@@ -53,12 +61,12 @@ impl OpenFiles {
     }
 
     /// Called by a file as it is dropped, by which time the inode may have been opened again.
-    pub fn closed(&self, ino: Ino, cached: Option<Content>) {
+    pub fn closed(&self, ino: Ino, cached: Option<Cached>) {
         let mut table = self.0.lock();
         if table.open.get(&ino).is_some_and(|file| file.strong_count() == 0) {
             table.open.remove(&ino);
-            if let Some(content) = cached {
-                table.cached.insert(ino, content);
+            if let Some(cached) = cached {
+                table.cached.insert(ino, cached);
             }
         }
     }

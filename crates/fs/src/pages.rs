@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use hawser_model::Time;
+
 use crate::twins::TwinsOf;
 
 /// The kernel makes a file's writes one at a time, and an old page is dropped as its write ends or just after.
@@ -18,6 +20,10 @@ pub(crate) struct PageCache {
     pub dropped_after: u64,
     /// The kernel may have old pages or an old size, and no call of its own will tell it.
     pub needs_refresh: bool,
+    /// The least size at which it may have been given the file's last page, whose rest it has filled with zeros.
+    pub ends_at: Option<u64>,
+    /// The modification time by which the refresh that is under way knows its own answer.
+    pub stamp: Time,
     pub twins: TwinsOf,
     /// It has read pages since the last write that went past them.
     was_read: bool,
@@ -29,14 +35,17 @@ pub(crate) struct PageCache {
 }
 
 impl PageCache {
-    pub fn new(is_current: bool) -> Self {
-        let (dropped_after, needs_refresh, was_read, bypassed) = Default::default();
+    /// If the kernel has pages from an earlier open, `ends_at` is the file's size.
+    pub fn new(is_current: bool, ends_at: Option<u64>) -> Self {
+        let (dropped_after, needs_refresh, stamp, bypassed) = Default::default();
         Self {
             changes: (!is_current).into(),
             dropped_after,
             needs_refresh,
+            ends_at,
+            stamp,
             twins: TwinsOf::new(),
-            was_read,
+            was_read: ends_at.is_some(),
             bypassed,
         }
     }
@@ -60,10 +69,18 @@ impl PageCache {
         self.bypassed.push_front(range);
     }
 
-    /// The kernel is reading `range` into its cache.
-    pub fn read(&mut self, range: &Range<u64>) {
+    /// The kernel is reading `range` into its cache, from a file of `size`.
+    pub fn read(&mut self, range: &Range<u64>, size: u64) {
         self.was_read = true;
+        if range.end > size {
+            self.ends_at = Some(self.ends_at.map_or(size, |end| end.min(size)));
+        }
         self.renew(range);
+    }
+
+    /// Whether the kernel would take zeros for part of the file, if it were told of this size.
+    pub fn ends_before(&self, size: u64) -> bool {
+        self.ends_at.is_some_and(|end| end < size)
     }
 
     /// Whatever the kernel has of `range` is as the node has it.

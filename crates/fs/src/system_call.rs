@@ -27,9 +27,18 @@ impl SystemCall {
                 1..QUICK_TRIES => std::thread::yield_now(),
                 _ => std::thread::sleep(PAUSE),
             }
-            fs::read_to_string(format!("/proc/{thread}/syscall")).ok()
+            describe(thread)
         };
         let call = (0..QUICK_TRIES + SLOW_TRIES).map_while(read).find(|call| !call.starts_with("running"))?;
+        Self::parse(thread, &call)
+    }
+
+    /// Like [`Self::of`], if the thread is asleep already.
+    pub fn of_sleeping(thread: u32) -> Option<Self> {
+        Self::parse(thread, &describe(thread)?)
+    }
+
+    fn parse(thread: u32, call: &str) -> Option<Self> {
         let mut words = call.split_whitespace();
         let number = words.next()?.parse().ok()?;
         let arguments: Vec<u64> =
@@ -41,4 +50,8 @@ impl SystemCall {
     pub fn memory(self) -> Option<File> {
         File::open(format!("/proc/{}/mem", self.thread)).ok()
     }
+}
+
+fn describe(thread: u32) -> Option<String> {
+    fs::read_to_string(format!("/proc/{thread}/syscall")).ok()
 }

@@ -74,6 +74,7 @@ fn main() -> ExitCode {
         Command::SambaConfig(args) => samba::print_config(args),
         Command::Completions { shell } => help::completions(shell),
         Command::Manual { dir } => help::manual(&dir),
+        Command::Gate { mount } => hawser_fs::keep_gate(&mount).map_err(Into::into),
         Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
     };
     outcome.map_or_else(fail, |()| ExitCode::SUCCESS)

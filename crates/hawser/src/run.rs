@@ -1,8 +1,10 @@
 //! The commands that own a data directory.
 
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use hawser_fs::Gate;
 use hawser_model::NameRules;
 use hawser_node::{Addresses, Console, Prepared, ServeOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
@@ -86,6 +88,8 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 
     let console = args.http.map(Console::bind).transpose()?.map(Into::into);
+    let gate =
+        start_gate(&args.mount).map_err(|error| anyhow::anyhow!("cannot start the gate: {error}"))?.into();
     let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
     let early_mount = early_mount.transpose()?.map(Into::into);
 
@@ -104,6 +108,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
             mount: args.mount,
             addresses: args.listen.map(|listen| dialable(Port { listen, advertise: args.advertise })),
             early_mount,
+            gate,
             console,
             max_rate: args.max_rate,
             bucket: bucket.map(|bucket| (std::sync::Arc::new(bucket) as _, args.bucket_after)),
@@ -114,6 +119,13 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     // calls must find neither a runtime that is closing nor the remains of a call that it has cancelled.
     std::mem::forget(runtime);
     outcome
+}
+
+/// Before root is given up.
+fn start_gate(mount: &Path) -> std::io::Result<Gate> {
+    let mut program = std::process::Command::new("/proc/self/exe");
+    program.arg0("hawser").arg("gate").arg(std::path::absolute(mount)?);
+    Gate::start(program)
 }
 
 /// The directories above the data directory get the usual mode, so that users can reach its socket.

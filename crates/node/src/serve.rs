@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
-use hawser_fs::{EarlyMount, FileSystem, Mount, MountOptions};
+use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
 use hawser_net::Net;
 use hawser_replica::Command;
 use hawser_site::Site;
@@ -37,6 +37,8 @@ pub struct ServeOptions {
     pub addresses: Option<crate::Addresses>,
     /// That mount, if it was made before root was given up.
     pub early_mount: Option<Arc<EarlyMount>>,
+    /// What makes `sendfile` on the mount ask the node.
+    pub gate: Arc<Gate>,
     /// The console, health checks and metrics.
     pub console: Option<Arc<Console>>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
@@ -124,7 +126,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
 
     let mut mount = None;
     let outcome = tokio::select! {
-        error = node.run(&home, options.mount, options.early_mount, &mut mount, &mut tasks) => Err(error),
+        error = node.run(&home, options.mount, options.early_mount, options.gate, &mut mount, &mut tasks) => Err(error),
         stopped = node.site.log().stopped() => Err(Error::Stopped(stopped)),
         () = stop => Ok(()),
     };
@@ -196,11 +198,13 @@ impl Node {
         home: &Arc<Home>,
         mountpoint: PathBuf,
         early: Option<Arc<EarlyMount>>,
+        gate: Arc<Gate>,
         mount: &mut Option<Mount>,
         tasks: &mut JoinSet<()>,
     ) -> Error {
         // Mounting first makes programs wait for the site, where they would find an empty directory.
-        let options = MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned(), early };
+        let options =
+            MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned(), early, gate };
         let mounted = match hawser_fs::mount(self.site.clone(), options).await {
             Ok(mounted) => mount.insert(mounted),
             Err(error) => return error.into(),

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
@@ -33,6 +33,8 @@ const TTL: Duration = Duration::ZERO;
 const FOR_EVER: Duration = Duration::from_secs(1 << 24);
 /// A site never reuses an inode number.
 const GENERATION: Generation = Generation(0);
+/// The handle of each file that the kernel opens for the gate, which never reads it. No other has this number.
+const GATES_HANDLE: FileHandle = FileHandle(0);
 const BLOCK_BYTES: u32 = 4096;
 /// The most reads ahead, write-backs and releases in progress at once.
 const MAX_BACKGROUND: u16 = 1024;
@@ -55,6 +57,10 @@ pub(super) struct Adapter {
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub ended: watch::Sender<bool>,
+    /// The process id of the [gate](super::gate).
+    pub gate: u32,
+    /// The gate has been put up, or cannot be.
+    pub guarded: watch::Receiver<bool>,
 }
 
 /// A reply that can carry an error instead, as all of fuser's can.
@@ -108,6 +114,16 @@ impl Adapter {
         self.run(req, Change, work, reply, move |reply, made| {
             reply.entry(&TTL, &entry(&directories, caller, place, &made), GENERATION)
         })
+    }
+
+    /// The kernel decides as it opens a file whether its reads go through the gate. Each open begins with a lookup.
+    fn gate_is_up(&self) -> impl Future<Output = ()> + Send + 'static {
+        let waiting = (!*self.guarded.borrow() && self.fs.has_neighbours()).then(|| self.guarded.clone());
+        async {
+            if let Some(mut guarded) = waiting {
+                drop(guarded.wait_for(|guarded| *guarded).await);
+            }
+        }
     }
 
     /// Closes a handle that the kernel never heard of, because its open was interrupted.
@@ -209,16 +225,20 @@ impl fuser::Filesystem for Adapter {
         if parent == INodeNo::ROOT && self.cache.is_secret(&name) {
             return reply.entry(&FOR_EVER, &by_number(), GENERATION);
         }
+        let (cache, gate_is_up) = (self.cache.clone(), self.gate_is_up());
         if parent == BY_NUMBER {
             let number = str::from_utf8(&name).ok().and_then(|name| name.parse().ok());
-            let work = async move { fs.metadata(Ino(number.ok_or(Errno::NOENT)?)).await };
-            // The kernel drops the pages on seeing a new time, and asks again before it shows that to anybody.
-            return self.run(req, Query, work, reply, |reply, file| {
-                reply.entry(&TTL, &FileAttr { mtime: SystemTime::now(), ..attr(&file) }, GENERATION)
-            });
+            let work = async move { cache.answer_refresh(Ino(number.ok_or(Errno::NOENT)?)).await };
+            return self
+                .run(req, Query, work, reply, |reply, file| reply.entry(&TTL, &attr(&file), GENERATION));
         }
         let (directories, place) = (self.directories.clone(), (parent, name.clone()));
-        let work = async move { fs.lookup_for(Some(caller), ino(parent), &name).await };
+        let work = async move {
+            gate_is_up.await;
+            let found = fs.lookup_for(Some(caller), ino(parent), &name).await?;
+            cache.up_to_date(found.ino).await;
+            Ok(found)
+        };
         self.calls.run(req, Query, work, drop, move |found| match found {
             Ok(metadata) => reply.entry(&TTL, &entry(&directories, caller, place, &metadata), GENERATION),
             Err(error) => {
@@ -242,8 +262,12 @@ impl fuser::Filesystem for Adapter {
         if self.directories.lock().is_stranded(id) {
             return reply.fail(Errno::STALE);
         }
-        let fs = self.fs.clone();
-        let work = async move { fs.metadata(ino(id)).await };
+        let (fs, cache) = (self.fs.clone(), self.cache.clone());
+        let work = async move {
+            let metadata = fs.metadata(ino(id)).await?;
+            cache.up_to_date(ino(id)).await;
+            Ok(metadata)
+        };
         self.run(req, Query, work, reply, attributes)
     }
 
@@ -404,6 +428,10 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+        if req.pid() == self.gate {
+            let untouched = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE;
+            return reply.opened(GATES_HANDLE, untouched | FopenFlags::FOPEN_NOFLUSH);
+        }
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
         let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
@@ -501,6 +529,9 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn flush(&self, req: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        if fh == GATES_HANDLE {
+            return reply.ok();
+        }
         let fs = self.fs.clone();
         let work = async move { fs.close(HandleId(fh.0), owner.0).await };
         self.run(req, Irrevocable, work, reply, done)
@@ -527,6 +558,9 @@ impl fuser::Filesystem for Adapter {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if fh == GATES_HANDLE {
+            return reply.ok();
+        }
         let fs = self.fs.clone();
         let work = async move { fs.release(HandleId(fh.0)).await };
         self.run(req, Irrevocable, work, reply, done)

@@ -4,6 +4,8 @@
 //! the file changes behind the kernel's back, the node *refreshes* it: it looks the file up on its own mount,
 //! under a secret name, and the kernel takes the new size from the answer and drops its pages.
 //!
+//! Every other answer that has the file's size waits for the refresh, and so does a `sendfile`, at the [gate](super::gate).
+//!
 //! FUSE has a message for that, but it cannot shrink a file, and it makes the kernel discard any answer that is
 //! on its way and go on with the size that it had. `journal/fresh-reads.md` has the rest.
 //!
@@ -13,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -24,16 +26,24 @@ use hawser_model::{MAX_NAME_BYTES, Name};
 use hawser_site::{Cache, Change, Site};
 use hawser_tree::{Companion, Event, Ino};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use super::node_ids::{Directories, ino};
-use crate::FileSystem;
 use crate::file::OpenFile;
+use crate::file_system::now;
+use crate::{Errno, FileSystem, Metadata, Result};
 
 /// Well within a lease. A refresh can wait for a page that is being read, and so for any number of things.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
+
+/// The kernel discards a lookup's answer if the file was written or truncated meanwhile. Writes wait for a refresh.
+const TRIES_TO_REFRESH: usize = 100;
+
+/// A lookup may need the lock on the root, and a call that has that may be waiting for the refresh.
+const LONGEST_LOOKUP: Duration = Duration::from_secs(5);
 
 /// The kernel moves a directory only if no other call has the locks for that just then.
 const TRIES_TO_MOVE: usize = 200;
@@ -64,7 +74,7 @@ impl KernelCache {
     }
 
     /// Catches `file` up with the site, and then the kernel with it if need be.
-    pub fn refresh(&self, file: Arc<OpenFile>) {
+    pub fn refresh(&self, file: Arc<OpenFile>) -> JoinHandle<()> {
         // With no pages, only the size is at stake. That is not worth a wait for a save here, which may itself be waiting
         // for the other node. Nor is it for SQLite, which saves often, and asks for a file's size before it maps any of it.
         let is_sqlites = |name: &Name| file.is_database.load(Relaxed) || Companion::of(name).is_some();
@@ -72,24 +82,32 @@ impl KernelCache {
             || file.state.try_lock().is_ok_and(|state| !is_sqlites(&state.item.place.name));
         let ended = is_awaited.then(|| self.begin_refresh());
         let (site, notifier) = (self.fs.0.site.clone(), self.notifier.get().cloned());
-        let path = self.by_number.join(file.ino.0.to_string());
+        let refresh = Refresh { site, by_number: self.by_number.clone(), notifier, file };
         self.runtime.spawn(async move {
-            let (_ended, _refreshing) = (ended, file.refreshing.lock().await);
-            let mut state = file.state.lock().await;
-            state.observe(&site, &site.view());
-            if !std::mem::take(&mut state.pages.needs_refresh) {
-                return;
-            }
-            let (id, size) = (INodeNo(file.ino.0), state.size());
-            drop(state);
-            hawser_site::blocking(move || {
-                // The node's user may be barred from the root. These fail only if the file or the mount is gone.
-                if let (Err(_), Some(notifier)) = (look_up(&path, |_| {}), notifier) {
-                    let _ = notifier.store(id, size, &[]).and_then(|()| notifier.inval_inode(id, 0, 0));
-                }
-            })
-            .await
-        });
+            let _ended = ended;
+            refresh.run().await
+        })
+    }
+
+    /// Ends once the kernel has no size or page of the file that is older than what this node has seen of it.
+    pub async fn up_to_date(&self, ino: Ino) {
+        let Some(file) = self.fs.0.files.get(ino) else { return };
+        let needs_refresh = file.state.lock().await.pages.needs_refresh;
+        // They take turns, so this one ends after any that is under way.
+        if needs_refresh || file.refreshing.try_lock().is_err() {
+            drop(self.refresh(file).await);
+        }
+    }
+
+    /// The answer to a refresh's lookup. The kernel drops the pages on seeing a new time, and asks again before it
+    /// shows that to anybody. But it takes the new size first.
+    pub async fn answer_refresh(&self, ino: Ino) -> Result<Metadata> {
+        let file = self.fs.0.files.get(ino).ok_or(Errno::NOENT)?;
+        let state = file.state.lock().await;
+        match state.pages.ends_before(state.size()) {
+            true => Err(Errno::AGAIN),
+            false => Ok(Metadata { mtime: state.pages.stamp, ..state.metadata(ino) }),
+        }
     }
 
     /// Has the kernel move `dir` to where the site has it, if it has it under another parent.
@@ -128,11 +146,81 @@ impl KernelCache {
     }
 }
 
+/// One refresh of one file.
+struct Refresh {
+    site: Site,
+    by_number: PathBuf,
+    notifier: Option<Notifier>,
+    file: Arc<OpenFile>,
+}
+
+impl Refresh {
+    async fn run(&self) {
+        let _refreshing = self.file.refreshing.lock().await;
+        let mut state = self.file.state.lock().await;
+        state.observe(&self.site, &self.site.view());
+        if !std::mem::take(&mut state.pages.needs_refresh) {
+            return;
+        }
+        drop(state);
+        for _ in 0..TRIES_TO_REFRESH {
+            match self.attempt().await.map_err(|error| error.kind()) {
+                Ok(true) => return,
+                Ok(false) | Err(io::ErrorKind::WouldBlock) => {}
+                Err(io::ErrorKind::TimedOut) => break,
+                // The node's user is barred from the root. The answers that are waiting then bring the size.
+                Err(_) => {
+                    if self.file.has_pages.load(Relaxed) {
+                        tokio::spawn(self.drop_pages());
+                    }
+                    return;
+                }
+            }
+        }
+        self.drop_pages().await;
+        self.file.state.lock().await.pages.needs_refresh = true;
+    }
+
+    /// Returns whether the kernel has taken the answer.
+    async fn attempt(&self) -> io::Result<bool> {
+        let (mut state, stamp) = (self.file.state.lock().await, now());
+        state.pages.stamp = stamp;
+        let has_outgrown_pages = state.pages.ends_before(state.size());
+        drop(state);
+        if has_outgrown_pages {
+            // The message discards the answers that are waiting, so it is sent only if a lookup can follow.
+            self.look_up(self.by_number.clone()).await?;
+            self.file.state.lock().await.pages.ends_at = None;
+            self.drop_pages().await;
+        }
+        let found = self.look_up(self.by_number.join(self.file.ino.0.to_string())).await?;
+        Ok(stamp.parts() == (found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec))
+    }
+
+    async fn look_up(&self, path: PathBuf) -> io::Result<Statx> {
+        let mut lookup = pin!(hawser_site::blocking(move || look_up(&path, |_| {})));
+        loop {
+            match tokio::time::timeout(LONGEST_LOOKUP, &mut lookup).await {
+                Ok(found) => return found,
+                // It is waiting for a majority.
+                Err(_) if self.site.lease_left().is_zero() => {}
+                Err(elapsed) => return Err(elapsed.into()),
+            }
+        }
+    }
+
+    fn drop_pages(&self) -> impl Future<Output = ()> + use<> {
+        let (notifier, id) = (self.notifier.clone(), INodeNo(self.file.ino.0));
+        // It fails only if the file or the mount is gone.
+        hawser_site::blocking(move || _ = notifier.map(|notifier| notifier.inval_inode(id, 0, 0)))
+    }
+}
+
 impl Cache for KernelCache {
     fn changed(&self, change: &Change) {
         let (files, site) = (&self.fs.0.files, &self.fs.0.site);
         let Change::Applied(applied) = change else {
-            files.all().into_iter().for_each(|file| self.refresh(file));
+            files.all().into_iter().for_each(|file| drop(self.refresh(file)));
             let all = self.directories.lock().all();
             return all.into_iter().for_each(|dir| self.follow_move(dir));
         };
@@ -140,7 +228,7 @@ impl Cache for KernelCache {
             |(by, event): &(_, Event)| if let Event::Inode(ino) = event { Some((*ino, *by)) } else { None };
         for (ino, by) in applied.events.iter().filter_map(inode).collect::<BTreeSet<_>>() {
             match files.get(ino) {
-                Some(file) => self.refresh(file),
+                Some(file) => drop(self.refresh(file)),
                 None if by != Some(site.node()) => self.follow_move(ino),
                 None => {}
             }
@@ -178,7 +266,7 @@ fn try_to_move(id: INodeNo, path: &Path, directories: &Mutex<Directories>) -> bo
     });
     let mut directories = directories.lock();
     match (found, mover.get().and_then(|thread| directories.movers.remove(thread)?.1)) {
-        (Ok(()), Some(place)) => directories.put(Some(id), Some(place)),
+        (Ok(_), Some(place)) => directories.put(Some(id), Some(place)),
         (Err(error), _) if error.kind() == io::ErrorKind::PermissionDenied => directories.strand(id),
         _ => return false,
     }
@@ -190,7 +278,7 @@ fn try_to_move(id: INodeNo, path: &Path, directories: &Mutex<Directories>) -> bo
 /// That is done by a thread which shares no descriptors. A killed process closes those only when the last thread
 /// that has them ends, and this one would wait for ever for a mount that stayed open with nobody to serve it.
 #[expect(unsafe_code, reason = "no crate offers this call safely")]
-fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<()> {
+fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
     let alone = || {
         // SAFETY: it affects only this thread, which uses no descriptor and ends with the next call.
         if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
@@ -198,7 +286,7 @@ fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<()> {
         }
         by(rustix::thread::gettid().as_raw_nonzero().get() as u32);
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-        Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).map(drop)?)
+        Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::MTIME)?)
     };
     thread::scope(|scope| {
         thread::Builder::new().spawn_scoped(scope, alone)?.join().expect("it does not panic")

@@ -5,6 +5,7 @@ mod cache;
 mod calls;
 mod convert;
 mod early;
+mod gate;
 mod node_ids;
 mod watchdog;
 
@@ -28,6 +29,7 @@ use self::adapter::Adapter;
 use self::cache::KernelCache;
 use self::calls::Calls;
 pub use self::early::EarlyMount;
+pub use self::gate::{Gate, keep_gate};
 use crate::{Errno, FileSystem, editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
@@ -46,6 +48,8 @@ pub struct MountOptions {
     pub data_dir: PathBuf,
     /// The mount, if it has been made already. It then outlasts the node, and answers `ENOTCONN`.
     pub early: Option<Arc<EarlyMount>>,
+    /// What makes `sendfile` and its like ask the node.
+    pub gate: Arc<Gate>,
 }
 
 /// Why the tree could not be mounted or unmounted.
@@ -84,7 +88,7 @@ pub struct Mount {
 
 /// Mounts `site`'s tree, after clearing any mount that a killed node left there.
 pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountError> {
-    let MountOptions { mountpoint, data_dir, early } = options;
+    let MountOptions { mountpoint, data_dir, early, gate } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
     *fs.0.dead_files.lock() = early.as_ref().and_then(|early| early.dead_files.lock().take());
@@ -99,7 +103,10 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     // It fails only if the mount is gone.
     fs.0.write_back
         .get_or_init(|| Box::new(move |ino| _ = kernel.upgrade().map(|it| it.drop_pages(INodeNo(ino.0)))));
+    let (guarded_sender, guarded) = watch::channel(false);
     let adapter = Adapter {
+        gate: gate.pid,
+        guarded,
         fs: fs.clone(),
         calls: Calls::new(fs.clone()),
         cache: cache.clone(),
@@ -130,6 +137,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
             watchdog::start(device.1);
+            tokio::spawn(guard_among_neighbours(site, gate, device, guarded_sender));
         }
         let setting =
             early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
@@ -139,6 +147,27 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         Ok(Mount { fs, cache, mountpoint, session, unmounter, ended })
     });
     mounting.await.expect("mounting does not panic")
+}
+
+/// On a site's only node nothing changes an open file behind the kernel's back, and reads are spared the gate.
+async fn guard_among_neighbours(site: Site, gate: Arc<Gate>, device: (u32, u32), done: watch::Sender<bool>) {
+    let mut group = site.log().group();
+    drop(site);
+    if group.wait_for(|group| group.nodes.len() > 1).await.is_ok()
+        && let Err(error) = hawser_site::blocking({
+            let gate = gate.clone();
+            move || gate.guard(device)
+        })
+        .await
+    {
+        tracing::warn!(
+            %error,
+            "cannot use fanotify, so sendfile can miss saves while this node is paused or cut off; start it as root"
+        );
+    }
+    done.send_replace(true);
+    // The gate ends when it is dropped.
+    done.closed().await;
 }
 
 impl Mount {
