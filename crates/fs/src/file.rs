@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use hawser_content::Pin;
 use hawser_model::{AttrChange, Body, Content, Seen, Time};
-use hawser_site::{Family, Position, Site, View};
+use hawser_site::{Family, Position, Site, SitePin, View};
 use hawser_tree::{Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
@@ -63,7 +62,7 @@ pub(crate) struct State {
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
-    _pin: Pin,
+    _pin: SitePin,
     pub unsaved: Option<Unsaved>,
     /// Taken once much has been written. A file that stays open is saved many times, each on top of the last.
     pub stay: Option<hawser_content::Stay>,
@@ -144,7 +143,7 @@ impl OpenFile {
         let cached = cached.filter(|cached| cached.content == content);
         let has_pages = cached.is_some_and(|cached| cached.has_pages);
         let pages = PageCache::new(cached.is_some(), has_pages.then_some(content.size));
-        let (ino, _pin) = (item.ino, site.content().pin(content));
+        let (ino, _pin) = (item.ino, site.pin(content));
         let state = State {
             item,
             shown: true,
@@ -256,7 +255,7 @@ impl State {
         self.shown = found.is_ok();
         if let Ok(item) = found {
             if content_of(&item) != self.base() {
-                let (pin, latest) = (site.content().pin(content_of(&item)), site.view());
+                let (pin, latest) = (site.pin(content_of(&item)), site.view());
                 // The pin has come too late if the version was replaced and reclaimed since `rows`.
                 if latest.position() > rows.position()
                     && !site.content().holds(content_of(&item)).unwrap_or(false)
@@ -282,7 +281,7 @@ impl State {
 
     /// The unsaved writes have become `item`.
     pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
-        self._pin = site.content().pin(content_of(&item));
+        self._pin = site.pin(content_of(&item));
         self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
         self.unshown_changes.clear();
         let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();

@@ -81,6 +81,34 @@ async fn neighbours_keep_a_deleted_file_for_the_node_that_has_it_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn they_keep_it_though_it_was_saved_after_the_open_and_they_have_restarted_since() {
+    let (mut group, [a, b, c]) = site().await;
+    let ino = a.put("open", "first").await;
+    let reader = b.open_name("open", READ).await;
+    group.starve(1, true);
+    let writer = a.open_name("open", REWRITE).await;
+    a.write(writer, 0, version("1")).await;
+    a.finish(writer).await;
+    let other = a.put("other", &version("2")).await;
+    let (open, other) = (content(&group, ino), content(&group, other));
+    b.stat("open").await;
+    drop((a, c));
+    for node in [0, 2] {
+        group.restart(node).await;
+        group.starve(1, true);
+        group.until_it_votes(node).await;
+    }
+    for name in ["open", "other"] {
+        b.unlink(USER, Ino::ROOT, name.as_bytes()).await.unwrap();
+    }
+    until_reclaimed(&group, other).await;
+    group.starve(1, false);
+    assert!(b.text(reader).await == version("1"));
+    b.finish(reader).await;
+    until_reclaimed(&group, open).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_name_that_was_looked_up_before_its_file_was_reclaimed_is_looked_up_again() {
     let (group, [a, _, _]) = site().await;
     let ino = a.put("f", &version("1")).await;

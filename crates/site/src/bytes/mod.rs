@@ -37,6 +37,7 @@ pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
 use pull::{Goal, Trouble};
+pub use reach::SitePin;
 pub(crate) use retired::Retired;
 pub use scrub::Scrub;
 pub use search::RoomSearch;
@@ -85,6 +86,7 @@ impl From<content::Error> for BytesError {
 pub(crate) struct Keeper {
     store: Store,
     awaiting_names: Mutex<awaiting::AwaitingNames>,
+    reach: reach::Reach,
     room: room::Room,
     allowances: allowance::Allowances,
     windows: ahead::Windows,
@@ -109,6 +111,7 @@ impl Keeper {
         Self {
             store,
             awaiting_names: Mutex::default(),
+            reach: Default::default(),
             room: Default::default(),
             allowances: Default::default(),
             windows: Default::default(),

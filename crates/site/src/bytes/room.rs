@@ -33,7 +33,7 @@ const IDLE_ROUND_EVERY: Duration = Duration::from_secs(10);
 /// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
 const PRESSED_FOR: Duration = Duration::from_secs(600);
 
-const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
+pub(super) const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
 const DISCARDS_PER_COMMAND: usize = 256;
 const DISCARDS_PER_ROUND: usize = 1 << 18;
 const MAX_PINS_ASKED_ABOUT: usize = 1 << 18;
@@ -253,7 +253,7 @@ impl Site {
 
     async fn find_waste(&self, effort: Effort, horizon: Horizon) -> Swept {
         let started = Instant::now();
-        self.release_named_pins().await;
+        tokio::join!(self.release_named_pins(), self.renew_loans());
         if horizon != Horizon::KEEP_ALL {
             self.discard_deleted_files(horizon).await;
         }

@@ -53,6 +53,8 @@ pub(super) enum Give {
     Filling(u64),
     /// To the leader: no node has a good copy of this, so get it from another site. The reply is `()`.
     Repair(BlobId),
+    /// The reply is `Vec<Content>`: what it has open and lacks.
+    Borrowed,
 }
 
 impl Site {
@@ -135,7 +137,9 @@ impl Site {
             }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
+            Ok(Give::Borrowed) => codec::encode(&site.0.keeper.reach.borrowed(store)),
             Ok(Give::Pin(content)) => {
+                site.0.keeper.reach.lend(store, from, content);
                 lend(&site, from, content);
                 store.holds(content).map(|holds| codec::encode(&holds)).unwrap_or_default()
             }
