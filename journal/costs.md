@@ -29,3 +29,4 @@ The local run took 30% more processor time. Probably most of that is because the
 - Beyond 8 TB, a round of reclaiming makes one more pass over the index and the lists for each further 8 TB.
 - In a store that takes over a minute to sweep, a save on a full disk may wait for two sweeps, or for a minute before it is refused.
 - On a site of several nodes every read now passes a second process, which stays root: a small read takes about two and a half times as long. See [paused-node-sends-old-version](bugs/paused-node-sends-old-version.md).
+- A `chmod` or move that opens something up asks the site's other nodes first, and can wait 2 s for one that has just fallen silent. So does each sweep of the disk, for 1 s. Each has a new message.

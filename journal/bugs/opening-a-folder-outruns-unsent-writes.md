@@ -1,11 +1,12 @@
-# Opening a folder shows bytes that were written over through a mapping, or on another node
-Status: open
+# Opening a folder showed bytes that were written over through a mapping, or on another node
+Status: fixed
 
-**How it showed.** An independent review of [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md). Other sites show the last
-saved version in the open folder until the file is saved.
-**Cause.** The node that opens the folder saves and conceals only the writes that it has. Those in a mapping are still the kernel's, and those on
-another node are that node's.
-**Fix.** Not tried. The call would have to wait until every node had had its kernel write back and had saved, or conceal every file beneath the folder
-that any node has open for writing, which the site does not record.
-**Test.** `tests/defects/access/opening-a-folder-outruns-unsent-writes.sh` is expected to fail.
-**Cost.** None.
+**How it showed.** An independent review of [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md). Other sites showed the last
+saved version in the open folder until the file was saved.
+**Cause.** The node that opened the folder saved and concealed only the writes that it had. Those in a mapping were still the kernel's, and those on
+another node were that node's.
+**Fix.** Before a file or directory is opened up, or moved from behind a barrier, every node that is up has its kernel write the mappings there back, and saves what has been
+written over (`fs/src/opening_up.rs`).
+**Test.** `tests/defects/access/opening-a-folder-outruns-unsent-writes.sh` failed before and passes now.
+**Cost.** Such a call takes a round trip to the other nodes, and their saves' time. It waits 2 s for a node that has just fallen silent, and 5 s at most. One new message.
+**What is left.** [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md).

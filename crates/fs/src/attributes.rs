@@ -8,7 +8,6 @@ use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
 use crate::lost_locks::Program;
-use crate::progress::Change;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
 
@@ -112,7 +111,7 @@ impl FileSystem {
     }
 
     /// As the site shows it, or as its handles keep it.
-    async fn current(&self, rows: &View, ino: Ino) -> Result<Item> {
+    pub(crate) async fn current(&self, rows: &View, ino: Ino) -> Result<Item> {
         let Some(file) = self.0.files.get(ino) else { return Ok(self.item(rows, ino)?.0) };
         let mut state = file.state.lock().await;
         state.observe(&self.0.site, rows);
@@ -186,41 +185,6 @@ impl FileSystem {
         }
     }
 
-    /// New rights are for the bytes that the caller sees. Other nodes must not find them on those that it has overwritten.
-    async fn save_before_opening_up(&self, ino: Ino, changes: &[AttrChange]) -> Result<()> {
-        if self.0.files.is_empty() {
-            return Ok(());
-        }
-        let Ok(Item { attrs: before, body, .. }) = self.current(&self.0.site.view(), ino).await else {
-            return Ok(());
-        };
-        let mut attrs = before.clone();
-        attrs.apply_all(changes);
-        let opens_up = if body.is_directory() {
-            before.loses_barrier(&attrs)
-        } else {
-            attrs.no_wider_than(&before) != attrs
-        };
-        if opens_up { self.save_rewrites(ino, body.is_directory()).await } else { Ok(()) }
-    }
-
-    /// Saves, as unfinished, what programs on this node have written over a file, or over any beneath a directory.
-    pub(crate) async fn save_rewrites(&self, ino: Ino, is_directory: bool) -> Result<()> {
-        let path_of = |ino| self.0.site.view().tree().path(ino);
-        let is_beneath =
-            |file| path_of(file).zip(path_of(ino)).is_some_and(|(file, dir)| file.starts_with(&dir));
-        for file in if is_directory { self.0.files.all() } else { Vec::from_iter(self.0.files.get(ino)) } {
-            let state = file.state.lock().await;
-            let hides_old_bytes = state.progress.change() == Change::Rewritten && state.database.is_none();
-            let shown_as = state.item.ino;
-            drop(state);
-            if hides_old_bytes && (!is_directory || is_beneath(shown_as)) {
-                self.save_if_written(&file, &file.turn.lock().await).await?;
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) async fn set_attrs(
         &self,
         by: Program,
@@ -256,11 +220,24 @@ impl FileSystem {
             (Err(CallError::NotFound), None) if site.view().tree().was_unlinked(ino) => {}
             // So does one through a descriptor, which the kernel cannot make again.
             (Err(CallError::NotFound), None) if self.opened_dir(ino).is_some() => {}
-            // Another site replaced it since the lookup. The kernel tries once more, on the new version.
-            (Err(CallError::NotFound), None) => return Err(Errno::STALE),
+            // Another site replaced it since the lookup. The kernel would try again, but only once.
+            (Err(CallError::NotFound), None) => {
+                let next = self.next_version_with_same_access(ino).ok_or(Errno::STALE)?;
+                return Box::pin(self.set_attrs(by, next, changes, atime)).await;
+            }
             (Err(error), _) => return Err(error.errno()),
         }
         Ok(())
+    }
+
+    /// What has replaced an inode that was looked up, if the kernel's check of a caller's rights holds for that too.
+    fn next_version_with_same_access(&self, ino: Ino) -> Option<Ino> {
+        let rows = self.0.site.view();
+        let ((old, _), (at, _)) = (self.item(&rows, ino).ok()?, self.reached_by(&rows, ino)?);
+        let new = rows.tree().lookup(at.dir, &at.name).ok()?;
+        self.remember(rows.position(), &new, at);
+        let is_alike = new.body.kind() == old.body.kind() && new.attrs.same_access(&old.attrs);
+        (is_alike && new.ino != ino).then_some(new.ino)
     }
 
     /// Extended attributes take room as bytes do, except for those that say who may use the file.

@@ -31,7 +31,7 @@ use crate::stage::StagingSpace;
 use crate::strays::release_strays;
 use crate::twins::Twins;
 use crate::writers::Writers;
-use crate::{Errno, Result};
+use crate::{AskNeighbours, Errno, Result};
 
 /// Enough to cover every system call that is between two of its requests.
 const REMEMBERED_ITEMS: usize = 4096;
@@ -87,6 +87,7 @@ pub(crate) struct Shared {
     pub refresh: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     /// Has the kernel write back what programs have stored in their mappings of a file. It blocks.
     pub write_back: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    pub ask_neighbours: OnceLock<AskNeighbours>,
     /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
     pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
@@ -111,6 +112,7 @@ impl FileSystem {
             creating,
             refresh: OnceLock::new(),
             write_back: OnceLock::new(),
+            ask_neighbours: OnceLock::new(),
             can_bypass: true.into(),
             handles: Handles::new(),
             dir_handles: Handles::new(),

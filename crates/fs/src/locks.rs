@@ -189,11 +189,8 @@ impl FileSystem {
         }
     }
 
-    /// The kernel keeps what is stored in a mapping to itself, and the lock's next holder may be on another node.
-    async fn collect_mapped_pages(&self, file: &OpenFile) {
-        if !self.has_neighbours() {
-            return;
-        }
+    /// The kernel keeps what is stored in a mapping to itself. The caller must not have the file's turn.
+    pub(crate) async fn collect_mapped_pages(&self, file: &OpenFile) {
         let state = file.state.lock().await;
         // Through a handle that bypasses the cache, a mapping must read its pages first.
         let may_be_mapped = self
@@ -210,7 +207,10 @@ impl FileSystem {
     /// Other nodes get no lock while writes are [kept](crate::refusals), so those need not be saved.
     /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
     pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
-        self.collect_mapped_pages(file).await;
+        // The lock's next holder may be on another node.
+        if self.has_neighbours() {
+            self.collect_mapped_pages(file).await;
+        }
         let (turn, state) = (file.turn_to_save().await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();

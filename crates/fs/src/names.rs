@@ -1,7 +1,7 @@
 //! Looking up, making, moving and removing names.
 
 use bytes::Bytes;
-use hawser_model::{ACCESS_ACL, Attrs, Body, Content, Kind, Name};
+use hawser_model::{Attrs, Body, Content, Kind, Name};
 use hawser_tree::{At, Call, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
@@ -10,24 +10,28 @@ use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
 use crate::lost_locks::Maker;
-use crate::process::Process;
+use crate::process::{Process, groups_of};
 use crate::progress::Change;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
 /// About what a new name adds to the metadata.
 const NAME_BYTES: u64 = 4096;
 
-/// The caller's other groups are not known here, so a stranger needs both the group's and others' bits.
-fn surely_may_open(caller: Caller, file: &Metadata, has_acl: bool, access: Access) -> bool {
-    let granted = match caller {
-        Caller { uid: 0, .. } => 0o7,
-        Caller { uid, .. } if uid == file.uid => file.mode >> 6,
-        _ if has_acl => 0,
-        Caller { gid, .. } if gid == file.gid => file.mode >> 3,
-        _ => file.mode >> 3 & file.mode,
-    };
+/// How often `O_CREAT` starts again by itself when another site's changes take the file away.
+const TRIES_TO_CREATE: usize = 8;
+
+/// False leaves it to the kernel, which also knows of capabilities.
+fn surely_may_open(caller: Caller, attrs: &Attrs, access: Access) -> bool {
     let wanted = (u16::from(access.read) * 0o4) | (u16::from(access.write || access.truncate) * 0o2);
-    file.kind == Kind::File && granted & wanted == wanted
+    let grants = |groups: &[u32]| attrs.grants(caller.uid, &[groups, &[caller.gid]].concat(), wanted);
+    if caller.uid == 0 || caller.uid == attrs.uid {
+        return caller.uid == 0 || grants(&[]);
+    }
+    match groups_of(caller.thread) {
+        Some(groups) => grants(&groups),
+        // It may be in the file's group, or in any that a list names.
+        None => attrs.acl().is_none() && grants(&[]) && grants(&[attrs.gid]),
+    }
 }
 
 impl FileSystem {
@@ -120,7 +124,7 @@ impl FileSystem {
     /// `O_CREAT` without `O_EXCL`, for a name that was free when the kernel looked it up.
     ///
     /// If another node has taken it since, the kernel has not checked the caller's right to that file.
-    /// `ESTALE` makes it start again, but only once, so that is kept for when the right is in doubt.
+    /// `ESTALE` makes it start again, but only once, so that is kept for when the caller seems to lack it.
     pub async fn create_or_open(
         &self,
         caller: Caller,
@@ -129,22 +133,25 @@ impl FileSystem {
         mode: u16,
         access: Access,
     ) -> Result<Opened> {
+        let mut tries = 1..TRIES_TO_CREATE;
         loop {
             match self.create_file(caller, dir, name, mode, access).await {
                 Err(Errno::EXIST) => {}
+                Err(Errno::STALE) if tries.next().is_some() => continue,
                 result => return result,
             }
-            match self.lookup(dir, &self.name_from(caller, name)).await {
+            let file = match self.lookup(dir, &self.name_from(caller, name)).await {
                 Ok(file) if file.kind == Kind::Directory => return Err(Errno::ISDIR),
-                Ok(file) => {
-                    let has_acl = self.xattr(file.ino, ACCESS_ACL).await != Err(Errno::NODATA);
-                    return match surely_may_open(caller, &file, has_acl, access) {
-                        true => self.open(caller, file.ino, access).await,
-                        false => Err(Errno::STALE),
-                    };
-                }
-                Err(Errno::NOENT) => {}
-                Err(error) => return Err(error),
+                Err(Errno::NOENT) => continue,
+                found => found?,
+            };
+            let attrs = self.current(&self.0.site.view(), file.ino).await?.attrs;
+            if file.kind != Kind::File || !surely_may_open(caller, &attrs, access) {
+                return Err(Errno::STALE);
+            }
+            match self.open(caller, file.ino, access).await {
+                Err(Errno::STALE) if tries.next().is_some() => {}
+                opened => return opened,
             }
         }
     }
@@ -234,7 +241,7 @@ impl FileSystem {
         if let Ok(source) = &source
             && self.0.site.view().tree().is_way_out(from.dir, to.dir)
         {
-            self.save_rewrites(source.ino, source.body.is_directory()).await?;
+            self.save_before_exposing(source).await?;
         }
         let just_closed = self.has_just_closed(caller, &from);
         let moved = self

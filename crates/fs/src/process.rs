@@ -137,6 +137,14 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
     Some(false)
 }
 
+/// A thread's supplementary groups, unless it is hidden.
+pub(crate) fn groups_of(thread: u32) -> Option<Vec<u32>> {
+    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
+    groups.split_whitespace().map(|group| group.parse().ok()).collect()
+}
+
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
 }

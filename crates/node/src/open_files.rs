@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hawser_fs::{FileSystem, Mount};
 use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
-use hawser_site::{Holder, Role, View};
+use hawser_site::{Holder, NodeStatus, Role, View};
 use hawser_tree::Ino;
 use hawser_wan::{Goal, UnknownSite, Waiting};
 use parking_lot::Mutex;
@@ -31,6 +31,9 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// How long a node that is stopping waits for saves, its own or its neighbours'.
 const SAVE_LIMIT: Duration = Duration::from_secs(10);
 
+/// How long opening something up waits for a neighbour that is up, but slow to save. No call may depend on a minority.
+const REWRITES_LIMIT: Duration = Duration::from_secs(5);
+
 /// Without a majority there is no saving, but an election can look like that for this long.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
 
@@ -46,6 +49,8 @@ enum Question {
     Unsaved,
     /// This node is stopping. If the site cannot do without it, save now.
     Farewell,
+    /// This is about to be opened up, so save what has been written over there.
+    SaveRewrites(Ino),
 }
 
 /// When each neighbour last said farewell.
@@ -55,6 +60,15 @@ impl Node {
     pub(crate) fn answer_neighbours(self: &Arc<Self>, fs: &FileSystem) {
         let fs = self.fs.get_or_init(|| fs.clone()).clone();
         let (node, leaving) = (Arc::downgrade(self), Arc::<Leaving>::default());
+        let asker = node.clone();
+        fs.ask_neighbours_by(Box::new(move |ino| {
+            let node = asker.upgrade();
+            Box::pin(async move {
+                if let Some(node) = node {
+                    node.ask_neighbours(Question::SaveRewrites(ino), REWRITES_LIMIT).await;
+                }
+            })
+        }));
         self.net.serve(Service::Mount, move |from, question| {
             let (node, fs, leaving) = (node.upgrade(), fs.clone(), leaving.clone());
             async move {
@@ -62,6 +76,12 @@ impl Node {
                     (Ok(Question::Farewell), Some(node)) => {
                         leaving.lock().insert(from, Instant::now());
                         node.save_before_majority_goes(&fs, &leaving).await;
+                        Vec::new()
+                    }
+                    (Ok(Question::SaveRewrites(ino)), _) => {
+                        // In a task of its own, since a save must run to its end.
+                        let saved = tokio::spawn(async move { fs.save_rewrites(ino).await });
+                        drop(timeout(REWRITES_LIMIT, saved).await);
                         Vec::new()
                     }
                     _ => fs.unsaved().await,
@@ -123,12 +143,18 @@ impl Node {
         let (question, mut answers) = (Bytes::from(codec::encode(&question)), JoinSet::new());
         for node in self.site.nodes().into_iter().filter(|node| node.role != Role::Down) {
             let to = NodeAddr { id: node.member.id, address: node.member.address };
-            let (net, question) = (self.net.clone(), question.clone());
+            let (net, question, mut group) = (self.net.clone(), question.clone(), self.site.log().group());
             if to.id != self.identity.node {
-                answers.spawn(async move { timeout(limit, net.call(&to, Service::Mount, question)).await });
+                answers.spawn(async move {
+                    let is_down = |node: &NodeStatus| node.member.id == to.id && node.role == Role::Down;
+                    tokio::select! {
+                        answer = timeout(limit, net.call(&to, Service::Mount, question)) => answer.ok()?.ok(),
+                        _ = group.wait_for(|group| group.nodes.iter().any(is_down)) => None,
+                    }
+                });
             }
         }
-        let answers = answers.join_all().await.into_iter().flatten().flatten();
+        let answers = answers.join_all().await.into_iter().flatten();
         answers.filter_map(|answer| codec::decode::<Vec<Ino>>(&answer).ok()).flatten().collect()
     }
 

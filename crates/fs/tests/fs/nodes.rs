@@ -153,6 +153,18 @@ async fn nodes_that_race_to_create_a_log_all_get_their_lines_into_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn whoever_loses_the_race_to_create_a_file_opens_it_if_its_own_groups_allow_that() {
+    let (_group, [a, b, _]) = site().await;
+    // Everybody but a group that this process is not in.
+    let owner = Caller { gid: 7_654_321, ..USER };
+    a.finish(a.create(owner, Ino::ROOT, b"log", 0o606, APPEND).await.unwrap().handle).await;
+    let colleague = Caller { uid: 1001, thread: std::process::id(), ..USER };
+    b.create_or_open(colleague, Ino::ROOT, b"log", 0o644, APPEND).await.unwrap();
+    let hidden = b.create_or_open(Caller { thread: 0, ..colleague }, Ino::ROOT, b"log", 0o644, APPEND).await;
+    assert_eq!(hidden.err(), Some(Errno::STALE));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_save_gets_in_though_another_node_never_stops_saving() {
     let (_group, [quick, slow, _]) = site().await;
     quick.put("f", "").await;

@@ -137,3 +137,31 @@ async fn a_rewrite_replaces_its_programs_conflict_copy_only_if_that_had_the_whol
         assert_eq!(texts, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_attributes_follows_a_file_that_was_replaced_since_its_lookup_unless_its_rights_differ() {
+    let (shore, [a]) = site().await;
+    let vessel = vessel_of(&shore).await;
+    let there = Node::of(&vessel, 0);
+    a.put("f", "").await;
+    trade([&shore, &vessel]).await;
+    let replace_there = async |mode| {
+        let new = there.create(USER, Ino::ROOT, b"new", mode, REWRITE).await.unwrap();
+        there.finish(new.handle).await;
+        there.rename(USER, (Ino::ROOT, b"new"), (Ino::ROOT, b"f"), RenameMode::Replace).await.unwrap();
+        trade([&shore, &vessel]).await;
+    };
+    let mark = async |ino| a.set_xattr(USER, ino, b"user.mark".into(), Some(b"x".into()), None).await;
+
+    let looked_up = a.stat("f").await.ino;
+    replace_there(0o644).await;
+    replace_there(0o644).await;
+    assert_eq!(mark(looked_up).await, Ok(()));
+    let latest = a.stat("f").await.ino;
+    assert_ne!(latest, looked_up);
+    assert_eq!(a.xattr(latest, b"user.mark").await.unwrap(), b"x");
+
+    trade([&shore, &vessel]).await;
+    replace_there(0o600).await;
+    assert_eq!(mark(latest).await, Err(hawser_fs::Errno::STALE), "the kernel must check this one");
+}
