@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hawser_content::Store;
 use hawser_model::Body;
+use hawser_replica::is_started;
 use hawser_tree::Event;
 
 use super::room::is_pressed;
@@ -25,10 +26,10 @@ impl Retired {
             let is_kept = after.tree().stat(ino).is_ok_and(|item| item.body == Body::File(old));
             (!is_kept).then_some(old.size.min(UNCOUNTED_BYTES))
         };
+        // A new node's first views have no tree yet.
+        let is_counted = || store.space().is_ok_and(|space| is_pressed(&space)) && is_started(before);
         let bytes = match change {
-            Change::Applied(applied) if store.space().is_ok_and(|space| is_pressed(&space)) => {
-                applied.events.iter().filter_map(bytes_of).sum()
-            }
+            Change::Applied(applied) if is_counted() => applied.events.iter().filter_map(bytes_of).sum(),
             _ => UNCOUNTED_BYTES,
         };
         self.0.fetch_add(bytes, Relaxed);
