@@ -11,3 +11,5 @@ Zeros in place of one file's data, or of entries within the last record of 10 Ki
 **Test.** `tests/defects/admitted/import-misses-zeroed-end-of-archive.sh` failed before and passes now. It also imports sound archives with each amount of padding.
 
 **Cost.** A sound archive with a blocking factor over 20 may be imported whole and still end in that error, which says so.
+
+**Review.** An independent review imported archives of 21 sizes, and with blocking factors of 1, 20 and 21, without an error. With 64 and 126 it got the error above.

@@ -241,9 +241,6 @@ impl Writer {
     fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
         self.head.lamport = self.head.lamport.max(entry.lamport);
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
-        if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if member.id == tree.view().site()) {
-            self.head.admitted.get_or_insert(entry.lamport);
-        }
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }

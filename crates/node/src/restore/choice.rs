@@ -32,8 +32,8 @@ pub(super) enum Line {
     Moment {
         /// Since 1970.
         seconds: i64,
-        /// See [`hawser_replica::Log::news_since`].
-        news: BTreeMap<SiteId, Lamport>,
+        /// See [`hawser_replica::Log::deletes_since`].
+        news: BTreeSet<(SiteId, Lamport)>,
     },
 }
 
@@ -57,7 +57,7 @@ impl Line {
             Self::Moment { seconds, news } => {
                 // It went after it was saved.
                 remains.by.seconds.max(remains.branch.head.by.seconds) >= *seconds
-                    || news.get(&remains.by.site).is_some_and(|first| removed_at(remains) >= *first)
+                    || news.contains(&(remains.by.site, removed_at(remains)))
             }
         }
     }

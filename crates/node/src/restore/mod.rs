@@ -152,7 +152,7 @@ impl Restorer<'_> {
                     Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs());
                 Line::Moment {
                     seconds,
-                    news: block_in_place(|| self.node.site.view().log().news_since(seconds)),
+                    news: block_in_place(|| self.node.site.view().log().deletes_since(seconds)),
                 }
             }
             (None, Some(last)) => self.read(|view| Line::before_removal(view, &spot.dirs, last)),

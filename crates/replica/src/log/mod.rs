@@ -6,10 +6,10 @@
 pub(crate) mod segment;
 pub(crate) mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, SiteId, Tenure};
+use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, SiteId, Tenure};
 use hawser_tree::View;
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,8 @@ pub(crate) struct Head {
     pub committing: bool,
     /// The greatest timestamp held.
     pub lamport: Lamport,
-    /// The timestamp of the entry that admitted this site, if it has read that.
-    pub admitted: Option<Lamport>,
+    /// The greatest timestamp held when this site's admission, or its latest founding, was committed.
+    pub founded: Lamport,
     /// The last commit that was not only about reclaiming.
     pub last_change: Csn,
     pub tentative_entries: u64,
@@ -165,17 +165,13 @@ impl<'a> Log<'a> {
         Entries::scan(self.rows, id).flatten().next().filter(|held| held.id == id).map(|held| held.entry())
     }
 
-    /// For each site, the timestamp from which its entries have reached this one at or after `seconds` since 1970,
-    /// by this site's clock. What was done before this site was admitted was never news to it, and does not count.
-    pub fn news_since(&self, seconds: i64) -> BTreeMap<SiteId, Lamport> {
-        let mut news = BTreeMap::<SiteId, Lamport>::new();
-        for (origin, row) in self.origins() {
-            if let Some(entry) = Entries::first_since(self.rows, EntryId { origin, seq: row.held }, seconds) {
-                let first = entry.lamport.max(self.head.admitted.unwrap_or_default());
-                news.entry(origin.site).and_modify(|known| *known = first.min(*known)).or_insert(first);
-            }
-        }
-        news
+    /// The authors and timestamps of the deletes that have reached this site since `seconds` after 1970, by its own clock.
+    /// What was deleted before this site was founded was never news to it, and does not count.
+    pub fn deletes_since(&self, seconds: i64) -> BTreeSet<(SiteId, Lamport)> {
+        let deletes = |entry: &Entry| entry.ops.iter().any(|op| matches!(op.action, Action::Delete { .. }));
+        let entries = self.origins().flat_map(|(origin, _)| Entries::since(self.rows, origin, seconds));
+        let news = entries.filter(|entry| entry.lamport > self.head.founded && deletes(entry));
+        news.map(|entry| (entry.id.origin.site, entry.lamport)).collect()
     }
 
     /// The entry committed at `csn`.

@@ -81,18 +81,13 @@ impl Entries {
         })
     }
 
-    /// The first of the entries up to `last` that arrived at or after `seconds`.
-    pub fn first_since(rows: &dyn Rows, last: EntryId, seconds: i64) -> Option<Entry> {
-        let (prefix, mut unsure, mut first) = (Key::new().origin(last.origin), 1..last.seq + 1, None);
-        while !unsure.is_empty() {
-            let middle = EntryId { seq: unsure.start.midpoint(unsure.end), ..last };
-            let row = rows.scan(Table::Log, prefix.as_ref(), Self::key(middle).as_ref()).next();
-            match row.map(|(_, value)| decode_row::<Self>(Table::Log, &value)) {
-                Some(segment) if segment.arrived < Some(seconds) => unsure.start = middle.seq + 1,
-                segment => (unsure.end, first) = (middle.seq, segment),
-            }
-        }
-        Some(decode_row(Table::Log, first?.encoded.first()?))
+    /// An origin's entries from the first that arrived at or after `seconds`. It reads them all, since a clock may go back.
+    pub fn since(rows: &dyn Rows, origin: Origin, seconds: i64) -> impl Iterator<Item = Entry> {
+        let prefix = Key::new().origin(origin);
+        let rows = rows.scan(Table::Log, prefix.as_ref(), prefix.as_ref());
+        let segments = rows.map(|(_, value)| decode_row::<Self>(Table::Log, &value));
+        let recent = segments.skip_while(move |segment| segment.arrived < Some(seconds));
+        recent.flat_map(|segment| segment.encoded).map(|encoded| decode_row(Table::Log, &encoded))
     }
 
     /// Deletes the segments that end among `count` entries from `first` on.

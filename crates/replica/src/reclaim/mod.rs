@@ -15,7 +15,7 @@ mod pledge;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::{Action, Csn, Entry, EntryId, FleetChange, Op, Seen, SiteId, Time};
+use hawser_model::{Action, Csn, Entry, EntryId, FleetChange, Member, Op, Seen, SiteId, Time};
 use hawser_tree::Tree;
 use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
@@ -238,10 +238,15 @@ fn sweep(tree: &mut Tree, limit: u64) {
     }
 }
 
-/// Notes what `entry`, which is the next commit, says about reclaiming.
+/// Notes what `entry`, which is the next commit, says about reclaiming and the age of this site.
 pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
     let mut is_change = entry.fleet.is_some();
     match entry.fleet {
+        Some(FleetChange::Admit(Member { id: site, .. }) | FleetChange::Found { site, .. })
+            if site == tree.view().site() =>
+        {
+            writer.head.founded = writer.head.lamport;
+        }
         Some(FleetChange::Retain { seconds }) => tree.set_retention(Some(seconds)),
         Some(FleetChange::Acknowledge { csn, chain }) => {
             let mut agreed = Agreed::load(tree.rows());
