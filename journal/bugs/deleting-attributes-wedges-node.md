@@ -8,3 +8,5 @@ log, and root could delete nothing.
 (`Site::admit_rewrite`). It may use the first quarter of the reserve. Entries from other sites are still counted only by their own size.
 **Test.** `tests/defects/wrong-answers/deleting-attributes-wedges-node.sh` failed before and passes now.
 **Cost.** Near a full disk such calls wait. Once a quarter of the reserve is gone they fail with `ENOSPC`, except for root, who gets one through every 5 s.
+
+**Review.** An independent review only read it, and found that each call which rewrites a file asks. Root would take 50 minutes to delete the story's 600 files from a spent reserve.

@@ -12,3 +12,6 @@ Status: fixed
 program.
 
 **Cost.** As there.
+
+**Review.** An independent review tried three names from an archive and from a directory, which stayed private, and an archive whose first name had been
+deleted and one with lists as text, which gave errors.

@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `tests/defects/admitted/import-into-open-directory-spills-private-top.sh` failed before and passes now.
 
 **Cost.** Such an import needs a new directory, or a `chmod` first.
+
+**Review.** An independent review tried tops that are closed by their group, by an access list or by mode 0711, and destinations that are another
+user's or are opened by a list. All were refused. It found [import-opens-what-precedes-its-directory](import-opens-what-precedes-its-directory.md).

@@ -7,3 +7,5 @@ Status: fixed
 counted, so that databases stay readable; by reading, some 100,000 such locks could still spend a reserve of under 64 MB.
 **Test.** `tests/defects/wrong-answers/lock-ranges-wedge-node.sh` failed before and passes now.
 **Cost.** On a full disk such a program gets `ENOLCK`.
+
+**Review.** An independent review only read it, and found nothing. Closing the file gives up all ranges, which is always allowed.

@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** It compares both. The second directory is a conflict copy.
 **Test.** `tests/defects/admitted/merged-directory-takes-others-default-list.sh` failed before and passes now.
 **Cost.** None known.
+
+**Review.** An independent review tried equal lists, which merged, and different ones and a list that was set later at one site, which stayed apart.

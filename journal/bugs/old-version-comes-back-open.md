@@ -7,3 +7,5 @@ the cleaned bytes was retired.
 **Fix.** `restore --version`, putting back and reinstating use the same function: see [withheld-version-escapes](withheld-version-escapes.md).
 **Test.** `tests/defects/access/old-version-comes-back-open.sh` failed before, in all four of its ways, and passes now.
 **Cost.** Its owner must open such a file again.
+
+**Review.** An independent review read the three callers, and ran the variants in [withheld-version-escapes](withheld-version-escapes.md). It found nothing.

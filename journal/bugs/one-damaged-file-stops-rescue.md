@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** Each file is read through before its header is sent. One that cannot be read is left out and named, the archive is kept, and the command exits with 1.
 **Test.** `tests/defects/fleet/one-damaged-file-stops-rescue.sh` failed before and passes now.
 **Cost.** A rescue reads each file twice.
+
+**Review.** An independent review only read it. A file that cannot be read for another reason is also called damaged; it is still named, and the command fails.

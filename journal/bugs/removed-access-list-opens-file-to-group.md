@@ -7,3 +7,6 @@ Status: fixed
 site's `chmod 600`. A plain `chmod g+w` that is ordered after the removal still gives the group that right, as it would on one machine.
 **Test.** `tests/defects/admitted/removed-access-list-opens-file-to-group.sh` failed before and passes now.
 **Cost.** The record version and the data format are raised.
+
+**Review.** An independent review removed the list from directories, by `setfattr -x`, by a save by replacement and entry by entry, in both orders.
+The group could write nothing.

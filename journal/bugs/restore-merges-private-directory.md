@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `tests/defects/fleet/restore-merges-private-directory.sh` failed before and passes now.
 
 **Cost.** As there.
+
+**Review.** An independent review put a directory with an access list, one of mode 0711 and a symbolic link in the deleted one's place, and restored
+from beneath each. All came back beside it, closed.

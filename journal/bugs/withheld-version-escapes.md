@@ -9,3 +9,6 @@ file, and kept a third with `hawser resolve`. He could then read all three, at e
 **Test.** `tests/defects/access/withheld-version-escapes.sh` failed before and passes now. Also `privacy::a_backup_of_a_withheld_version_is_for_its_owner_alone` in the
 simulator.
 **Cost.** Such a backup has a narrower mode than the file had.
+
+**Review.** An independent review had another user truncate and lengthen a withheld file by its name, link it, open it with `O_RDONLY|O_TRUNC`, touch it,
+rename it, move it over a file of his own and list its history. He read nothing, at either site.
