@@ -33,3 +33,5 @@ The local run took 30% more processor time. Probably most of that is because the
 - SQLite gives up on another node's database after 17 s, where it waited a minute.
 - The log keeps when each segment arrived, and when its site was founded. `restore --since` reads the whole log, and also brings back what was only heard of in that time.
 - An archive that ends in over 10 KiB of zeros is imported, and then reported as possibly damaged.
+- Each entry says how far its site has sealed its drafts: three more bytes on a link before compression, and up to two more rows for each draft. After a cold start the drafts
+  from before wait for a link to another site. [Details](bugs/busy-backup-brings-deleted-file-back.md).

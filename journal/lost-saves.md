@@ -93,3 +93,8 @@ The price is paid only when all of a site's disks are restored from a copy that 
 `sim/tests/all/saves.rs` has each case.
 
 Whether a version of the site's own has *come back*, and so is new to its editors, used to be noted as entries arrived. It is now read from the last serial of each life, so it holds however the version came.
+
+## Drafts in doubt
+
+The first option in the table above has since been built, with what it lacked: entries say which drafts have been sealed. See
+[busy-backup-brings-deleted-file-back](bugs/busy-backup-brings-deleted-file-back.md). A draft now meets itself only where the site cannot wait to find out.

@@ -4,41 +4,27 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 ## Tried, and still open (3)
 
-- [busy-backup-brings-deleted-file-back](busy-backup-brings-deleted-file-back.md): Restoring a backup that was taken just after a change makes that change again
+- [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that is cut off, one `copy_file_range` stops at the file's old end
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
-- [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
+- [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md): Opening a folder shows bytes that were written over on a node that cannot save
 
-## Open, and not reached (27)
+## Open, and not reached (13)
 
-- [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
-- [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
-- [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
 - [cut-off-restored-site-honours-used-token](cut-off-restored-site-honours-used-token.md): A restored site that can reach no other honours a used token
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
-- [import-misses-zeroed-end-of-archive](import-misses-zeroed-end-of-archive.md): An import does not notice that the rest of an archive is zeros
-- [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
-- [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
-- [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
-- [old-disk-apart-confirms-saves-in-vain](old-disk-apart-confirms-saves-in-vain.md): A disk from when the site had one node confirms saves while it is cut off, and they reach no tree
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close does not reach other sites while a duplicate of its descriptor stays open
-- [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder shows bytes that were written over through a mapping, or on another node
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
-- [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` misses a delete that was made under a slow clock
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
-- [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
-- [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
-- [slow-disks-never-save](slow-disks-never-save.md): No save returned while syncs took over 2 s
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [staged-write-wipes-later-save](staged-write-wipes-later-save.md): A staged write or hole punch wipes another node's later save
-- [superseded-site-confirms-saves](superseded-site-confirms-saves.md): A superseded site confirms saves while it is cut off
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (186)
+## Fixed (219)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -50,14 +36,22 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
+- [bucket-outage-hangs-long-save](bucket-outage-hangs-long-save.md): A bucket's outage hung the second half of a long save
+- [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
 - [bucket-outage-stops-all-incoming](bucket-outage-stops-all-incoming.md): One edit that needed the bucket stopped all incoming files
+- [bucket-outage-stops-all-outgoing](bucket-outage-stops-all-outgoing.md): One ask that needed the bucket stopped all that a link sent
 - [bucket-outage-stops-saves](bucket-outage-stops-saves.md): Reads that waited for a bucket took every thread, and saves stopped
 - [bundle-loses-file-between-disks](bundle-loses-file-between-disks.md): The start of a file was reclaimed between two disks of a bundle
 - [bundle-out-of-order-fails-silently](bundle-out-of-order-fails-silently.md): Disks that were applied out of order left a file out, with success
 - [bundle-resumed-lacks-changed-files](bundle-resumed-lacks-changed-files.md): A resumed export had a changed file's entry without its bytes
 - [bundle-since-leaves-out-incoming-files](bundle-since-leaves-out-incoming-files.md): `--since` with the number from `status` left out the very files that the site lacked
 - [bundle-with-pipe-blocks-all-bundles](bundle-with-pipe-blocks-all-bundles.md): A named pipe on a bundle's disk blocked all bundles until a restart
+- [busy-backup-brings-deleted-file-back](busy-backup-brings-deleted-file-back.md): Restoring a backup that was taken just after a change makes that change again
+- [busy-backup-copies-open-database](busy-backup-copies-open-database.md): A database that was open in a backup got a conflict copy with the same bytes
+- [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
+- [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
+- [calls-fail-with-estale](calls-fail-with-estale.md): `chmod` and `O_CREAT` could fail with `ESTALE`
 - [changing-nodes-under-load-loses-saves](changing-nodes-under-load-loses-saves.md): Growing, replacing and shrinking a site under load lost its history
 - [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
@@ -69,9 +63,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
+- [cut-off-node-sends-old-version](cut-off-node-sends-old-version.md): `sendfile` on a node that is cut off sends an old version
 - [damage-met-by-a-follower-is-not-repaired](damage-met-by-a-follower-is-not-repaired.md): Damage that a follower met was not fetched from another site
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
 - [delete-joins-first-save](delete-joins-first-save.md): A delete joined the first save under a name, so `restore` brought back an older file
+- [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
@@ -88,11 +84,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
+- [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
 - [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
 - [import-lets-user-take-over-directory](import-lets-user-take-over-directory.md): A second import handed a directory to whoever had made that name on the old server
 - [import-merges-directories-by-case](import-merges-directories-by-case.md): The files of a private `Plans` went into an open `plans`
+- [import-misses-zeroed-end-of-archive](import-misses-zeroed-end-of-archive.md): An import did not notice that the rest of an archive was zeros
 - [import-opens-directory-it-leaves-out](import-opens-directory-it-leaves-out.md): A directory that an import left out was made 0755 for its files
 - [import-opens-hard-linked-file](import-opens-hard-linked-file.md): A hard link in a tar stream got the bytes of somebody else's file
 - [import-spills-private-directory](import-spills-private-directory.md): The private top of an import became root's and 0755
@@ -101,13 +99,19 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
+- [killed-node-sends-old-version](killed-node-sends-old-version.md): `sendfile` on a node that is killed sends an old version
 - [known-damage-is-invisible](known-damage-is-invisible.md): Known damage showed in nothing that can be monitored
 - [large-files-deadlock-for-room](large-files-deadlock-for-room.md): Two large files each took half of the room, and all incoming work stopped
+- [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
 - [late-rename-sends-no-delta](late-rename-sends-no-delta.md): A save whose rename came late was not sent as a delta
 - [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
+- [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
+- [leader-without-uplink-hides-from-nat](leader-without-uplink-hides-from-nat.md): A leader without an uplink kept the lead, though a vessel behind a NAT reached its neighbours
+- [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
+- [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
@@ -124,26 +128,33 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
+- [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
 - [old-backup-brings-deleted-file-back](old-backup-brings-deleted-file-back.md): A backup from before the retention brought deleted files back
+- [old-disk-apart-confirms-saves-in-vain](old-disk-apart-confirms-saves-in-vain.md): A disk from when the site had one node confirms saves while it is cut off, and they reach no tree
 - [old-disk-of-replaced-node-runs-as-twin](old-disk-of-replaced-node-runs-as-twin.md): An old disk of a replaced node ran as a twin
 - [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
 - [old-first-disk-serves-alone-after-boot](old-first-disk-serves-alone-after-boot.md): A disk from when the site had one node served alone after a boot
 - [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script
 - [old-handle-replaces-version-never-read](old-handle-replaces-version-never-read.md): A save through an old handle replaced a version that its program had never read
+- [old-version-comes-back-open](old-version-comes-back-open.md): A version from a closed folder came back readable by all
 - [one-bad-bit-in-spent-log](one-bad-bit-in-spent-log.md): One bad bit in a spent part of the site log cost a lone node all its unsent saves
 - [one-bad-chunk-loses-whole-file](one-bad-chunk-loses-whole-file.md): One bad chunk cost the whole file when a node was replaced
+- [one-damaged-file-stops-rescue](one-damaged-file-stops-rescue.md): One damaged file kept `site rescue` from saving any
 - [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
+- [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
 - [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md): Opening a folder opened what had been deleted or saved over in it
 - [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
 - [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md): Opening a folder showed other sites the bytes that an open file had been written over
+- [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
 - [paused-node-overwrites-saved-line](paused-node-overwrites-saved-line.md): After a pause, a seek found the old end of a file
 - [paused-node-reads-old-version](paused-node-reads-old-version.md): After a pause, an open file read as it had been
+- [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
 - [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
@@ -178,6 +189,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
+- [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
 - [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
@@ -199,11 +211,15 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
+- [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
 - [sendfile-reads-old-version](sendfile-reads-old-version.md): `sendfile` missed another node's save
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
+- [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
+- [slow-disks-never-save](slow-disks-never-save.md): No save returned while syncs took over 2 s
 - [slow-program-sends-edit-to-backup](slow-program-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the program was slow
+- [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
@@ -216,6 +232,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made
 - [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
+- [superseded-site-confirms-saves](superseded-site-confirms-saves.md): A superseded site confirms saves while it is cut off
 - [superseded-transfer-blocks-all-incoming](superseded-transfer-blocks-all-incoming.md): Half of a version that nobody wanted kept all incoming files out
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
@@ -223,6 +240,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
+- [wal-reader-waits-a-minute](wal-reader-waits-a-minute.md): A reader of a database waited for up to a minute while another node had it open
+- [withheld-version-escapes](withheld-version-escapes.md): A withheld version became readable as a backup, or by settling a conflict
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes
 - [yielding-threads-stall-node](yielding-threads-stall-node.md): On a busy machine a node did nothing for up to ten seconds

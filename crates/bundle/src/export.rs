@@ -97,6 +97,7 @@ pub async fn export(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     request.dirs.iter().try_for_each(|dir| fs::create_dir_all(dir).map_err(at(dir)))?;
+    site.stop_doubting(|_| true).await;
     let (note, fleet) = (note(notes, request)?, site.fresh().await.tree().genesis().fleet);
     let cursor = note.load().filter(|_| !request.restart).unwrap_or_else(|| {
         let bundle = BundleId(Time::from(SystemTime::now()).0 as u64);

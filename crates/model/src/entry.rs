@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES, ObjectId, Op, Time,
+    Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES, ObjectId, Op,
+    Origin, Time,
 };
 
 /// The most operations in one entry.
@@ -29,6 +30,39 @@ pub struct Entry {
     pub ops: Vec<Op>,
     /// A change to the fleet.
     pub fleet: Option<FleetChange>,
+    /// How far its site had come in sealing its drafts.
+    pub sealed: Sealed,
+}
+
+/// A point in a site's history. A site counts the changes that it makes to its drafts, through all its lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// The life in which a change was made.
+    pub origin: Origin,
+    /// The number of that change.
+    pub count: u64,
+}
+
+/// What an origin's entries say of its site's drafts. A site that is restored from a backup learns from this that
+/// the drafts in that backup have been sealed already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The changes up to this number are in the log, but for the content of files that were still open.
+    pub count: u64,
+    /// The drafts that began with a change up to this number are in the log altogether, since their files have been closed.
+    pub closed: u64,
+    /// The last change before this life began. Only an origin's first entry has it.
+    pub after: Option<Moment>,
+}
+
+impl Sealed {
+    /// Whether this, said by `origin`, includes a change to a draft which may have had open files.
+    /// Numbers alone would not do, since a restored site uses them again.
+    pub fn covers(&self, origin: Origin, change: Moment, was_open: bool) -> bool {
+        let has_seen = |after: Moment| after.origin == change.origin && change.count <= after.count;
+        change.count <= if was_open { self.closed } else { self.count }
+            && (origin == change.origin || self.after.is_some_and(has_seen))
+    }
 }
 
 /// Why an entry is malformed, whatever tree it meets.

@@ -22,7 +22,7 @@ pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
 pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
-pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY};
+pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY, Moment, Sealed};
 pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};
 pub use founding::{Founding, SignedFounding};
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};

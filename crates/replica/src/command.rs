@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ingest::may_admit;
 use crate::log::{FIRST_RUN, OriginRow};
 use crate::writer::Writer;
-use crate::{Batch, BatchError, Claim, office, reclaim, rehearsal, transfer};
+use crate::{Batch, BatchError, Claim, Log, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -65,6 +65,11 @@ pub enum Command {
     Seal,
     /// Seals one draft now, likewise.
     SealDraft(DraftId),
+    /// Drops or seals the drafts that are [in doubt](hawser_tree::DraftInfo::is_in_doubt), as far as the log can tell which.
+    ReviewDrafts {
+        /// No more of this site's own entries are expected to come back, or it cannot wait for them.
+        has_heard: bool,
+    },
     /// Sealing this draft meets a bug, so it is left as it is.
     MarkStuck(DraftId),
     /// A node has died or restarted, and has no files open any more.
@@ -293,6 +298,12 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Tick { elapsed_ms } => tree.tick(*elapsed_ms, writer),
         Command::Seal => tree.seal_all(writer),
         Command::SealDraft(draft) => tree.seal_after_waiting(*draft, writer),
+        Command::ReviewDrafts { has_heard } => {
+            // Half-way through an adoption the log is ahead of the objects.
+            if !transfer::is_adopting(tree.rows()) {
+                tree.review_drafts(Log::new(tree.rows()).is_sealed(), *has_heard, writer)
+            }
+        }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
@@ -311,6 +322,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             }
         }
         Command::Lack(versions) => {
+            tree.trust_drafts(writer);
             for seen in versions {
                 let ops = tree.lack(*seen);
                 writer.write_from_here(tree, &ops);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Seen, codec};
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Sealed, Seen, codec};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 
@@ -26,6 +26,8 @@ pub(crate) struct Writer {
     regime: Regime,
     /// The primary has committed all that it had held back.
     opens_epoch: bool,
+    /// The entry that is being written has only the first part of a draft.
+    is_mid_draft: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
 }
@@ -37,6 +39,7 @@ impl Writer {
             head,
             loaded: head,
             opens_epoch: false,
+            is_mid_draft: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
@@ -92,8 +95,11 @@ impl Writer {
     fn next_entry(&self, tree: &Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) -> Entry {
         let origin = tree.view().origin();
         let makes_version = ops.iter().any(|op| op.made().is_some());
+        let (last, sealed) = (self.tail.origin(tree.rows(), origin), tree.view().sealed());
+        let after = sealed.after.filter(|_| last.held == 0);
         let entry = Entry {
-            id: EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 },
+            id: EntryId { origin, seq: last.held + 1 },
+            sealed: Sealed { after, ..if self.is_mid_draft { last.tip.sealed } else { sealed } },
             lamport: Lamport(self.head.lamport.0 + 1),
             wall_seconds: tree.now().parts().0,
             uid,
@@ -261,14 +267,16 @@ impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
+        self.is_mid_draft = true;
         for op in ops {
-            bytes += codec::encode(&op).len();
-            entry.push(op);
             if bytes >= MAX_ENTRY_BYTES {
                 self.write(tree, uid, std::mem::take(&mut entry), None);
                 bytes = 0;
             }
+            bytes += codec::encode(&op).len();
+            entry.push(op);
         }
+        self.is_mid_draft = false;
         if !entry.is_empty() {
             self.write(tree, uid, entry, None);
         }

@@ -238,6 +238,7 @@ fn lies(bytes: &[u8]) -> Vec<Entry> {
             id,
             lamport: Lamport(lamport),
             wall_seconds: i64::MIN,
+            sealed: Default::default(),
             uid: 0,
             ashore: false,
             ops,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
 use hawser_sitelog::Handling;
+use hawser_tree::DraftInfo;
 use tokio::time::sleep;
 
 use crate::leases::tenants;
@@ -30,6 +31,15 @@ const MISSED_ROLL_CALLS: u32 = 32;
 const OWN_ROLL_CALLS: u32 = 4;
 
 impl Site {
+    /// Stops waiting for other sites' word on the drafts [in doubt](hawser_tree::DraftInfo::is_in_doubt), if one of them
+    /// `matters` to somebody who needs it in the log now.
+    pub async fn stop_doubting(&self, matters: impl Fn(&DraftInfo) -> bool) {
+        let drafts = self.fresh().await.tree().drafts();
+        if drafts.iter().any(|draft| draft.is_in_doubt && matters(draft)) {
+            _ = self.execute(Command::ReviewDrafts { has_heard: true }).await;
+        }
+    }
+
     pub(crate) async fn do_duties(&self) {
         tokio::join!(self.lead_when_elected(), self.call_the_roll());
     }

@@ -84,9 +84,9 @@ impl Machine {
         }
         // One draft that cannot be sealed must not hold the others up.
         match step.command() {
-            Some(Command::Tick { .. } | Command::Seal) => {
+            Some(Command::Tick { .. } | Command::Seal | Command::ReviewDrafts { .. }) => {
                 let drafts = hawser_tree::View::new(&self.rows()).drafts();
-                for draft in drafts.into_iter().filter(|draft| draft.timed) {
+                for draft in drafts.into_iter().filter(|draft| draft.timed || draft.is_in_doubt) {
                     self.take_step(index, Step::Own(Command::SealDraft(draft.id)), &[])?;
                 }
             }

@@ -268,7 +268,7 @@ impl View<'_> {
     }
 
     /// Whether an object is shown at the name of a locked file, or of one of its companions.
-    fn is_under_lock(&self, id: ObjectId) -> bool {
+    pub(crate) fn is_under_lock(&self, id: ObjectId) -> bool {
         self.keeps_any() && self.record(id).faces(id).iter().any(|face| self.lock_over(&face.place).is_some())
     }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hawser_model::{NameRules, Origin, VersionId};
+use hawser_model::{Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::versions::Overlay;
@@ -18,6 +18,9 @@ pub(crate) struct Header {
     /// The last number given to a version, draft or arrival.
     pub serial: u64,
     pub last_ino: Ino,
+    /// The last change to a draft, and the last that was made in an earlier life.
+    pub last_change: Option<Moment>,
+    pub began_after: Option<Moment>,
     /// Advanced by ticks only, so wall clocks cannot hurry or stall a draft.
     pub clock_ms: u64,
     /// The latest [`crate::record::Maker::new_until_ms`].
@@ -48,6 +51,8 @@ pub struct Totals {
     pub owed_files: u64,
     /// Drafts that a tick will seal.
     pub timed_drafts: u64,
+    /// Drafts that [may have been sealed already](crate::DraftInfo::is_in_doubt).
+    pub drafts_in_doubt: u64,
     /// Objects whose draft hides bytes that another site has given them.
     pub hiding: u64,
     /// Files that programs at this site have locked.
@@ -84,6 +89,11 @@ impl Header {
 
     pub fn next_draft(&mut self) -> DraftId {
         DraftId(self.next_serial())
+    }
+
+    pub fn next_change(&mut self) -> Moment {
+        let count = self.last_change.map_or(0, |last| last.count) + 1;
+        *self.last_change.insert(Moment { origin: self.origin, count })
     }
 
     pub fn next_ino(&mut self) -> Ino {

@@ -227,6 +227,7 @@ fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
         outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
         owed_files: record.owed().count() as u64,
         timed_drafts: 0,
+        drafts_in_doubt: 0,
         locked_files: 0,
         left_databases: 0,
         frozen: 0,

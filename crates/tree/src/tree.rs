@@ -1,6 +1,6 @@
 //! The tree while one command changes it.
 
-use hawser_model::{Genesis, Member, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
+use hawser_model::{Genesis, Member, Moment, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
 
 use crate::face::DRAFT;
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
@@ -22,6 +22,8 @@ pub struct Tree<'a> {
     pub(crate) now: Time,
     pub(crate) touched: Touched,
     pub(crate) caller: Option<Stopwatch>,
+    /// The command only clears up after files that were open in drafts which are in doubt. This is their last change.
+    pub(crate) recovering: Option<Moment>,
 }
 
 impl<'a> Tree<'a> {
@@ -40,6 +42,8 @@ impl<'a> Tree<'a> {
             names,
             serial: 0,
             last_ino,
+            last_change: None,
+            began_after: None,
             clock_ms: 0,
             new_until_ms: 0,
             shared_places: 0,
@@ -47,7 +51,14 @@ impl<'a> Tree<'a> {
             overlay,
             regime,
         };
-        let mut tree = Self { txn: Txn::new(rows), header, now, touched: Touched::default(), caller: None };
+        let mut tree = Self {
+            txn: Txn::new(rows),
+            header,
+            now,
+            touched: Touched::default(),
+            caller: None,
+            recovering: None,
+        };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
         let built_in = [
@@ -77,6 +88,7 @@ impl<'a> Tree<'a> {
             now,
             touched: Touched::default(),
             caller: None,
+            recovering: None,
         }
     }
 

@@ -83,6 +83,8 @@ impl Wan {
     /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
     pub(crate) async fn deliver(&self) {
         let (site, mut pause) = (&self.0.site, FIRST_RETRY);
+        // No entries come back to these nodes, so their doubt would never end.
+        site.stop_doubting(|_| true).await;
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
             let attempt = self.deliver_to_any().await;

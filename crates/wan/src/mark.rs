@@ -98,8 +98,10 @@ pub(crate) async fn take(site: &Site) -> Vector {
         versions.insert(site.view().tree().last_shared(file));
         versions.len() <= 2
     };
-    await_sealed(site, |draft| draft.timed || draft.is_stuck || draft.held_saves.iter().any(is_awaited))
-        .await;
+    await_sealed(site, |draft| {
+        draft.timed || draft.is_stuck || draft.is_in_doubt || draft.held_saves.iter().any(is_awaited)
+    })
+    .await;
     let rows = site.view();
     rows.log().held().of_site(rows.tree().site())
 }

@@ -63,6 +63,7 @@ impl Wan {
     /// Waits until the deletes and saves that have been made at this site are in its log, for the objects that `matter`.
     /// Files that are still open are not waited for.
     pub async fn await_logged(&self, matter: impl Fn(&ObjectId) -> bool) {
+        self.0.site.stop_doubting(|draft| draft.objects.iter().any(&matter)).await;
         // The draft of a file that stays open keeps its id, and may be given a new timer as often as it is sealed.
         let now_ms = self.0.site.fresh().await.tree().draft_clock_ms();
         mark::await_sealed(&self.0.site, |draft| {

@@ -197,9 +197,30 @@ impl Exchange {
             Some(Command::Recognise(proof))
         } else if log.needs_tending() {
             Some(Command::Tend)
+        } else if self.epoch_is_due(now, log) {
+            Some(Command::OpenEpoch { effort })
+        } else if log.view.totals().drafts_in_doubt > 0 {
+            let has_heard = self.has_heard_of_itself(now, log);
+            log.view.needs_review(log.is_sealed(), has_heard).then_some(Command::ReviewDrafts { has_heard })
         } else {
-            self.epoch_is_due(now, log).then_some(Command::OpenEpoch { effort })
+            None
         }
+    }
+
+    /// Whether this site has all of its own entries that its peers hold, and has waited long enough for the best of them.
+    /// A primary that is committing needs no peer, since its users would wait for their commits.
+    fn has_heard_of_itself(&self, now: Duration, log: &Log) -> bool {
+        let (held, primary) = (log.held(), log.view.primary());
+        let has_more = |peer: &Peer| match &peer.rift {
+            Some(rift) => rift.theirs.is_none() || rift.is_lost(log),
+            None => {
+                peer.heard.as_ref().is_some_and(|heard| !held.covers(&heard.held.of_site(log.view.site())))
+            }
+        };
+        let is_best = |(site, peer): (&SiteId, &Peer)| {
+            peer.heard.is_some() && (*site == primary || now >= peer.connected + PRIMARY_FIRST)
+        };
+        !self.peers.values().any(has_more) && (log.is_committing() || self.peers.iter().any(is_best))
     }
 
     /// There is a new link to `peer`, in place of any other.

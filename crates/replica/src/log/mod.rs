@@ -9,7 +9,9 @@ pub(crate) mod tail;
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, SiteId, Tenure};
+use hawser_model::{
+    Action, Csn, Entry, EntryId, Lamport, Moment, ObjectId, Op, Origin, Sealed, SiteId, Tenure,
+};
 use hawser_tree::View;
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use serde::{Deserialize, Serialize};
@@ -77,6 +79,8 @@ pub(crate) struct Tip {
     pub chain: Chain,
     /// No version that they make has a greater serial.
     pub serial: u64,
+    /// What they say of their site's drafts.
+    pub sealed: Sealed,
 }
 
 /// Tentative entries of one origin that arrived together.
@@ -158,6 +162,13 @@ impl<'a> Log<'a> {
     /// The entries known to be committed.
     pub fn committed(&self) -> Vector {
         self.origins().map(|(origin, row)| EntryId { origin, seq: row.committed }).collect()
+    }
+
+    /// Tells whether the entries held say that a change to a draft of this site's has been sealed, given whether it had open files.
+    pub(crate) fn is_sealed(&self) -> impl Fn(Moment, bool) -> bool + use<> {
+        let own = self.origins().filter(|(origin, _)| origin.site == self.view.site());
+        let said = Vec::from_iter(own.map(|(origin, row)| (origin, row.tip.sealed)));
+        move |change, was_open| said.iter().any(|(origin, sealed)| sealed.covers(*origin, change, was_open))
     }
 
     /// One entry.
@@ -253,7 +264,8 @@ impl Tip {
     /// After one more entry, which leaves the origin's chain at `chain`.
     pub fn with(self, entry: &Entry, chain: Chain) -> Self {
         let serials = entry.ops.iter().filter_map(Op::made).map(|made| made.version.serial);
-        Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max) }
+        let sealed = Sealed { after: self.sealed.after.or(entry.sealed.after), ..entry.sealed };
+        Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max), sealed }
     }
 }
 

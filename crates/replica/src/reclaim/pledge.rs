@@ -61,8 +61,9 @@ impl Log<'_> {
             return Some(self.survey(pledge.at, pledge.rest));
         }
         let landed_ms = pledge.landed_ms.unwrap_or(self.view.draft_clock_ms());
-        let is_in_the_way =
-            |draft: &DraftInfo| draft.masking && draft.started_ms.is_some_and(|ms| ms <= landed_ms);
+        let is_in_the_way = |draft: &DraftInfo| {
+            draft.masking && (draft.is_in_doubt || draft.started_ms.is_some_and(|ms| ms <= landed_ms))
+        };
         let is_logged = !self.view.drafts().iter().any(is_in_the_way);
         (is_logged || pledge.landed_ms.is_none()).then_some(Pledge {
             awaited: Vec::new(),

@@ -166,7 +166,9 @@ impl World {
                     }
                 }
             }
-            Command::Tick { .. } | Command::Seal => self.sites[index].disk.vacated.expire(),
+            Command::Tick { .. } | Command::Seal | Command::ReviewDrafts { .. } => {
+                self.sites[index].disk.vacated.expire()
+            }
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
             Command::Discard(_) => {
                 posix::unchanged(&before, self.shown(index))?;

@@ -28,6 +28,7 @@ fn entry(seq: u64, op: Op) -> Entry {
         id: lie_id(seq),
         lamport: Lamport(seq),
         wall_seconds: 0,
+        sealed: Default::default(),
         uid: 0,
         ashore: false,
         ops: vec![op],

@@ -74,6 +74,7 @@ fn lie(fleet: Option<FleetChange>) -> Batch {
             id: lie_id(1),
             lamport,
             wall_seconds: 0,
+            sealed: Default::default(),
             uid: 0,
             ashore: false,
             ops: Vec::new(),

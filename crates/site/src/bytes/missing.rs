@@ -89,6 +89,9 @@ impl Site {
         let view = self.view();
         let (lost, have_all_answered) = self.out_of_reach(&view, objects).await?;
         (lost.is_empty() || have_all_answered).then_some(())?;
+        if !lost.is_empty() {
+            self.stop_doubting(|draft| lost.iter().any(|(file, _)| draft.objects.contains(file))).await;
+        }
         let mut versions = Vec::new();
         for &(object, content) in &lost {
             let rows = view.clone();

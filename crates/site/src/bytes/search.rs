@@ -188,6 +188,10 @@ impl RoomSearch<'_> {
         let (site, rounds) = (self.site, &self.site.0.keeper.room.rounds);
         // A neighbour may ask before this node has a tree to look at.
         site.ready().await;
+        // Room cannot wait for a link to another site.
+        if self.waiting.is_none() && site.view().tree().totals().drafts_in_doubt > 0 {
+            _ = timeout(LONGEST_DRAFT, site.stop_doubting(|draft| draft.retired_bytes > 0)).await;
+        }
         let waiting = self.waiting.get_or_insert_with(|| site.begin_waiting());
         let mut outlooks = rounds.outlook.subscribe();
         // In this order, so that the space includes what the last pack has freed.

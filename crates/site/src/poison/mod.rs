@@ -88,7 +88,9 @@ impl Sort {
             Command::Call { uid, .. } | Command::CarryOut { uid, .. } => Self::Call(*uid),
             Command::Ingest { .. } | Command::Transfer { .. } => Self::Intake,
             Command::Land(_) => Self::Landing,
-            Command::Tick { .. } | Command::Seal | Command::SealDraft(_) => Self::Sealing,
+            Command::Tick { .. } | Command::Seal | Command::SealDraft(_) | Command::ReviewDrafts { .. } => {
+                Self::Sealing
+            }
             _ => Self::Upkeep,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Name, ObjectId, Place};
+use hawser_model::{Moment, Name, ObjectId, Place, Sealed};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -13,7 +13,7 @@ use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
-use crate::{DraftId, Ino, Tree, View};
+use crate::{DraftId, Ino, Object, Tree, View};
 
 /// How long a vacated name waits to be refilled, and a file that has been closed stays new.
 pub(super) const REFILL_MS: u64 = 2_000;
@@ -28,8 +28,12 @@ const RETRY_MS: u64 = 100;
 /// A chain of renames could join drafts for ever, so one with more objects than this is sealed.
 const MAX_OBJECTS: usize = 64;
 
+/// These begin the rows of `Table::Meta` that list drafts by [`Draft::began`] and [`Draft::unsealed_since`].
+const BEGAN_ROW: &[u8] = b"began";
+const UNSEALED_ROW: &[u8] = b"unsealed";
+
 /// Objects whose changes will be one entry.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Draft {
     pub objects: Vec<ObjectId>,
     /// Who last changed it.
@@ -38,6 +42,26 @@ pub(crate) struct Draft {
     pub timer: Option<Timer>,
     /// Sealing it meets a bug, so it has no timer until it is changed again.
     pub is_stuck: bool,
+    /// Its latest change.
+    pub changed: Moment,
+    /// The number of its first.
+    pub began: u64,
+    /// The number of its first change that the log is to have. `None` while it has only had content that is held.
+    pub unsealed_since: Option<u64>,
+    /// See [`super::doubt`]. Its timer then ends without sealing it.
+    pub is_in_doubt: bool,
+    /// It had open files when it came to be in doubt.
+    pub was_open: bool,
+}
+
+/// Why drafts are edited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    Call,
+    /// To clear up after files that were open at a cold start, and had last been changed then. The doubt stays.
+    Recovery(Moment),
+    /// Only to put what they have in another way.
+    Sealing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +90,16 @@ impl View<'_> {
         self.header.totals.timed_drafts > 0 || self.header.clock_ms < self.header.new_until_ms
     }
 
+    /// What the next entry may say of the drafts.
+    pub fn sealed(&self) -> Sealed {
+        let [closed, count] = [BEGAN_ROW, UNSEALED_ROW].map(|row| {
+            let first = self.rows.scan(Table::Meta, row, row).next();
+            let before_first = first.map(|(_, value)| decode_row::<u64>(Table::Meta, &value) - 1);
+            before_first.or(self.header.last_change.map(|last| last.count)).unwrap_or(0)
+        });
+        Sealed { count, closed, after: self.header.began_after }
+    }
+
     /// Whether there is any draft.
     pub fn has_drafts(&self) -> bool {
         self.rows.scan(Table::Drafts, &[], &[]).next().is_some()
@@ -92,7 +126,15 @@ impl Edit<'_, '_> {
         self.tree.touched.has_local_change = true;
         let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
-        let (id, is_due) = self.show();
+        let is_in_doubt = |id: &DraftId| self.tree.view().draft(*id).is_some_and(|draft| draft.is_in_doubt);
+        let has_directory =
+            || self.records.iter().any(|(_, it)| it.object.as_ref().is_some_and(Object::is_directory));
+        let cause = match self.tree.recovering.filter(|_| joined.iter().all(is_in_doubt) && !has_directory())
+        {
+            Some(change) => Cause::Recovery(change),
+            None => Cause::Call,
+        };
+        let (id, is_due) = self.show(cause);
         if !self.concealed.is_empty() {
             journal.append(self.tree, self.by.uid, std::mem::take(&mut self.concealed));
         }
@@ -105,10 +147,11 @@ impl Edit<'_, '_> {
     }
 
     /// Shows the changes, as one draft with every draft that they touch. Returns it, and whether it is due.
-    pub fn show(&mut self) -> (DraftId, bool) {
+    pub fn show(&mut self, cause: Cause) -> (DraftId, bool) {
         self.sort_last_saves();
         let joined = self.drafts();
-        let running = joined.iter().filter_map(|id| self.tree.take_draft(*id).timer).collect();
+        let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
+        let running = drafts.iter().filter_map(|draft| draft.timer).collect();
         let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();
         let timer = self.timer(running, vacated);
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
@@ -117,8 +160,29 @@ impl Edit<'_, '_> {
             record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
             self.tree.store(object, record);
         }
-        self.tree.put_draft(id, &Draft { objects, uid: self.by.uid, timer, is_stuck: false });
-        (id, timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms))
+        let change = match cause {
+            Cause::Call => Some(self.tree.header.next_change()),
+            Cause::Recovery(change) => Some(change),
+            Cause::Sealing => None,
+        };
+        let is_in_doubt = cause != Cause::Call && drafts.iter().all(|draft| draft.is_in_doubt);
+        let is_due = timer.is_some_and(|timer| timer.due_ms <= self.tree.header.clock_ms);
+        let changes = drafts.iter().map(|draft| draft.changed).chain(change);
+        let changed = changes.max_by_key(|it| it.count).expect("an edit is of a draft, or makes a change");
+        let unsealed = drafts.iter().filter_map(|draft| draft.unsealed_since);
+        let draft = Draft {
+            objects,
+            uid: self.by.uid,
+            timer: timer.filter(|_| !(is_in_doubt && is_due)),
+            is_stuck: false,
+            changed,
+            began: drafts.iter().map(|draft| draft.began).fold(changed.count, u64::min),
+            unsealed_since: unsealed.chain(timer.map(|_| changed.count)).min(),
+            is_in_doubt,
+            was_open: is_in_doubt && (change.is_some() || drafts.iter().any(|draft| draft.was_open)),
+        };
+        self.tree.put_draft(id, &draft);
+        (id, is_due && !is_in_doubt)
     }
 
     fn drafts(&self) -> BTreeSet<DraftId> {
@@ -174,11 +238,15 @@ impl Tree<'_> {
     pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
         self.note_stopwatch();
         for id in self.advance_clock(elapsed_ms) {
-            let timer = self.view().draft(id).and_then(|draft| draft.timer);
+            let Some(Draft { timer, is_in_doubt, .. }) = self.view().draft(id) else { continue };
             match timer.and_then(|timer| Some((timer, timer.vacated.filter(|it| self.has_stalled(*it))?))) {
                 Some((timer, vacated)) if self.may_wait(vacated) => {
                     let (draft, due_ms) = (self.take_draft(id), self.header.clock_ms + RETRY_MS);
                     self.put_draft(id, &Draft { timer: Some(Timer { due_ms, ..timer }), ..draft });
+                }
+                _ if is_in_doubt => {
+                    let draft = self.take_draft(id);
+                    self.put_draft(id, &Draft { timer: None, ..draft });
                 }
                 _ => self.seal_after_waiting(id, journal),
             }
@@ -193,7 +261,10 @@ impl Tree<'_> {
 
     /// Seals every draft now. Content that is held stays behind.
     pub fn seal_all(&mut self, journal: &mut dyn Journal) {
-        self.advance_clock(REFILL_MS).into_iter().for_each(|draft| self.seal_after_waiting(draft, journal));
+        let in_doubt = self.view().drafts_in_doubt().into_iter().filter(|(_, draft)| draft.timer.is_none());
+        for id in in_doubt.map(|(id, _)| id).chain(self.advance_clock(REFILL_MS)) {
+            self.seal_after_waiting(id, journal);
+        }
     }
 
     /// Returns the drafts that fall due.
@@ -209,12 +280,13 @@ impl Tree<'_> {
     pub fn mark_stuck(&mut self, id: DraftId) {
         if self.view().draft(id).is_some() {
             let draft = self.take_draft(id);
-            self.put_draft(id, &Draft { timer: None, is_stuck: true, ..draft });
+            self.put_draft(id, &Draft { timer: None, is_stuck: true, is_in_doubt: false, ..draft });
         }
     }
 
     /// Shows the log alone. This loses saves, so it is only for a copy of the rows that is to be another site's.
     pub fn forget_drafts(&mut self) {
+        self.header.last_change = None;
         for (id, _) in self.view().all_drafts() {
             for object in self.take_draft(id).objects {
                 self.store(object, Record { sketch: None, ..self.view().record(object) });
@@ -224,6 +296,8 @@ impl Tree<'_> {
 
     pub(super) fn put_draft(&mut self, id: DraftId, draft: &Draft) {
         self.txn.put(Table::Drafts, Key::new().number(id.0), draft);
+        draft.listings(id).for_each(|(key, count)| self.txn.put(Table::Meta, key, &count));
+        self.header.totals.drafts_in_doubt += u64::from(draft.is_in_doubt);
         if let Some(timer) = draft.timer {
             self.txn.put(Table::Due, timer.key(id), &id);
             self.header.totals.timed_drafts += 1;
@@ -233,6 +307,8 @@ impl Tree<'_> {
     pub(super) fn take_draft(&mut self, id: DraftId) -> Draft {
         let draft = self.view().draft(id).expect("a sketch names a draft that exists");
         self.txn.delete(Table::Drafts, Key::new().number(id.0));
+        draft.listings(id).for_each(|(key, _)| self.txn.delete(Table::Meta, key));
+        self.header.totals.drafts_in_doubt -= u64::from(draft.is_in_doubt);
         if let Some(timer) = draft.timer {
             self.txn.delete(Table::Due, timer.key(id));
             self.header.totals.timed_drafts -= 1;
@@ -244,5 +320,12 @@ impl Tree<'_> {
 impl Timer {
     fn key(self, draft: DraftId) -> Key {
         Key::new().number(self.due_ms).number(draft.0)
+    }
+}
+
+impl Draft {
+    fn listings(&self, id: DraftId) -> impl Iterator<Item = (Key, u64)> {
+        let rows = [(BEGAN_ROW, Some(self.began)), (UNSEALED_ROW, self.unsealed_since)].into_iter();
+        rows.filter_map(move |(row, count)| Some((Key::new().bytes(row).number(count?).number(id.0), count?)))
     }
 }

@@ -14,7 +14,14 @@ impl Tree<'_> {
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
         self.forget_stopwatch(node);
         for id in self.view().sealable_drafts() {
+            self.recovering =
+                self.view().draft(id).filter(|draft| draft.is_in_doubt).map(|draft| draft.changed);
             let Some(mut edit) = Edit::of_draft(self, id) else { continue };
+            let is_holder =
+                edit.slots().iter().any(|it| edit.slot(*it).hold.iter().any(|hold| hold.is_by(node)));
+            if !is_holder && edit.tree.recovering.is_some() {
+                continue;
+            }
             for slot in edit.slots() {
                 let Some(hold) = edit.end_hold(slot, |(holder, _)| holder == node) else { continue };
                 edit.leave_unfinished(slot, hold);
@@ -22,6 +29,7 @@ impl Tree<'_> {
             }
             edit.finish(journal);
         }
+        self.recovering = None;
     }
 }
 

@@ -1,8 +1,9 @@
 //! Drafts across a change of origin.
 //!
 //! A site that starts may be running from a backup, whose drafts were sealed in a future that it has
-//! forgotten. It cannot tell that from a crash, so it seals them itself, under new ids. To the rules that is
-//! a second site making the same change: equal bytes merge, and anything else is kept as a conflict.
+//! forgotten. It cannot tell that from a crash, so it gives them new ids, and is in [doubt](super::doubt) about them.
+//! If it does seal one again, that is to the rules a second site making the same change: equal bytes merge, and
+//! anything else is kept as a conflict.
 
 use hawser_model::{ObjectId, Origin, Seen};
 
@@ -45,6 +46,7 @@ impl Tree<'_> {
     /// So their new objects and versions take new ids.
     pub fn change_origin(&mut self, origin: Origin) {
         self.txn.put(Table::Meta, life_key(self.header.origin), &self.header.serial);
+        self.header.began_after = self.header.last_change;
         if std::mem::replace(&mut self.header.origin, origin).site != origin.site {
             self.index_doubts_anew();
         }
@@ -82,6 +84,7 @@ impl Tree<'_> {
     ///
     /// The drafts keep their time: a program on a node that outlived the others may yet finish its save.
     pub fn start_cold(&mut self) {
+        self.doubt_drafts();
         for id in self.view().sealable_drafts() {
             self.make_backups(id);
         }

@@ -5,6 +5,7 @@
 
 mod claim;
 mod defer;
+mod doubt;
 mod draft;
 mod edit;
 mod hold;
@@ -26,7 +27,7 @@ pub use plan::Plan;
 pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 
-use crate::{Call, CallError, Ino, Item, Save, Tree};
+use crate::{Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::Edit;
 
 /// Where sealed drafts go.
@@ -44,6 +45,9 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
+        if let Call::Release { ino, node: NO_NODE } = call {
+            self.recovering = self.view().change_in_doubt([*ino]);
+        }
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         let mut edit = Edit::new(self, uid);

@@ -21,6 +21,8 @@ pub struct Plan {
     /// No further step will follow, so the drafts that it begins are sealed at once. One that it joins is another
     /// program's, and keeps its time.
     pub is_final: bool,
+    /// It only writes a log or journal into its database, which any later life of the site would do likewise.
+    pub clears_up: bool,
 }
 
 impl Tree<'_> {
@@ -32,6 +34,9 @@ impl Tree<'_> {
                 (now.ino, now.seen, &now.body, &now.attrs) == (then.ino, then.seen, &then.body, &then.attrs)
             };
             require(self.view().lookup(at.dir, &at.name).is_ok_and(is_same), CallError::Changed)?;
+        }
+        if plan.clears_up {
+            self.recovering = self.view().change_in_doubt(plan.premises.iter().map(|(_, file)| file.ino));
         }
         let earlier = plan.is_final.then(|| self.view().all_drafts());
         for call in &plan.calls {

@@ -102,13 +102,18 @@ impl Edit<'_, '_> {
     }
 
     /// The files that this user has just taken from `name`, for a call that brings a file there or takes one away.
-    /// If another user has, or the call is about a directory, they cannot come back, and must reach the log first.
+    /// If another user has, or that was long ago, or the call is about a directory, they cannot come back, and must reach the log first.
     pub fn vacancies(&mut self, dir: &Directory, name: &Name, is_file: bool) -> Vec<Left> {
         let (view, rules, uid) = (self.tree.view(), self.tree.header.names, self.by.uid);
         let objects = view.left_name(dir, name);
         let sketches: Vec<_> = objects.iter().filter_map(|object| view.record(*object).sketch).collect();
         let mut all = sketches.iter().flat_map(|sketch| &sketch.slots).flat_map(|slot| &slot.vacancies);
-        if !is_file || all.any(|left| left.uid.is_some_and(|by| by != uid) && left.is_at(rules, dir, name)) {
+        let mut drafts = sketches.iter().filter_map(|sketch| view.draft(sketch.draft?));
+        let is_too_late = drafts.any(|draft| draft.is_in_doubt && draft.timer.is_none());
+        if !is_file
+            || is_too_late
+            || all.any(|left| left.uid.is_some_and(|by| by != uid) && left.is_at(rules, dir, name))
+        {
             self.follows.extend(sketches.iter().filter_map(|sketch| sketch.draft));
             return Vec::new();
         }

@@ -6,6 +6,7 @@
 use hawser_model::{Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
 
 use super::claim::is_draft;
+use super::draft::Cause;
 use super::edit::Edit;
 use super::replace::is_backup_of;
 use super::{Draft, Journal};
@@ -39,7 +40,7 @@ impl Tree<'_> {
             }
             record += 1;
         }
-        let id = if has_pinned { edit.show().0 } else { id };
+        let id = if has_pinned { edit.show(Cause::Sealing).0 } else { id };
         self.seal_as_it_is(id, journal);
     }
 
@@ -47,7 +48,7 @@ impl Tree<'_> {
         let draft = self.take_draft(id);
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         let mut kept = Vec::new();
-        for object in draft.objects {
+        for &object in &draft.objects {
             let mut slots = self.view().record(object).sketch.expect("a draft's objects have sketches").slots;
             // A fork begins at its sibling's place, so it must come before any move of that sibling.
             slots.sort_by_key(|slot| !matches!(slot.before, Before::Unshown(_)));
@@ -60,15 +61,20 @@ impl Tree<'_> {
         let left =
             sealed.iter().flat_map(|(_, slots)| slots).filter_map(|(_, face)| Some(face.as_ref()?.seen));
         ops.extend(left.filter(|seen| kept.contains(seen)).map(|seen| Op { seen, action: Action::Keep }));
-        if !ops.is_empty() {
-            journal.append(self, draft.uid, ops);
-        }
-        let still_held =
-            sealed.into_iter().filter_map(|(object, slots)| self.thaw(id, object, slots).then_some(object));
-        let objects: Vec<ObjectId> = still_held.collect();
+        // What is still held goes on as a draft. That comes first, since the entry says which drafts have ended.
+        let held = sealed.iter().filter(|(_, slots)| slots.iter().any(|(slot, _)| slot.hold.is_some()));
+        let (objects, uid) = (Vec::from_iter(held.map(|(object, _)| *object)), draft.uid);
         if !objects.is_empty() {
-            self.put_draft(id, &Draft { objects, uid: draft.uid, timer: None, is_stuck: false });
+            let (timer, unsealed_since, is_stuck, is_in_doubt, was_open) = Default::default();
+            self.put_draft(
+                id,
+                &Draft { objects, timer, unsealed_since, is_stuck, is_in_doubt, was_open, ..draft },
+            );
         }
+        if !ops.is_empty() {
+            journal.append(self, uid, ops);
+        }
+        sealed.into_iter().for_each(|(object, slots)| self.thaw(id, object, slots));
     }
 
     /// Adds the operations for one slot, and returns it with the face that they give it.
@@ -189,8 +195,8 @@ impl Tree<'_> {
         (slot, Some(face))
     }
 
-    /// Lets the log decide again what is shown of an object. Returns whether it is still held instead.
-    fn thaw(&mut self, draft: DraftId, id: ObjectId, slots: Vec<(Slot, Option<Face>)>) -> bool {
+    /// Lets the log decide again what is shown of an object, unless it is still held.
+    fn thaw(&mut self, draft: DraftId, id: ObjectId, slots: Vec<(Slot, Option<Face>)>) {
         let mut record = self.view().record(id);
         let held = slots.iter().any(|(slot, _)| slot.hold.is_some());
         let mut sketch = Sketch { draft: Some(draft), ..Sketch::default() };
@@ -224,6 +230,5 @@ impl Tree<'_> {
         record.hold_back(shown);
         refresh_arrivals(id, &mut record);
         self.store(id, record);
-        held
     }
 }

@@ -6,6 +6,7 @@
 use hawser_model::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::draft::Cause;
 use super::edit::Edit;
 use super::replace::is_backup_of;
 use crate::storage::{Key, Table, load};
@@ -80,7 +81,7 @@ impl Tree<'_> {
             return id;
         }
         edit.leave_backup(&renamed);
-        edit.show().0
+        edit.show(Cause::Sealing).0
     }
 }
 

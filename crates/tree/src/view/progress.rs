@@ -52,6 +52,8 @@ pub struct DraftInfo {
     pub started_ms: Option<u64>,
     /// It has something for the log, but sealing it meets a bug.
     pub is_stuck: bool,
+    /// It is from before a cold start, and waits until other sites have told whether it has been sealed already.
+    pub is_in_doubt: bool,
     /// Files that have been saved by a close, and are still open.
     pub held_saves: Vec<(Ino, Content)>,
     /// It hides a change from another site until it is sealed.
@@ -258,6 +260,7 @@ impl View<'_> {
                 timed: draft.timer.is_some(),
                 started_ms: draft.timer.map(|timer| timer.started_ms),
                 is_stuck: draft.is_stuck,
+                is_in_doubt: draft.is_in_doubt,
                 held_saves: Vec::new(),
                 masking: false,
                 objects: draft.objects.clone(),

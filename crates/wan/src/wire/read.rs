@@ -2,7 +2,8 @@
 
 use hawser_model::codec::DecodeError;
 use hawser_model::{
-    Action, Body, Content, Entry, EntryId, Lamport, ObjectId, Op, Origin, Place, Seen, Time, VersionId,
+    Action, Body, Content, Entry, EntryId, Lamport, ObjectId, Op, Origin, Place, Sealed, Seen, Time,
+    VersionId,
 };
 use hawser_replica::{Batch, CommitRun, Commits, Run};
 
@@ -63,7 +64,11 @@ impl Coder<'_, '_> {
                 coder.input.take(Shape)?;
             coder.recent.lamport = coder.recent.lamport.wrapping_add(lamport as u64);
             coder.recent.wall_seconds = coder.recent.wall_seconds.wrapping_add(wall);
-            let (uid, fleet) = coder.input.take(Rest)?;
+            let (uid, fleet, steps, after): (_, _, [i64; 2], _) = coder.input.take(Rest)?;
+            let Sealed { count, closed, .. } = coder.recent.sealed;
+            let (count, closed) = (count.wrapping_add_signed(steps[0]), closed.wrapping_add_signed(steps[1]));
+            let sealed = Sealed { count, closed, after };
+            coder.recent.sealed = sealed;
             let id = match is_expected {
                 true => expected.ok_or_else(|| malformed("a run's first entry has no name"))?,
                 false => EntryId { origin: coder.origin()?, seq: coder.input.take(Numbers)? },
@@ -71,7 +76,7 @@ impl Coder<'_, '_> {
             let ops = coder.list(ops, Self::op)?;
             expected = Some(EntryId { seq: id.seq.wrapping_add(1), ..id });
             let (lamport, wall_seconds) = (Lamport(coder.recent.lamport), coder.recent.wall_seconds);
-            Ok(Entry { id, lamport, wall_seconds, uid, ashore, ops, fleet })
+            Ok(Entry { id, lamport, wall_seconds, uid, ashore, ops, fleet, sealed })
         })
     }
 

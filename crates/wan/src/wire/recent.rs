@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Attrs, ObjectId, Origin, Seen, Time, VersionId};
+use hawser_model::{Attrs, ObjectId, Origin, Sealed, Seen, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// The lists below start again when they reach these lengths, at both ends alike.
@@ -17,6 +17,7 @@ pub(super) struct Recent {
     versions: HashMap<ObjectId, VersionId>,
     pub object: Option<ObjectId>,
     pub lamport: u64,
+    pub sealed: Sealed,
     pub term: hawser_replica::Term,
     pub wall_seconds: i64,
     pub mtime: Time,

@@ -61,6 +61,11 @@ impl Maker {
                 wall_seconds: self.number() as i64,
                 uid: self.0.random(),
                 ashore: self.0.random(),
+                sealed: Sealed {
+                    count: self.number(),
+                    closed: self.number(),
+                    after: self.0.random_bool(0.1).then_some(Moment { origin: first.origin, count: n }),
+                },
                 ops: vec![op, again, self.op()],
                 fleet: self.0.random_bool(0.1).then_some(FleetChange::OpenEpoch(
                     3,

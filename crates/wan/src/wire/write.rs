@@ -42,14 +42,16 @@ struct Coder<'a> {
 impl Coder<'_> {
     fn entries(&mut self, entries: &[Entry], mut expected: Option<EntryId>) {
         self.out.put(Shape, &entries.len());
-        for Entry { id, lamport, wall_seconds, uid, ashore, ops, fleet } in entries {
+        for Entry { id, lamport, wall_seconds, uid, ashore, ops, fleet, sealed } in entries {
             let is_expected = expected == Some(*id);
             let lamport =
                 lamport.0.wrapping_sub(std::mem::replace(&mut self.recent.lamport, lamport.0)) as i64;
             let wall =
                 wall_seconds.wrapping_sub(std::mem::replace(&mut self.recent.wall_seconds, *wall_seconds));
             self.out.put(Shape, &(is_expected, lamport, wall, ashore, ops.len()));
-            self.out.put(Rest, &(uid, fleet));
+            let last = std::mem::replace(&mut self.recent.sealed, *sealed);
+            let steps = [sealed.count.wrapping_sub(last.count), sealed.closed.wrapping_sub(last.closed)];
+            self.out.put(Rest, &(uid, fleet, steps.map(|step| step as i64), sealed.after));
             if !is_expected {
                 self.origin(id.origin);
                 self.out.put(Numbers, &id.seq);

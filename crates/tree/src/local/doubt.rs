@@ -1,0 +1,170 @@
+//! Drafts that may have been sealed already.
+//!
+//! A site that starts cold may be running from a backup. Its drafts were then sealed in a future that it has forgotten,
+//! and sealing them again would undo what was done next. So they are *in doubt*: shown here, but not sealed yet.
+//! That delays nothing, since no other site could have them before there is a link to it.
+//!
+//! Each entry says [how far](hawser_model::Sealed) its site had come in sealing. If one comes back that covers a draft,
+//! the log has that draft's changes, or those of programs that had seen them. The draft is then dropped, once what has taken
+//! its place is here. In any other case it is sealed:
+//!
+//! - when the site has all that its peers hold of its own entries, and none covers the draft;
+//! - when a call changes the draft, or depends on it;
+//! - when bytes turn out to be lost, since the draft may have the newest that are left.
+//!
+//! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
+//! them is no new change, since the forgotten future had no more to go on with.
+
+use hawser_model::{Moment, ObjectId, Seen};
+
+use super::{Draft, Journal};
+use crate::object::NoteKind;
+use crate::record::Record;
+use crate::storage::{Table, load};
+use crate::{DraftId, Ino, Tree, View};
+
+/// The incoming file that was last found to keep drafts from being dropped.
+const AWAITED_KEY: &[u8] = b"doubt";
+
+impl View<'_> {
+    pub(super) fn drafts_in_doubt(&self) -> Vec<(DraftId, Draft)> {
+        let mut drafts = if self.header.totals.drafts_in_doubt > 0 { self.all_drafts() } else { Vec::new() };
+        drafts.retain(|(_, draft)| draft.is_in_doubt);
+        drafts
+    }
+
+    /// Whether [`Tree::review_drafts`] has anything to do.
+    pub fn needs_review(&self, is_sealed: impl Fn(Moment, bool) -> bool, has_heard: bool) -> bool {
+        let is_held_up = || self.awaited_file().is_some_and(|id| self.may_replace_a_draft(id));
+        self.drafts_in_doubt().iter().any(|(_, draft)| match is_sealed(draft.changed, draft.was_open) {
+            true => !is_held_up() && self.may_drop(draft),
+            false => has_heard,
+        })
+    }
+
+    /// The last change to the drafts that have `files`, if all of those are in doubt.
+    pub(super) fn change_in_doubt(&self, files: impl IntoIterator<Item = Ino>) -> Option<Moment> {
+        let draft_of = |file| self.draft(self.record(self.owner_of(file)?).draft()?);
+        let drafts: Vec<Draft> = files.into_iter().filter_map(draft_of).collect();
+        let last = drafts.iter().map(|draft| draft.changed).max_by_key(|change| change.count);
+        last.filter(|_| drafts.iter().all(|draft| draft.is_in_doubt))
+    }
+
+    fn has_open_files(&self, draft: &Draft) -> bool {
+        let sketches = draft.objects.iter().flat_map(|object| self.record(*object).sketch);
+        sketches.flat_map(|sketch| sketch.slots).any(|slot| slot.hold.is_some())
+    }
+
+    fn awaited_file(&self) -> Option<ObjectId> {
+        load(self.rows, Table::Meta, AWAITED_KEY)
+    }
+
+    /// Whether a file is incoming that this site made or saved in the future which it has forgotten. A new file's draft may
+    /// have gone on as any of those.
+    fn may_replace_a_draft(&self, id: ObjectId) -> bool {
+        let (site, first) = (self.site(), Seen { object: id, version: id.0 });
+        let was_made_here = id.0.origin.site == site && self.has_returned(first);
+        self.record(id).incoming().any(|branch| was_made_here || branch.head.by.site == site)
+    }
+
+    /// Nothing is swapped under a lock, and a file must not go back to how it was before the draft.
+    fn may_drop(&self, draft: &Draft) -> bool {
+        !self.has_open_files(draft)
+            && draft
+                .objects
+                .iter()
+                .all(|id| !self.is_under_lock(*id) && self.record(*id).incoming().next().is_none())
+    }
+
+    /// Whether the fleet has given up a version of one of the draft's files, or a new file beside one.
+    fn is_near_a_loss(&self, draft: &Draft) -> bool {
+        let faces = draft.objects.iter().flat_map(|id| self.record(*id).faces(*id));
+        let objects = faces.map(|face| face.place.parent).chain(draft.objects.iter().copied());
+        let branches = objects.filter_map(|id| self.object(id)).flat_map(|object| object.branches);
+        branches.flat_map(|it| it.notes).any(|it| matches!(it.kind, NoteKind::Lost | NoteKind::LostFile(_)))
+    }
+}
+
+impl Tree<'_> {
+    /// For a cold start. A site that is alone has nobody to learn from.
+    pub(super) fn doubt_drafts(&mut self) {
+        self.txn.delete(Table::Meta, AWAITED_KEY);
+        if self.view().members().len() < 2 {
+            return;
+        }
+        for (id, draft) in self.view().all_drafts() {
+            if !draft.is_stuck && !draft.is_in_doubt {
+                let was_open = self.view().has_open_files(&draft);
+                self.take_draft(id);
+                self.put_draft(id, &Draft { is_in_doubt: true, was_open, ..draft });
+            }
+        }
+    }
+
+    /// Drops the drafts in doubt whose last change `is_sealed` already, as soon as it can. If the site `has_heard`
+    /// all that it can expect to of its own past, the others are no longer in doubt.
+    pub fn review_drafts(
+        &mut self,
+        is_sealed: impl Fn(Moment, bool) -> bool,
+        has_heard: bool,
+        journal: &mut dyn Journal,
+    ) {
+        let (covered, others): (Vec<_>, Vec<_>) = self
+            .view()
+            .drafts_in_doubt()
+            .into_iter()
+            .partition(|(_, draft)| is_sealed(draft.changed, draft.was_open));
+        let mut trusted = if has_heard { others } else { Vec::new() };
+        if !covered.is_empty() && !self.awaits_own_files() {
+            for (id, draft) in covered {
+                match self.view().may_drop(&draft) {
+                    true if self.view().is_near_a_loss(&draft) => trusted.push((id, draft)),
+                    true => self.drop_draft(id),
+                    false => {}
+                }
+            }
+        }
+        trusted.into_iter().for_each(|(id, _)| self.trust_draft(id, journal));
+    }
+
+    /// Ends all doubt, by taking every draft for one that has yet to be sealed.
+    pub fn trust_drafts(&mut self, journal: &mut dyn Journal) {
+        self.view().drafts_in_doubt().into_iter().for_each(|(id, _)| self.trust_draft(id, journal));
+    }
+
+    fn trust_draft(&mut self, id: DraftId, journal: &mut dyn Journal) {
+        // Sealing one draft may have sealed another with it.
+        let Some(draft) = self.view().draft(id).filter(|draft| draft.is_in_doubt) else { return };
+        if draft.timer.is_none() {
+            return self.seal_after_waiting(id, journal);
+        }
+        self.take_draft(id);
+        let changed = self.header.next_change();
+        self.put_draft(id, &Draft { changed, is_in_doubt: false, was_open: false, ..draft });
+    }
+
+    /// Each look goes on from where the last one stopped, since a restored site may have a million files to come.
+    fn awaits_own_files(&mut self) -> bool {
+        let (view, last) = (self.view(), self.view().awaited_file());
+        let rest = view.scan_after(Table::Incoming, last).map(|(id, _)| id);
+        let start =
+            view.scan_after(Table::Incoming, None).map(|(id, _)| id).take_while(|id| Some(*id) <= last);
+        let awaited = rest.chain(start).find(|id| view.may_replace_a_draft(*id));
+        awaited.inspect(|id| self.txn.put(Table::Meta, AWAITED_KEY, id)).is_some()
+    }
+
+    /// Lets the log decide what is shown of a draft's objects.
+    fn drop_draft(&mut self, id: DraftId) {
+        for object in self.take_draft(id).objects {
+            let mut record = self.view().record(object);
+            let shown = record.faces(object);
+            // The draft may have given a version's inode number to other bytes.
+            for landed in &mut record.landed {
+                if !shown.iter().any(|face| (face.seen.version, face.ino) == (landed.version, landed.ino)) {
+                    landed.ino = self.header.next_ino();
+                }
+            }
+            self.store(object, Record { sketch: None, ..record });
+        }
+    }
+}
