@@ -35,7 +35,7 @@ impl World {
             self.unlock(site, usize::MAX)?;
             self.order(site, Command::Tick { elapsed_ms: DRAFT_MS })?;
             ensure!(
-                self.view(site).drafts().is_empty(),
+                self.view(site).drafts().iter().all(|draft| draft.is_in_doubt),
                 Convergence,
                 "site {site} keeps a draft for too long"
             );
@@ -97,6 +97,7 @@ impl World {
     fn check_converged(&self, site: SiteIndex, index: SiteIndex) -> Checked {
         let (view, log, primary) = (self.view(site), Log::new(self.rows(site)), self.view(index));
         let (tree, theirs) = (self.shown(site), self.shown(index));
+        ensure!(view.drafts().is_empty(), Convergence, "site {site} stays in doubt about a draft");
         let (regime, agreed) = (view.regime(), primary.regime());
         ensure!(
             regime == agreed && agreed.heir.is_none(),

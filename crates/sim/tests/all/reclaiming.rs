@@ -161,7 +161,13 @@ fn a_file_that_was_open_on_a_backup_is_shown_once_though_its_earlier_version_is_
     let story = Story::after(&[write("f", "1")]).step(Step::KeepNothing);
     let story =
         story.begin(SKARV, &[Act::Open("f".into()), Act::Close("2".into())]).step(Step::Backup(SKARV));
-    story.settle().tidy_all().step(Step::Restore(SKARV)).settle().ends_with(&["f=2"], &[]);
+    story
+        .settle()
+        .tidy_all()
+        .step(Step::Restore(SKARV))
+        .step(Step::Seal(SKARV))
+        .settle()
+        .ends_with(&["f=2"], &[]);
 }
 
 /// Skarv comes back from a backup whose files have all been saved over since, and has the log but no new bytes.

@@ -299,6 +299,7 @@ fn a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing_under_its_own_name(
                 .settle()
                 .step(Step::Restore(SKARV))
                 .step(Step::Wait(SKARV, pause_ms))
+                .step(if pause_ms > 0 { Step::Seal(SKARV) } else { Step::Wait(SKARV, 0) })
                 .meet(SKARV, BERGEN)
                 .settle();
             let shown = story.0.shown(BERGEN).listing();
@@ -308,7 +309,7 @@ fn a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing_under_its_own_name(
                 [.., Act::Close(text)] => text.is_empty(),
                 calls => matches!(calls, [Act::Open(_), Act::Rename(..)]),
             };
-            let copy = was_empty.then_some("f (conflict from Skarv).dwg=");
+            let copy = (was_empty && pause_ms > 0).then_some("f (conflict from Skarv).dwg=");
             assert_eq!(drawings, Vec::from_iter(copy.into_iter().chain(["f.dwg=new"])), "after {step} steps");
         }
     });
@@ -340,7 +341,12 @@ fn a_save_that_was_a_draft_on_a_backup_is_shown_once() {
     for_each_program(|save, backup| {
         let story =
             Story::after(&[write("f.dwg", "old")]).begin(SKARV, save).begin(SKARV, &[write("g", "new")]);
-        let story = story.step(Step::Backup(SKARV)).settle().step(Step::Restore(SKARV)).settle();
+        let story = story
+            .step(Step::Backup(SKARV))
+            .settle()
+            .step(Step::Restore(SKARV))
+            .step(Step::Seal(SKARV))
+            .settle();
         story.ends_with(&[&["f.dwg=new", "g=new"], backup].concat(), &[]);
     });
 }
@@ -356,6 +362,7 @@ fn a_draft_on_a_backup_that_was_saved_over_leaves_at_most_one_copy() {
             .at(SKARV, &second.save("f.dwg", "second"))
             .settle()
             .step(Step::Restore(SKARV))
+            .step(Step::Seal(SKARV))
             .settle();
         let mut shown = story.0.shown(BERGEN).listing();
         shown.retain(|line| line.contains(".dwg="));
@@ -365,7 +372,7 @@ fn a_draft_on_a_backup_that_was_saved_over_leaves_at_most_one_copy() {
 }
 
 #[test]
-fn a_new_file_that_was_a_draft_on_a_backup_returns_although_it_was_deleted_since() {
+fn a_new_file_that_was_a_draft_on_a_backup_stays_deleted() {
     Story::after(&[])
         .begin(SKARV, &[write("f", "new")])
         .step(Step::Backup(SKARV))
@@ -373,15 +380,15 @@ fn a_new_file_that_was_a_draft_on_a_backup_returns_although_it_was_deleted_since
         .at(BERGEN, &[rm("f")])
         .step(Step::Restore(SKARV))
         .settle()
-        .ends_with(&["f=new"], &[]);
+        .ends_with(&[], &[]);
 }
 
 #[test]
-fn a_rename_that_was_a_draft_on_a_backup_meets_what_followed_it_as_another_sites_would() {
+fn a_rename_that_has_to_be_sealed_again_meets_what_followed_it_as_another_sites_would() {
     let restored = |then: &[Act]| {
         let story =
             Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
-        story.at(SKARV, then).settle().step(Step::Restore(SKARV)).settle()
+        story.at(SKARV, then).settle().step(Step::Restore(SKARV)).step(Step::Seal(SKARV)).settle()
     };
     restored(&[]).ends_with(&["b=old"], &[]);
     restored(&[mv("b", "c")]).ends_with(&["c=old"], &["move-move c: Skarv wanted b"]);
@@ -395,6 +402,7 @@ fn a_save_that_was_given_up_after_its_first_rename_leaves_no_record_when_a_backu
         .step(Step::Backup(SKARV))
         .settle()
         .step(Step::Restore(SKARV))
+        .step(Step::Seal(SKARV))
         .settle()
         .ends_with(&["f.dwg~=old"], &[]);
 }
