@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::packs::Backlog;
 use crate::store::{InOutage, Shared};
@@ -62,9 +62,17 @@ impl Store {
         let wanted = self.0.packs.end();
         let mut durable = self.0.durable.lock();
         if *durable < wanted {
-            *durable = self.0.packs.flush()?;
+            *self.0.flush_began.lock() = Some(Instant::now());
+            let flushed = self.0.packs.flush();
+            *self.0.flush_began.lock() = None;
+            *durable = flushed?;
         }
         Ok(())
+    }
+
+    /// How long the flush that is under way has taken.
+    pub fn flushing_for(&self) -> Duration {
+        self.0.flush_began.lock().map_or(Duration::ZERO, |began| began.elapsed())
     }
 
     /// Like [`Self::sync`], and puts it all in the index.

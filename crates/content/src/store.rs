@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
 
 use hawser_model::Content;
 use hawser_reserve::Ballast;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     pub reclaiming: Mutex<()>,
     /// How far the packs are durable. Held by the one thread that flushes.
     pub durable: Mutex<Position>,
+    pub flush_began: Mutex<Option<Instant>>,
     /// How far they are indexed. Held by the one thread that indexes, and taken before `durable`.
     pub indexed: Mutex<Position>,
     pub reserve: Reserve,
@@ -111,6 +113,7 @@ impl Store {
         let expected_items = (options.cache_bytes >> 15) as usize;
         let shared = Arc::new(Shared {
             durable: packs.end().into(),
+            flush_began: Mutex::default(),
             indexed: packs.end().into(),
             packs,
             index,

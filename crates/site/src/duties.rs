@@ -30,6 +30,9 @@ const MISSED_ROLL_CALLS: u32 = 32;
 /// enough for a node that is no longer a member.
 const OWN_ROLL_CALLS: u32 = 4;
 
+/// A flush of content can be of many megabytes, so it may take as long as this many syncs of the log.
+const SYNCS_PER_FLUSH: u32 = 3;
+
 impl Site {
     /// Stops waiting for other sites' word on the drafts [in doubt](hawser_tree::DraftInfo::is_in_doubt), if one of them
     /// `matters` to somebody who needs it in the log now.
@@ -41,7 +44,15 @@ impl Site {
     }
 
     pub(crate) async fn do_duties(&self) {
-        tokio::join!(self.lead_when_elected(), self.call_the_roll());
+        tokio::join!(self.lead_when_elected(), self.call_the_roll(), self.watch_flushes());
+    }
+
+    /// Every node's duty, so that one which cannot store bytes does not lead.
+    async fn watch_flushes(&self) {
+        loop {
+            self.0.log.note_disk_wait(self.content().flushing_for() / SYNCS_PER_FLUSH);
+            sleep(ROLL_CALL).await;
+        }
     }
 
     async fn lead_when_elected(&self) {

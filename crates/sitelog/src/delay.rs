@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// So that what a disk did long ago, at its worst, holds nothing up for long.
-const LONGEST_REMEMBERED: Duration = Duration::from_secs(15);
+pub(crate) const LONGEST_REMEMBERED: Duration = Duration::from_secs(15);
 
 /// Times pieces of work that are done one after another.
 #[derive(Default)]

@@ -5,7 +5,8 @@
 //! leads, so the lead does not pass back and forth.
 //!
 //! No fixed time tells a slow disk from a hung one. A disk is judged by the site's *pace*: the delay of the
-//! quickest majority, which is what any decision has to wait for.
+//! quickest majority, which is what any decision has to wait for. Storage that the nodes share may stall while
+//! only one of them is writing, so the others then try their disks too.
 //!
 //! None of this bears on safety. It only says when to ask Raft for an election, and when to ask again.
 
@@ -17,6 +18,7 @@ use hawser_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Report, Standing};
+use crate::delay::LONGEST_REMEMBERED;
 use crate::membership::is_voter;
 use crate::node::Node;
 use crate::types::Raft;
@@ -28,6 +30,11 @@ pub(crate) const SYNCS_PER_STEP: u32 = 4;
 
 /// A node is stuck once its disk has kept it waiting this much longer than a step takes at the site's pace.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// Nodes try their disks this often while another's wait grows, from this length on.
+const TRY_DISK_EVERY: Duration = Duration::from_secs(1);
+/// A longer wait than this has been judged, and the other disks are left in peace.
+const TRY_DISK_UNTIL: Duration = Duration::from_secs(60);
 
 /// Nodes learn of a change at different times, so a difference counts once it has been seen this often in a
 /// row. Counting rather than timing means that a pause of this node adds nothing.
@@ -96,10 +103,24 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
+/// Keeps the pace true while a node is being judged by it. An idle disk would pass for a quick one.
+pub(crate) async fn try_disk(node: &Node) -> Infallible {
+    let mut earlier = Duration::ZERO;
+    loop {
+        tokio::time::sleep(TRY_DISK_EVERY).await;
+        let delays = node.link.peers.lock().reports().into_values().map(|report| report.delay);
+        let longest = delays.filter(|delay| *delay < TRY_DISK_UNTIL).max().unwrap_or_default();
+        if longest > earlier.max(TRY_DISK_EVERY) && node.delay() < TRY_DISK_EVERY {
+            node.store.mark_end().await.ok();
+        }
+        earlier = longest;
+    }
+}
+
 impl Node {
-    /// How long this node has been waiting for its disk, to write the log or to apply it.
+    /// How long this node has been waiting for its disk, to write the log, to apply it, or for anything else.
     fn waited(&self) -> Duration {
-        self.store.writer().delay().so_far().max(self.machine.delay.so_far())
+        self.store.writer().delay().so_far().max(self.machine.delay.so_far()).max(*self.owner_waited.lock())
     }
 
     /// How long a request that needs this node's disk must expect to wait.
@@ -112,19 +133,24 @@ impl Node {
         let peers = self.link.peers.lock();
         let hears_me = |id: u64| peers.report(id).is_some_and(|report| report.kin.contains(&self.id()));
         Fitness {
-            writes: !self.store.writer().is_stalled() && !is_stuck(waited, peers.pace),
+            writes: !self.store.writer().is_stalled() && !is_stuck(waited, peers.pace.max(peers.worst_pace)),
             in_touch: roster.nodes().filter(|(id, _)| hears_me(**id)).count(),
         }
     }
 
     pub fn measure_pace(&self) {
-        let (roster, own) = (self.roster(), self.delay());
+        let (roster, own, is_waiting) = (self.roster(), self.delay(), self.waited() >= PERIOD);
         let mut peers = self.link.peers.lock();
         let delay = |id| match id == self.id() {
             true => Some(own),
             false => peers.report(id).filter(|it| it.standing == Standing::Trusted).map(|it| it.delay),
         };
-        peers.pace = pace(roster.voter_ids().filter_map(delay).collect(), roster.voter_ids().count());
+        let now = pace(roster.voter_ids().filter_map(delay).collect(), roster.voter_ids().count());
+        // The last to come out of a stall that all shared is not stuck. Its own wait is no excuse, though.
+        let others = roster.voter_ids().filter(|id| *id != self.id()).filter_map(delay).max();
+        let shared = now.min(others.unwrap_or_default()).min(LONGEST_REMEMBERED);
+        peers.worst_pace = if is_waiting { peers.worst_pace.max(shared) } else { Duration::ZERO };
+        peers.pace = now;
     }
 
     /// Whether that node would soon hand the lead back.

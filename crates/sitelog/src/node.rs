@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub serves: AtomicBool,
     /// Each call of [`SiteLog::promote`](crate::SiteLog::promote) that is waiting holds a clone.
     pub promotions: Arc<()>,
+    /// Set by [`SiteLog::note_disk_wait`](crate::SiteLog::note_disk_wait).
+    pub owner_waited: Mutex<Duration>,
     pub group: watch::Sender<Group>,
     pub stopped: watch::Sender<Option<Stopped>>,
 

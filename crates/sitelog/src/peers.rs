@@ -37,6 +37,8 @@ pub(crate) struct Peers {
     pub cold_from: Option<u64>,
     /// The delay of the quickest majority's disks. See [`crate::fitness`].
     pub pace: Duration,
+    /// The slowest that it has been since this node began to wait for its own disk.
+    pub worst_pace: Duration,
     /// For how many looks in a row each node has been fitter than this one or, if negative, less fit.
     pub streaks: BTreeMap<u64, i32>,
 }

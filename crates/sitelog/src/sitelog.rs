@@ -196,6 +196,7 @@ impl SiteLog {
             was_ready: false.into(),
             serves: false.into(),
             promotions: Arc::default(),
+            owner_waited: Mutex::default(),
             group: watch::Sender::default(),
             stopped: watch::Sender::default(),
             ticket: Ticket::new().into(),
@@ -358,6 +359,11 @@ impl SiteLog {
     pub fn is_majority(&self, holders: &[NodeId]) -> bool {
         Group { voters: self.node().roster().get_joint_config().clone(), ..Group::default() }
             .is_majority(holders)
+    }
+
+    /// Says how long this node has now been waiting for a write outside the log. If that hangs, so does the node.
+    pub fn note_disk_wait(&self, waited: Duration) {
+        *self.node().owner_waited.lock() = waited;
     }
 
     /// If this node leads, and `heir` serves and is as fit to lead, asks `heir` to. Returns whether it asked.

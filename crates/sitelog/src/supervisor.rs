@@ -152,7 +152,7 @@ impl Node {
             if self.roster().voter_ids().eq([self.id()]) {
                 raft.trigger().elect(false).await.ok();
             }
-            tokio::join!(fitness::watch(self, &raft), upkeep::tend(self, &raft)).0
+            tokio::join!(fitness::watch(self, &raft), fitness::try_disk(self), upkeep::tend(self, &raft)).0
         };
         tokio::select! {
             never = chores => match never {},
