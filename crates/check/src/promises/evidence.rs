@@ -49,9 +49,10 @@ impl Saved<'_> {
             && !self.found_no_room("open")
     }
 
-    /// Whether a full disk refused one of its writes, after which its `close` saved the others.
+    /// Whether a full disk refused a write to its new file, after which its `close` saved the others.
+    /// A file that it overwrites must keep its last whole version.
     pub fn cut_short(&self) -> bool {
-        self.found_no_room("write")
+        matches!(self.save.pattern, Pattern::Create | Pattern::Vim) && self.found_no_room("write")
     }
 
     /// Whether a full disk refused its `fsync`, and its `close` then succeeded. That is a save like any other.

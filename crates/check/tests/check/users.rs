@@ -56,6 +56,11 @@ fn what_a_close_saves_after_a_refused_fsync_may_end_as_a_conflict_copy() {
 }
 
 #[test]
+fn a_rewrite_whose_write_was_refused_replaces_nothing() {
+    only_if_guilty(NoLostSave, |story, guilty| refused_rewrite(story, "write", if guilty { 2 } else { 1 }));
+}
+
+#[test]
 fn a_save_whose_close_was_refused_replaces_nothing() {
     only_if_guilty(NoLostSave, |story, guilty| {
         refused_rewrite(story, if guilty { "close" } else { "fsync" }, 2)
