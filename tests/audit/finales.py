@@ -1,16 +1,18 @@
 """What an administrator does to a fleet that has settled. Each finale records the `changes` that the tree should show afterwards."""
 import hashlib
 import os
+import re
+import shutil
 import time
 from contextlib import suppress
 
 from clients import get, put
 from content import fresh, make
-from fleet import SITES, nodes_of
+from fleet import SITES, address_of, nodes_of
 from judge import GONE
 from record import now
 
-HARMLESS = ["primary-away", "resolve", "bundle", "import"]
+HARMLESS = ["primary-away", "resolve", "bundle", "import", "small-edit", "used-token", "free-space"]
 DRASTIC = ["old-site", "busy-backup", "lost-majority", "lost-site", "retire"]
 KINDS = HARMLESS + DRASTIC
 
@@ -35,7 +37,7 @@ class Finales:
                 kind = self.dice.choice(choice)
                 site = self.dice.choice(places.get(kind, list(SITES)))
                 with self.trouble.recorder.call("finale", kind=kind, site=site, primary=self.primary) as self.got:
-                    self.got.update(changes={}, shown=[], resolved=[])
+                    self.got.update(changes={}, shown=[], resolved=[], flaws=[])
                     getattr(self, kind.replace("-", "_").replace("import", "bring_in"))(site)
                 self.lab("heal")
                 yield kind, [other for other in SITES if (kind, other) != ("retire", site)]
@@ -99,6 +101,45 @@ class Finales:
             self.got["changes"][f"imported/{name}"] = digest(data)
         self.give(self.node(site), "import", str(source), "--to", "imported")
 
+    def small_edit(self, site):
+        """In the middle of 6 MiB. No site may receive a tenth of that."""
+        def received():
+            time.sleep(3)
+            self.lab("settle", "--timeout", 100)
+            return [int(count) for count in re.findall(r"received (\d+)", self.fleet.lab("status").stdout.decode())]
+
+        path, data = self.fleet.mount(self.node(site)) / "model", self.dice.randbytes(6 << 20)
+        put(path, data)
+        before, data = received(), data[:3 << 20] + b"an insertion" + data[3 << 20:]
+        put(path, data)
+        self.got["changes"]["model"] = digest(data)
+        self.got["flaws"] += [f"a site received {now - then} bytes" for then, now in zip(before, received()) if now - then > len(data) // 10]
+
+    def used_token(self, _):
+        """Each that a node has joined with is tried again, from the machine of the primary's first node."""
+        here = nodes_of(self.primary)[0]
+        for number, token in enumerate(self.trouble.used_tokens):
+            answer = self.fleet.lab("exec", here, self.fleet.program, "join", "--data", self.fleet.folder / f"thief{number}",
+                                    "--listen", address_of(here).replace(":7400", ":7401"), "--token", token)
+            self.got["flaws"] += ["a token worked twice"] * (answer.returncode == 0)
+
+    def free_space(self, site):
+        """Alone, with 150 MiB left on each disk, a site saves and deletes 300."""
+        self.lab("cut", site)
+        fillers, path = [self.fleet.disk(node) / "filler" for node in nodes_of(site)], self.fleet.mount(self.node(site)) / "scan"
+        try:
+            for filler in fillers:
+                with filler.open("wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, max(1, shutil.disk_usage(filler.parent).free - (150 << 20)))
+            for _ in range(10):
+                put(path, self.dice.randbytes(30 << 20))
+                time.sleep(2.5)
+                path.unlink()
+                time.sleep(2.5)
+        finally:
+            for filler in fillers:
+                filler.unlink(missing_ok=True)
+
     def old_site(self, site, backup="old-site"):
         """A backup from when the site had one node may be superseded, and is then recovered."""
         node = self.node(site)
@@ -140,4 +181,9 @@ class Finales:
         self.note(self.node(site))
         self.give(self.node(self.primary), "wait", "--site", site, "--timeout", "60")
         self.give(self.node(self.primary), "site", "retire", site, "--yes")
+        time.sleep(5)  # for every site to hear of it
+        with suppress(OSError):
+            put(self.fleet.mount(self.node(site)) / "after-retiring", b"must reach nobody")
+        time.sleep(6)
+        self.got["flaws"] += ["a retired site's save arrived"] * bool(self.hash_at(self.node(self.primary), "after-retiring"))
         self.lab("kill", site)

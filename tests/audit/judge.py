@@ -12,7 +12,7 @@ from itertools import accumulate
 from content import BLOCK, MISSING, block
 from fleet import SITES, site_of
 
-JUDGED = [*range(1, 34), 35, 36, 38]
+JUDGED = range(1, 41)
 LAG = 0.3        # by which a site's nodes may differ
 VACANCY = 1.8    # a save that leaves its name vacant for about 2 s may show elsewhere in steps
 PATIENCE = 20    # a call has waited if it took so long with nothing in its way
@@ -20,10 +20,11 @@ RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let p
 # What a save may show, besides a whole version, while it is under way or after it was cut short.
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
-         "stale-slow": {"missing"}}
+         "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"}}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36}
-FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38}
+FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38,
+           "small-edit": 40, "used-token": 37, "free-space": 34}
 GONE = "gone"
 RACES = {"ENOENT", "EINVAL", "ENOTEMPTY", "ESTALE"}  # in the tree that everybody changes
 
@@ -143,7 +144,7 @@ class Judge:
         for read in reads:
             site = site_of(read.node)
             local = site == site_of(writer)
-            since = read.t0 if not read.opened or local and style in ("in-place", "mmap", "truncate") else read.opened
+            since = read.t0 if not read.opened or local and style in ("in-place", "mmap", "truncate", "duplicate") else read.opened
             seen = read.seen | {"shape": "part"} if is_torn(read, saves) else read.seen
             version, what = version_in(seen, since, read.t1, local), f"{read.how} of {doc} at {read.node} gave {read.seen}"
             self.expect(10, version, what, read)
@@ -188,11 +189,15 @@ class Judge:
             sightings = [load.seen for load in loads] + [entry.get("seen", MISSING) for survey in self.surveys for entry in survey.tree.values()]
             sighted = {version for seen in sightings if seen["docs"] == [doc] for version in seen["versions"]}
             replaced = {version for save in saves if save.ok or save.version in sighted for version in save.base or []}
-            for save in [save for save in saves if save.ok and save.version not in replaced]:
-                for survey in self.ends_at(save.node):
-                    kept = any(entry.get("seen", MISSING)["shape"] == "whole" and entry["seen"]["versions"] == [save.version]
-                               for path, entry in survey.tree.items() if plain_name(path) == plain_name(doc))
-                    self.expect(4, kept, f"version {save.version} of {doc}, which no later editor had read, is gone at {survey.node}", save)
+            deletes = [save for save in saves if save.style == "stale-recreate" and not save.ok]
+            for save in [save for save in reversed(saves) if save.ok and save.version not in replaced]:
+                kept = {survey.node: any(entry.get("seen", MISSING)["shape"] == "whole" and entry["seen"]["versions"] == [save.version]
+                                         for path, entry in survey.tree.items() if plain_name(path) == plain_name(doc)) for survey in self.ends_at(save.node)}
+                if not any(kept.values()) and (delete := next((delete for delete in deletes if self.could_see(delete, save)), None)):
+                    deletes.remove(delete)  # a save that got no further than its delete has deleted one version
+                    continue
+                for node in kept:
+                    self.expect(4, kept[node], f"version {save.version} of {doc}, which no later editor had read, is gone at {node}", save)
             for load in loads:
                 excused = any(came_apart(save) and save.t0 < load.t1 and load.seen["shape"] in STEPS[save.style]
                               and save.version in (load.seen["versions"] or [save.version]) for save in saves)
@@ -260,7 +265,7 @@ class Judge:
             for survey in self.ends_at(appends[0].node):
                 wrong = flaws(survey.tree.get(log, {}).get("lines", []), math.inf, math.inf, True)
                 self.expect(3, not wrong, f"{log} at {survey.node} in the end {wrong}")
-            for read in [read for read in self.of["read-log"] if read.ok and read.doc == log]:
+            for read in [read for read in self.of["read-log"] + self.of["copy-log"] if read.ok and read.doc == log]:
                 wrong = flaws(read.lines, read.t0, read.t1, site_of(read.node) == site_of(appends[0].node))
                 if any(append.node == read.node and append.t0 < read.t1 and append.t1 > read.t0 for append in appends):
                     continue  # a staged line moves to the end at its save, perhaps between two of this read's calls
@@ -298,8 +303,17 @@ class Judge:
         for path, claims in grouped((claim for claim in self.of["claim"] if claim.ok), lambda claim: claim.doc).items():
             self.expect(35, len(claims) == 1, f"{[claim.node for claim in claims]} each made {path} with O_EXCL, and saved it", claims[0])
             for survey in self.ends_at(claims[0].node) * (len(claims) == 1):
-                end = survey.tree.get(path, {}).get("seen", MISSING)
+                end = next((entry for name, entry in survey.tree.items() if name.lower() == path), {}).get("seen", MISSING)
                 self.expect(35, end["versions"] == [claims[0].version], f"{path} ends at {survey.node} as {end}", claims[0])
+        for name, marks in grouped((mark for mark in self.of["mark"] if mark.ok), lambda mark: mark.doc).items():
+            self.expect(35, len(marks) == 1, f"{[mark.node for mark in marks]} each made {name} with XATTR_CREATE", marks[0])
+
+    def spellings(self):
+        """Where case is ignored. Only claims are made with capitals, which other calls use just to find a name."""
+        for survey in self.surveys * ("respell" in (self.of["begin"][0].kinds or [])):
+            twice = [path for path, count in Counter(path.lower() for path in survey.tree).items() if count > 1]
+            changed = [path for path in survey.tree if not path.startswith(("claims/", "Recovered", "Quarantine")) and path != path.lower()]
+            self.expect(39, not twice and not changed, f"{survey.node} has two spellings of {twice[:3]}, or has respelt {changed[:3]}")
 
     def administration(self):
         for restore in [restore for restore in self.of["restore"] if restore.ok and restore.seen]:
@@ -336,6 +350,7 @@ class Judge:
             what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if survey.finale == finale.kind]
             self.expect(promise, finale.ok and not settle.failures and all(survey.ok for survey in after),
                         f"{what}: {finale.error or settle.failures or 'a tree could not be read'}", finale)
+            self.expect(37 if finale.kind == "retire" else promise, not finale.flaws, f"during {finale.kind}: {finale.flaws}", finale)
             for shown in finale.shown or []:
                 self.expect(promise, shown["hash"] == finale.changes[shown["path"]], f"during {finale.kind}, {shown}", finale)
             wanted = {path: hash for path, hash in (hashes(before) | (finale.changes or {})).items() if hash != GONE}
@@ -418,7 +433,8 @@ def judge(calls):
     """For each promise's number: how it was broken, and how many times it was put to the test."""
     court = Judge(calls)
     for part in (court.documents, court.shared, court.names, court.tree, court.logs, court.counters, court.databases,
-                 court.tables, court.claims, court.administration, court.archives, court.finales, court.service, court.secrets, court.convergence, court.succession):
+                 court.tables, court.claims, court.spellings, court.administration, court.archives, court.finales,
+                 court.service, court.secrets, court.convergence, court.succession):
         part()
     return dict(court.broken), court.tried
 
