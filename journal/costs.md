@@ -36,3 +36,4 @@ The local run took 30% more processor time. Probably most of that is because the
 - Each entry says how far its site has sealed its drafts: three more bytes on a link before compression, and up to two more rows for each draft. After a cold start the drafts
   from before wait for a link to another site. [Details](bugs/busy-backup-brings-deleted-file-back.md).
 - A node on which one flush of content takes over 23 s, while a majority's disks are quick, loses its programs' locks. Nodes sync once a second while a neighbour's disk keeps it waiting.
+- A node stops if its gate is killed. With `serve --user`, a long append, a handle's first write after each save, and each look for mappings take a trip to the gate.

@@ -4,7 +4,7 @@ Status: fixed
 **How it showed.** A descriptor that was already open sent the old bytes after another node's save had returned. The same happened on a node that was cut off or killed.
 **Cause.** The kernel answers `sendfile`, `splice` and `copy_file_range` from its pages and its own idea of the size. From Linux 6.5 to 6.18.44 at least, no flag of a handle
 changes that (`fuse_splice_read`), as a first attempt with `FOPEN_DIRECT_IO` found. Pages have no timeout, and a node that is paused cannot have them dropped.
-**Fix.** Those calls now ask first. `fanotify` stops each read of the mount until a second process, the gate (`fs/src/fuse/gate.rs`), lets it pass. It lets a plain `read` pass
+**Fix.** Those calls now ask first. `fanotify` stops each read of the mount until a second process, the gate (`fs/src/gate/reads.rs`), lets it pass. It lets a plain `read` pass
 at once, and any other after an `fstat`, which the node answers only when it is fresh and has [refreshed the kernel](busy-node-sends-old-version.md). No clock is involved.
 When the node dies, the gate has the kernel drop the pages of the files that are still open, and ends.
 **Test.** `tests/defects/nodes/paused-node-sends-old-version.sh`, `cut-off-node-sends-old-version.sh` and `killed-node-sends-old-version.sh` failed before and pass now.

@@ -4,11 +4,16 @@
 //! Nor does it pass `RWF_APPEND` on: it sends a write at the size that it last saw.
 //! Nor `RWF_NOAPPEND`. The [system call](SystemCall) says all that.
 
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
 
 use crate::file::OpenFile;
 use crate::handles::Handle;
+use crate::inquiry::Inquiry;
 use crate::save::Turn;
 use crate::system_call::SystemCall;
 use crate::{Caller, Edit, FileSystem, HandleId, Result};
@@ -23,7 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A call whose first requests have been staged. The kernel lets no other write to the file in meanwhile.
 #[derive(Clone, Copy)]
 pub(crate) struct HalfAppended {
-    call: SystemCall,
+    call: u64,
     sent_bytes: u64,
     until: Instant,
 }
@@ -36,15 +41,18 @@ pub(crate) struct Habit {
     next_offset: u64,
 }
 
-struct WriteCall {
-    call: SystemCall,
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WriteCall {
+    /// Tells one call from another, and gives no address away.
+    call: u64,
     bytes: u64,
     /// Those of `pwritev2`.
     flags: u64,
 }
 
 impl WriteCall {
-    fn of(thread: u32) -> Option<Self> {
+    pub fn of(thread: u32) -> Option<Self> {
+        static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         let call = SystemCall::of(thread)?;
         let [_, address, count, _, _, flags] = call.arguments;
         let bytes = match call.number {
@@ -59,7 +67,8 @@ impl WriteCall {
             }
             _ => return None,
         };
-        Some(Self { call, bytes, flags: if call.number == libc::SYS_pwritev2 { flags } else { 0 } })
+        let flags = if call.number == libc::SYS_pwritev2 { flags } else { 0 };
+        Some(Self { call: SECRET.hash_one(call), bytes, flags })
     }
 }
 
@@ -79,8 +88,11 @@ impl FileSystem {
         if handle.bypasses_cache {
             drop(handle.file.refreshing.lock().await);
         }
-        let write = match self.may_be_more_than_it_says(&handle, offset, &edit).await {
-            true => hawser_site::blocking(move || WriteCall::of(caller.thread)).await,
+        let write: Option<WriteCall> = match self.may_be_more_than_it_says(&handle, offset, &edit).await {
+            true => {
+                let (shared, inquiry) = (self.0.clone(), Inquiry::WriteCall { thread: caller.thread });
+                hawser_site::blocking(move || shared.inquire(inquiry)).await
+            }
             false => None,
         };
         let has_flag = |flag: libc::c_int| write.as_ref().is_some_and(|write| write.flags & flag as u64 != 0);

@@ -31,7 +31,7 @@ use crate::stage::StagingSpace;
 use crate::strays::release_strays;
 use crate::twins::Twins;
 use crate::writers::Writers;
-use crate::{AskNeighbours, Errno, Result};
+use crate::{AskNeighbours, Errno, Gate, Result};
 
 /// Enough to cover every system call that is between two of its requests.
 const REMEMBERED_ITEMS: usize = 4096;
@@ -92,6 +92,8 @@ pub(crate) struct Shared {
     pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
     pub device: OnceLock<(u32, u32)>,
+    /// Set if this node has given up root.
+    pub inquiries_go_to: OnceLock<Arc<Gate>>,
     _tasks: JoinSet<()>,
 }
 
@@ -106,6 +108,7 @@ impl FileSystem {
         Self(Arc::new_cyclic(|shared| Shared {
             writing: Arc::default(),
             device: OnceLock::new(),
+            inquiries_go_to: OnceLock::new(),
             staging: staging_space(&site),
             site,
             files,

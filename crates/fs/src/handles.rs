@@ -18,6 +18,7 @@ use crate::editors::NameKey;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
+use crate::inquiry::Inquiry;
 use crate::lost_locks::Program;
 use crate::process::Process;
 use crate::progress::{Change, SAVE_AFTER};
@@ -745,9 +746,9 @@ impl FileSystem {
     /// The kernel does not say whether a close is the last, and `/proc` does not tell every node.
     pub(crate) async fn is_still_open_in_opener(&self, handle: &Handle) -> Option<bool> {
         let Some(&device) = self.0.device.get() else { return Some(false) };
-        let process = handle.process?;
-        let inode = handle.file.ino.0;
-        let look = hawser_site::blocking(move || process.has_open(device, inode));
+        let (shared, pid, inode) = (self.0.clone(), handle.process?.pid(), handle.file.ino.0);
+        let look =
+            hawser_site::blocking(move || shared.inquire(Inquiry::FamilyHasOpen { pid, device, inode }));
         tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.ok()?
     }
 }

@@ -17,7 +17,8 @@ use crate::dead_files::{DeadFile, dead_files};
 use crate::error::broken;
 use crate::file::{OpenFile, State};
 use crate::handles::Handle;
-use crate::process::{has_ended, has_open, lineage};
+use crate::inquiry::Inquiry;
+use crate::process::{has_ended, lineage};
 use crate::save::Turn;
 use crate::{Caller, Errno, FileSystem, HandleId, Result};
 
@@ -174,8 +175,8 @@ impl FileSystem {
         let is_its_own = |handle: &Handle| {
             handle.file.ino == holder.file && handle.id != shared && lineage.contains(&handle.opener().id)
         };
-        lineage.iter().any(|pid| has_open(*pid, device, holder.file.0) == Some(true))
-            && self.0.handles.those(is_its_own).is_empty()
+        let has_open = |&pid: &u32| self.0.inquire(Inquiry::HasOpen { pid, device, inode: holder.file.0 });
+        lineage.iter().any(|pid| has_open(pid) == Some(true)) && self.0.handles.those(is_its_own).is_empty()
     }
 
     fn holders_of_lost_locks(&self) -> Vec<Holder> {

@@ -14,6 +14,7 @@ use hawser_tree::Ino;
 
 use crate::HandleId;
 use crate::file_system::Shared;
+use crate::inquiry::Inquiry;
 use crate::process::Process;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -38,7 +39,10 @@ pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
         let processes: HashSet<Process> = handles.iter().filter_map(|handle| handle.process).collect();
         let maps = match device.filter(|_| !processes.is_empty()) {
             Some(device) => {
-                let read = move |process: Process| (process, process.mapped_for_writing(device));
+                let shared = shared.clone();
+                let read = move |process: Process| {
+                    (process, shared.inquire(Inquiry::MappedForWriting { pid: process.pid(), device }))
+                };
                 hawser_site::blocking(move || processes.into_iter().map(read).collect()).await
             }
             None => HashMap::<Process, _>::new(),

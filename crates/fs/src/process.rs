@@ -80,37 +80,6 @@ impl Process {
         self.pid
     }
 
-    /// The inodes on `device` that it has mapped shared and writable, unless it has ended or is hidden.
-    /// This can wait for a call that the process is making on the mount.
-    pub fn mapped_for_writing(self, device: (u32, u32)) -> Option<HashSet<u64>> {
-        let maps = std::fs::read(format!("/proc/{}/maps", self.pid)).ok().filter(|maps| !maps.is_empty())?;
-        let device = format!("{:02x}:{:02x}", device.0, device.1);
-        let inode = |line: &str| {
-            let mut fields = line.split(' ');
-            let is_meant =
-                matches!(fields.nth(1)?.as_bytes(), [_, b'w', _, b's']) && fields.nth(1)? == device;
-            fields.next().filter(|_| is_meant)?.parse().ok()
-        };
-        Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
-    }
-
-    /// Whether it, or a process that it has started, has a descriptor for that inode on `device`, unless this node may not look.
-    /// This can wait for a process in `exec`.
-    pub fn has_open(self, device: (u32, u32), inode: u64) -> Option<bool> {
-        let (mut family, mut next) = (vec![self.pid], 0);
-        while let Some(&pid) = family.get(next).filter(|_| next < MOST_RELATIVES) {
-            if has_open(pid, device, inode)? {
-                return Some(true);
-            }
-            for thread in entries(pid, "task") {
-                let children = std::fs::read_to_string(thread.join("children")).unwrap_or_default();
-                family.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
-            }
-            next += 1;
-        }
-        Some(false)
-    }
-
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
     /// that is in `exec`, while that process waits for us to close its files.
     pub fn may_be_running(self) -> bool {
@@ -118,7 +87,37 @@ impl Process {
     }
 }
 
-/// Like [`Process::has_open`], for that one process.
+/// The inodes on `device` that a process has mapped shared and writable, unless it has ended or is hidden.
+/// This can wait for a call that the process is making on the mount.
+pub(crate) fn mapped_for_writing(pid: u32, device: (u32, u32)) -> Option<HashSet<u64>> {
+    let maps = std::fs::read(format!("/proc/{pid}/maps")).ok().filter(|maps| !maps.is_empty())?;
+    let device = format!("{:02x}:{:02x}", device.0, device.1);
+    let inode = |line: &str| {
+        let mut fields = line.split(' ');
+        let is_meant = matches!(fields.nth(1)?.as_bytes(), [_, b'w', _, b's']) && fields.nth(1)? == device;
+        fields.next().filter(|_| is_meant)?.parse().ok()
+    };
+    Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
+}
+
+/// Whether a process, or one that it has started, has a descriptor for that inode on `device`, unless it is hidden.
+/// This can wait for a process in `exec`.
+pub(crate) fn family_has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool> {
+    let (mut family, mut next) = (vec![pid], 0);
+    while let Some(&pid) = family.get(next).filter(|_| next < MOST_RELATIVES) {
+        if has_open(pid, device, inode)? {
+            return Some(true);
+        }
+        for thread in entries(pid, "task") {
+            let children = std::fs::read_to_string(thread.join("children")).unwrap_or_default();
+            family.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+        }
+        next += 1;
+    }
+    Some(false)
+}
+
+/// Like [`family_has_open`], for that one process.
 pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool> {
     let descriptors = match std::fs::read_dir(format!("/proc/{pid}/fd")) {
         Ok(descriptors) => descriptors,

@@ -12,6 +12,7 @@ use hawser_site::View;
 use hawser_tree::{At, Item};
 
 use crate::attributes::STICKY;
+use crate::inquiry::Inquiry;
 use crate::system_call::SystemCall;
 use crate::{Caller, FileSystem};
 
@@ -42,10 +43,16 @@ impl FileSystem {
         if found.is_copy {
             return false;
         }
-        let rules = rows.tree().genesis().names;
-        let paths = tokio::task::spawn_blocking(move || paths_of_rename(caller.thread)).await;
-        paths.is_ok_and(|paths| paths.is_some_and(|paths| is_new_spelling(rules, at.name.as_bytes(), &paths)))
+        let (rules, name) = (rows.tree().genesis().names, at.name.as_bytes().to_vec());
+        let (shared, inquiry) =
+            (self.0.clone(), Inquiry::IsRespelling { thread: caller.thread, rules, name });
+        hawser_site::blocking(move || shared.inquire(inquiry)).await == Some(true)
     }
+}
+
+/// Whether `thread` is in a `rename` to `name` from another spelling of it. `None` if it is in none, or is hidden.
+pub(crate) fn is_respelling(thread: u32, rules: NameRules, name: &[u8]) -> Option<bool> {
+    Some(is_new_spelling(rules, name, &paths_of_rename(thread)?))
 }
 
 /// The name that a listing gives `item`.

@@ -1,6 +1,6 @@
 //! What a request does not say about the system call behind it, as `/proc` has it.
 //!
-//! Only a node that may trace the caller is told. The caller can forge all of it, so it must grant nothing.
+//! Only a process that may trace the caller is told. The caller can forge all of it, so it must grant nothing.
 
 use std::fs::{self, File};
 use std::time::Duration;
@@ -11,7 +11,7 @@ const QUICK_TRIES: usize = 100;
 const SLOW_TRIES: usize = 10_000;
 const PAUSE: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct SystemCall {
     thread: u32,
     pub number: libc::c_long,
@@ -31,11 +31,6 @@ impl SystemCall {
         };
         let call = (0..QUICK_TRIES + SLOW_TRIES).map_while(read).find(|call| !call.starts_with("running"))?;
         Self::parse(thread, &call)
-    }
-
-    /// Like [`Self::of`], if the thread is asleep already.
-    pub fn of_sleeping(thread: u32) -> Option<Self> {
-        Self::parse(thread, &describe(thread)?)
     }
 
     fn parse(thread: u32, call: &str) -> Option<Self> {

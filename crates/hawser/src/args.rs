@@ -97,7 +97,7 @@ pub(crate) enum Command {
     /// Write the manual pages into a directory
     #[command(hide = true)]
     Manual { dir: PathBuf },
-    /// Make sendfile on a mount ask its node, which starts this by itself
+    /// Do for a node what only root can; the node starts this by itself
     #[command(hide = true)]
     Gate { mount: PathBuf },
     /// Run a whole fleet on this machine, over shaped links

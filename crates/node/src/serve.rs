@@ -37,7 +37,7 @@ pub struct ServeOptions {
     pub addresses: Option<crate::Addresses>,
     /// That mount, if it was made before root was given up.
     pub early_mount: Option<Arc<EarlyMount>>,
-    /// What makes `sendfile` on the mount ask the node.
+    /// The process that stays root.
     pub gate: Arc<Gate>,
     /// The console, health checks and metrics.
     pub console: Option<Arc<Console>>,
@@ -203,8 +203,12 @@ impl Node {
         tasks: &mut JoinSet<()>,
     ) -> Error {
         // Mounting first makes programs wait for the site, where they would find an empty directory.
-        let options =
-            MountOptions { mountpoint: mountpoint.clone(), data_dir: home.dir().to_owned(), early, gate };
+        let options = MountOptions {
+            mountpoint: mountpoint.clone(),
+            data_dir: home.dir().to_owned(),
+            early,
+            gate: gate.clone(),
+        };
         let mounted = match hawser_fs::mount(self.site.clone(), options).await {
             Ok(mounted) => mount.insert(mounted),
             Err(error) => return error.into(),
@@ -219,6 +223,9 @@ impl Node {
         tokio::select! {
             biased;
             () = self.site.log().outdated() => {}
+            () = gate.ended() => {
+                return Error::Refused("the node's second process, `hawser gate`, was killed\nhint: start the node again".into());
+            }
             () = serve => {
                 let hint = "hint: stop a node with SIGTERM instead";
                 return Error::Refused(format!("{} was unmounted\n{hint}", mountpoint.display()));

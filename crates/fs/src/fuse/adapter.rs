@@ -26,7 +26,7 @@ use super::calls::Nature::{Change, Irrevocable, LockWait, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
 use super::node_ids::{BY_NUMBER, Directories, Place, ino};
-use crate::{Caller, Edit, Errno, FileSystem, HandleId, LockRequest, Metadata, Opened, Result, Seek};
+use crate::{Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
 /// The timeout of every name and attribute in the tree: see [`KernelCache`].
 const TTL: Duration = Duration::ZERO;
@@ -57,8 +57,7 @@ pub(super) struct Adapter {
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub ended: watch::Sender<bool>,
-    /// The process id of the [gate](super::gate).
-    pub gate: u32,
+    pub gate: Arc<Gate>,
     /// The gate has been put up, or cannot be.
     pub guarded: watch::Receiver<bool>,
 }
@@ -428,7 +427,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
-        if req.pid() == self.gate {
+        if self.gate.has_thread(req.pid()) {
             let untouched = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE;
             return reply.opened(GATES_HANDLE, untouched | FopenFlags::FOPEN_NOFLUSH);
         }

@@ -4,7 +4,7 @@
 //! the file changes behind the kernel's back, the node *refreshes* it: it looks the file up on its own mount,
 //! under a secret name, and the kernel takes the new size from the answer and drops its pages.
 //!
-//! Every other answer that has the file's size waits for the refresh, and so does a `sendfile`, at the [gate](super::gate).
+//! Every other answer that has the file's size waits for the refresh, and so does a `sendfile`, at the [gate](crate::gate).
 //!
 //! FUSE has a message for that, but it cannot shrink a file, and it makes the kernel discard any answer that is
 //! on its way and go on with the size that it had. `journal/fresh-reads.md` has the rest.

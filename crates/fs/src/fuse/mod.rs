@@ -5,7 +5,6 @@ mod cache;
 mod calls;
 mod convert;
 mod early;
-mod gate;
 mod node_ids;
 mod watchdog;
 
@@ -29,8 +28,7 @@ use self::adapter::Adapter;
 use self::cache::KernelCache;
 use self::calls::Calls;
 pub use self::early::EarlyMount;
-pub use self::gate::{Gate, keep_gate};
-use crate::{Errno, FileSystem, editors_file, locate};
+use crate::{Errno, FileSystem, Gate, editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
 const MAX_THREADS: usize = 16;
@@ -48,7 +46,7 @@ pub struct MountOptions {
     pub data_dir: PathBuf,
     /// The mount, if it has been made already. It then outlasts the node, and answers `ENOTCONN`.
     pub early: Option<Arc<EarlyMount>>,
-    /// What makes `sendfile` and its like ask the node.
+    /// The process that stays root.
     pub gate: Arc<Gate>,
 }
 
@@ -92,6 +90,9 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
     *fs.0.dead_files.lock() = early.as_ref().and_then(|early| early.dead_files.lock().take());
+    if early.is_some() {
+        fs.0.inquiries_go_to.get_or_init(|| gate.clone());
+    }
     let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
     let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
@@ -105,7 +106,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         .get_or_init(|| Box::new(move |ino| _ = kernel.upgrade().map(|it| it.drop_pages(INodeNo(ino.0)))));
     let (guarded_sender, guarded) = watch::channel(false);
     let adapter = Adapter {
-        gate: gate.pid,
+        gate: gate.clone(),
         guarded,
         fs: fs.clone(),
         calls: Calls::new(fs.clone()),
@@ -154,11 +155,7 @@ async fn guard_among_neighbours(site: Site, gate: Arc<Gate>, device: (u32, u32),
     let mut group = site.log().group();
     drop(site);
     if group.wait_for(|group| group.nodes.len() > 1).await.is_ok()
-        && let Err(error) = hawser_site::blocking({
-            let gate = gate.clone();
-            move || gate.guard(device)
-        })
-        .await
+        && let Err(error) = hawser_site::blocking(move || gate.guard(device)).await
     {
         tracing::warn!(
             %error,
@@ -166,8 +163,6 @@ async fn guard_among_neighbours(site: Site, gate: Arc<Gate>, device: (u32, u32),
         );
     }
     done.send_replace(true);
-    // The gate ends when it is dropped.
-    done.closed().await;
 }
 
 impl Mount {

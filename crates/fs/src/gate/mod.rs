@@ -1,0 +1,137 @@
+//! The *gate*: a second process, which stays root and ends with the node.
+//!
+//! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
+//! answers [inquiries](Inquiry) about the programs that use the mount.
+
+mod reads;
+
+use std::collections::HashMap;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+use std::process::{ChildStdin, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
+
+use hawser_model::codec;
+use nix::sys::signal::{SigSet, Signal};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::inquiry::Inquiry;
+
+/// The major and minor number of a mount.
+pub(crate) type Device = (u32, u32);
+
+const MAX_MESSAGE_BYTES: usize = 1 << 24;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// The reply is `Result<(), String>`.
+    Guard(Device),
+    Inquire(Inquiry),
+}
+
+/// Who waits for the reply to each request. `None` once the gate has ended.
+type Askers = Mutex<Option<HashMap<u64, mpsc::Sender<Vec<u8>>>>>;
+
+/// The gate, as the node has it.
+#[derive(Debug)]
+pub struct Gate {
+    pid: u32,
+    requests: Mutex<ChildStdin>,
+    next_request: AtomicU64,
+    askers: Arc<Askers>,
+    /// It is closed when the gate ends.
+    lives: watch::Receiver<()>,
+}
+
+impl Gate {
+    /// Starts `program`, which must call [`keep_gate`].
+    pub fn start(mut program: Command) -> io::Result<Self> {
+        let program = program.current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped());
+        // It is never waited for, so that no other process can get its number.
+        let mut process = program.stderr(Stdio::null()).spawn()?;
+        let (requests, replies) = process.stdin.take().zip(process.stdout.take()).expect("they are piped");
+        let (askers, (life, lives)) = (Arc::new(Mutex::new(Some(HashMap::new()))), watch::channel(()));
+        let (pid, requests, next_request) = (process.id(), requests.into(), 0.into());
+        let gate = Self { pid, requests, next_request, askers: askers.clone(), lives };
+        thread::Builder::new().spawn(move || {
+            let (mut replies, _life) = (BufReader::new(replies), life);
+            while let Ok((id, reply)) = receive(&mut replies) {
+                let asker = askers.lock().as_mut().and_then(|askers| askers.remove(&id));
+                drop(asker.map(|asker| asker.send(reply)));
+            }
+            askers.lock().take();
+        })?;
+        Ok(gate)
+    }
+
+    /// Resolves if its process ends, which it does only if it is killed.
+    pub async fn ended(&self) {
+        drop(self.lives.clone().changed().await);
+    }
+
+    /// On return it guards every file that is opened on the mount, whose device this is. It blocks.
+    pub(crate) fn guard(&self, device: Device) -> Result<(), String> {
+        self.ask(&Request::Guard(device)).unwrap_or_else(|| Err("the gate has ended".into()))
+    }
+
+    /// It blocks.
+    pub(crate) fn inquire<T: DeserializeOwned>(&self, inquiry: Inquiry) -> Option<T> {
+        self.ask(&Request::Inquire(inquiry))?
+    }
+
+    #[expect(unsafe_code, reason = "no crate offers this call safely")]
+    pub(crate) fn has_thread(&self, thread: u32) -> bool {
+        // SAFETY: signal 0 is not sent. The kernel only looks for that thread in that process.
+        let found = unsafe { libc::syscall(libc::SYS_tgkill, self.pid, thread, 0) };
+        found == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
+    }
+
+    fn ask<T: DeserializeOwned>(&self, request: &Request) -> Option<T> {
+        let (id, (asker, reply)) = (self.next_request.fetch_add(1, Ordering::Relaxed), mpsc::channel());
+        self.askers.lock().as_mut()?.insert(id, asker);
+        send(&mut *self.requests.lock(), id, codec::encode(request)).ok()?;
+        codec::decode(&reply.recv().ok()?).ok()
+    }
+}
+
+/// The life of the gate's process.
+pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
+    // The signals that ask a node to stop may come to all of its processes.
+    SigSet::from_iter([Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM]).thread_block()?;
+    let (mountpoint, guarded) = (Arc::<Path>::from(mountpoint), Arc::new(OnceLock::new()));
+    while let Ok((id, request)) = receive(&mut io::stdin().lock()) {
+        let (mountpoint, guarded) = (mountpoint.clone(), guarded.clone());
+        // Any may wait for the node, and that for the reply to another.
+        thread::Builder::new().spawn(move || {
+            let reply = match codec::decode(&request) {
+                Ok(Request::Guard(device)) => {
+                    let guarding = reads::guard(&mountpoint, device).map(|()| _ = guarded.set(device));
+                    codec::encode(&guarding.map_err(|error| error.to_string()))
+                }
+                Ok(Request::Inquire(inquiry)) => inquiry.answer(),
+                Err(_) => Vec::new(),
+            };
+            send(&mut io::stdout().lock(), id, reply)
+        })?;
+    }
+    guarded.get().map_or(Ok(()), |device| reads::drop_all_pages(*device))
+}
+
+fn send(to: &mut impl Write, id: u64, message: Vec<u8>) -> io::Result<()> {
+    to.write_all(&[&id.to_ne_bytes()[..], &message.len().to_ne_bytes(), &message].concat())?;
+    to.flush()
+}
+
+fn receive(from: &mut impl Read) -> io::Result<(u64, Vec<u8>)> {
+    let (mut id, mut len) = ([0; size_of::<u64>()], [0; size_of::<usize>()]);
+    from.read_exact(&mut id).and_then(|()| from.read_exact(&mut len))?;
+    let len = Some(usize::from_ne_bytes(len)).filter(|len| *len <= MAX_MESSAGE_BYTES);
+    let mut message = vec![0; len.ok_or(io::ErrorKind::InvalidData)?];
+    from.read_exact(&mut message)?;
+    Ok((u64::from_ne_bytes(id), message))
+}

@@ -1,0 +1,157 @@
+//! Makes `sendfile`, `splice` and `copy_file_range` ask the node first, as `read` does.
+//!
+//! The kernel answers those from its own pages and its own idea of the size, whatever a handle's flags say. A node
+//! that is paused or cut off cannot withdraw them in time. But `fanotify` can stop every read of a file system
+//! until a listener lets it pass. The gate lets such a call pass only after an `fstat`, which the node answers once
+//! it has brought the kernel up to date.
+
+use std::mem::offset_of;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use libc::fanotify_event_metadata as Event;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::fanotify::{
+    EventFFlags, Fanotify, FanotifyResponse, InitFlags, MarkFlags, MaskFlags, Response,
+};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, fadvise, statx};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::Device;
+use crate::Errno;
+use crate::system_call::SystemCall;
+
+/// These come to the node by themselves, where a signal can end their wait.
+const PLAIN_READS: [libc::c_long; 5] =
+    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+
+/// The kernel discards an answer if it has taken another meanwhile, which may be older.
+const TRIES_TO_STAT: usize = 4;
+
+/// `/proc` can wait for a process that is in `exec`.
+const LONGEST_SEARCH: Duration = Duration::from_secs(5);
+
+const MOST_IDLE_THREADS: usize = 8;
+
+/// Each read has a thread to itself, since any step can wait. Even taking it does: the kernel then opens its file
+/// for the gate, and first waits for whoever has a lease on that.
+struct Reads {
+    stopped: Fanotify,
+    /// Held by the thread that waits for the next read.
+    turn: Mutex<()>,
+    idle_threads: AtomicUsize,
+}
+
+/// On return it guards every file that is opened on the mount.
+pub(super) fn guard(mountpoint: &Path, device: Device) -> io::Result<()> {
+    let top = rustix::fs::open(mountpoint, OFlags::PATH, Mode::empty())?;
+    let path = PathBuf::from(format!("/proc/self/fd/{}", top.as_raw_fd()));
+    if !is_on(&path, device) {
+        return Err(io::Error::other(format!("{} is no longer the mount", mountpoint.display())));
+    }
+    let how = InitFlags::FAN_CLASS_CONTENT
+        | InitFlags::FAN_NONBLOCK
+        | InitFlags::FAN_REPORT_TID
+        | InitFlags::FAN_UNLIMITED_QUEUE;
+    let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
+    let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
+    stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
+    Arc::new(Reads { stopped, turn: Mutex::default(), idle_threads: 0.into() }).add_thread()
+}
+
+impl Reads {
+    fn add_thread(self: &Arc<Self>) -> io::Result<()> {
+        let reads = self.clone();
+        thread::Builder::new().spawn(move || reads.serve()).map(drop)
+    }
+
+    fn serve(self: Arc<Self>) {
+        while self.idle_threads.fetch_add(1, Relaxed) < MOST_IDLE_THREADS {
+            self.wait_for_read();
+            if self.idle_threads.fetch_sub(1, Relaxed) == 1 {
+                // If that fails, the next read waits for this one.
+                let _ = self.add_thread();
+            }
+            if let Some((caller, file)) = self.take_read() {
+                let is_plain = SystemCall::of(caller).is_some_and(|call| PLAIN_READS.contains(&call.number));
+                let may_pass = is_plain || catch_up(file.as_fd()).is_ok();
+                let response = if may_pass { Response::FAN_ALLOW } else { Response::FAN_DENY };
+                // It fails only if the caller has been killed.
+                let _ = self.stopped.write_response(FanotifyResponse::new(file.as_fd(), response));
+            }
+        }
+        self.idle_threads.fetch_sub(1, Relaxed);
+    }
+
+    /// Once the node has ended it waits for ever. To take a read then would fail it with `EPERM`.
+    fn wait_for_read(&self) {
+        let (_turn, node) = (self.turn.lock(), io::stdin());
+        let has_ended = PollFd::new(node.as_fd(), PollFlags::empty());
+        let mut sources = [has_ended, PollFd::new(self.stopped.as_fd(), PollFlags::POLLIN)];
+        let _ = poll(&mut sources, PollTimeout::NONE);
+        while sources[0].any() != Some(false) {
+            thread::park();
+        }
+    }
+
+    /// Its thread and its file, unless another thread has been quicker.
+    #[expect(unsafe_code, reason = "no crate takes only one event")]
+    fn take_read(&self) -> Option<(u32, OwnedFd)> {
+        let mut event = [0; size_of::<Event>()];
+        rustix::io::read(&self.stopped, &mut event).ok().filter(|len| *len == event.len())?;
+        let field = |offset: usize| event[offset..].first_chunk().copied().map(i32::from_ne_bytes);
+        let (caller, file) = (field(offset_of!(Event, pid))?, field(offset_of!(Event, fd))?);
+        // SAFETY: the kernel has opened it for this event alone.
+        (file >= 0).then(|| (caller as u32, unsafe { OwnedFd::from_raw_fd(file) }))
+    }
+}
+
+/// For when the node has ended. Reads go on waiting until the gate ends too, and must then find no pages.
+pub(super) fn drop_all_pages(device: Device) -> io::Result<()> {
+    let (done, is_done) = mpsc::channel();
+    thread::spawn(move || done.send(descriptors().filter_map(|it| drop_pages(it, device).ok()).count()));
+    is_done.recv_timeout(LONGEST_SEARCH).map(drop).map_err(io::Error::other)
+}
+
+/// Leaves the kernel with nothing of the file that is older than this call.
+fn catch_up(file: BorrowedFd) -> Result<(), Errno> {
+    let size = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).map(|it| it.stx_size);
+    for _ in 0..TRIES_TO_STAT {
+        match size(AtFlags::STATX_FORCE_SYNC) {
+            Ok(answer) if answer == size(AtFlags::STATX_DONT_SYNC)? => break,
+            Ok(_) => {}
+            // The call then meets that error itself.
+            Err(_) => return fadvise(file, 0, None, Advice::DontNeed),
+        }
+    }
+    Ok(())
+}
+
+/// Every descriptor of every process.
+fn descriptors() -> impl Iterator<Item = (i32, i32)> {
+    fn numbers_in(directory: String) -> impl Iterator<Item = i32> {
+        let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+    }
+    numbers_in("/proc".into()).flat_map(|pid| numbers_in(format!("/proc/{pid}/fd")).map(move |fd| (pid, fd)))
+}
+
+fn drop_pages((pid, descriptor): (i32, i32), device: Device) -> Result<(), Errno> {
+    if !is_on(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), device) {
+        return Ok(());
+    }
+    let process = pidfd_open(Pid::from_raw(pid).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+    let file = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+    fadvise(file.as_fd(), 0, None, Advice::DontNeed)
+}
+
+fn is_on(path: &Path, device: Device) -> bool {
+    let is_there = |file: Statx| (file.stx_dev_major, file.stx_dev_minor) == device;
+    // With these flags the kernel asks no file system.
+    statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).is_ok_and(is_there)
+}

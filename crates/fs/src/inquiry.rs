@@ -1,0 +1,46 @@
+//! What only root may learn of other users' programs. A node that has given up root asks its [gate](crate::gate).
+//!
+//! That node faces the network, so no answer has any of a program's bytes or addresses.
+
+use hawser_model::{NameRules, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::appends::WriteCall;
+use crate::file_system::Shared;
+use crate::gate::Device;
+use crate::process::{family_has_open, has_open, mapped_for_writing};
+use crate::respelling::is_respelling;
+
+/// Each is named after the function that answers it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Inquiry {
+    WriteCall { thread: u32 },
+    IsRespelling { thread: u32, rules: NameRules, name: Vec<u8> },
+    MappedForWriting { pid: u32, device: Device },
+    HasOpen { pid: u32, device: Device, inode: u64 },
+    FamilyHasOpen { pid: u32, device: Device, inode: u64 },
+}
+
+impl Inquiry {
+    /// An encoded `Option`, which is `None` if the process is hidden.
+    pub fn answer(self) -> Vec<u8> {
+        match self {
+            Self::WriteCall { thread } => codec::encode(&WriteCall::of(thread)),
+            Self::IsRespelling { thread, rules, name } => codec::encode(&is_respelling(thread, rules, &name)),
+            Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
+            Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),
+            Self::FamilyHasOpen { pid, device, inode } => codec::encode(&family_has_open(pid, device, inode)),
+        }
+    }
+}
+
+impl Shared {
+    /// It blocks.
+    pub fn inquire<T: DeserializeOwned>(&self, inquiry: Inquiry) -> Option<T> {
+        match self.inquiries_go_to.get() {
+            Some(gate) => gate.inquire(inquiry),
+            None => codec::decode(&inquiry.answer()).expect("the caller knows the answer's type"),
+        }
+    }
+}
