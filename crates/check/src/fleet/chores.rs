@@ -128,7 +128,8 @@ impl<'a> Injector<'a> {
                 *first.get_or_insert_with(|| status["committed_csn"].clone()) != status["committed_csn"];
             let is_forked =
                 status["peers"].as_array().into_iter().flatten().any(|peer| peer["forked"] == true);
-            if is_forked || status["transferring"] == true {
+            // A site that has just heard of the winner opens its links again, and for a moment shows no fork.
+            if is_forked || status["transferring"] == true || !status["succession"].is_null() {
                 return Err(status.to_string());
             }
             if has_moved { Ok(()) } else { self.try_at(site, &wait, rng).map(drop) }
