@@ -49,6 +49,8 @@ fn a_token_works_once_across_nodes_and_restarts_and_not_after_it_expires() {
     std::thread::scope(|scope| {
         others.iter_mut().chain([&mut first]).for_each(|node| drop(scope.spawn(|| node.serve())))
     });
+    eventually("three voters", || first.ok(&["status"]).matches("follower").count() == 2);
+    let since = first.invite("oslo");
     first.signal("KILL");
 
     let late = Machine::blank();
@@ -56,9 +58,12 @@ fn a_token_works_once_across_nodes_and_restarts_and_not_after_it_expires() {
     assert_refused(late.join(&used), "already been used");
     assert_refused(late.join(&brief), "expired");
     assert_refused(late.join(&unused[..unused.len() - 1]), "not a whole token");
+    // For all that the site knows, it has been restored to before this one was used.
+    assert_refused(late.join(&unused), "has restarted since it issued");
     assert!(!late.data.exists());
     assert_eq!(peers().as_array().unwrap().len(), 1);
-    succeeded(late.join(&unused));
+    succeeded(late.join(&since));
+    assert_refused(Machine::blank().join(&since), "already been used");
     assert_eq!(peers().as_array().unwrap().len(), 2);
 }
 
