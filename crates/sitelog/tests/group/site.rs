@@ -240,7 +240,9 @@ impl Site {
         let path = files.filter(|path| path.extension().is_some_and(|end| end == "log")).min().unwrap();
         let mut bytes = fs::read(&path).unwrap();
         let at = place(&bytes);
+        // One word would be mended.
         bytes[at] ^= 4;
+        bytes[at - 8] ^= 4;
         fs::write(path, bytes).unwrap();
     }
 
