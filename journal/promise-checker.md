@@ -311,13 +311,13 @@ An early `committed` for a *shared* document is caught only across a cut. `hawse
 
 ### The last campaign
 
-The 50 seeds from 1800000000 ran at 2be4793, each fleet alone on eight quiet cores. **Five failed**, and none is mended. The table gives each seed less 1800000000.
+The 50 seeds from 1800000000 ran at 2be4793, each fleet alone on eight quiet cores. **Five failed**, and none was mended then. The table gives each seed less 1800000000.
 Seed 5 was run a second time, because its first run was ended by mistake before it had a verdict.
 
 | Seed | Breaks | What the record shows |
 |---|---|---|
 | 35 | `NoLostSave` | A truncating save got `ENOSPC` from its `close`, 0.6 s before a majority's disks had room again. Its bytes were read 1.8 s later all the same, and the version before was gone. The writer had read that version, so nothing unseen was lost, but a refused save took effect. |
-| 41 | `CommitIsFinal`, `NoFalseAlarm` | After forgetting and two rival takeovers, a handover began. Ten seconds into it the old primary and the heir still had a fork between them, and later a committed version was tentative at a third site. Not traced. |
+| 41 | `CommitIsFinal`, `NoFalseAlarm` | After forgetting and two rival takeovers, a handover began. Ten seconds into it the old primary and the heir still had a fork between them, and later a committed version was tentative at a third site. [Since traced, and fixed](bugs/losing-rivals-word-takes-commit-back.md). |
 | 2 | `RestoresWork`, `NoWaiting` | A new file took 2.3 s to save and was deleted 2.5 s later, and `restore` brought back an earlier one. Perhaps the delete joined the save's draft. The whole fleet was slow then: SQLite's commits took 10 to 13 s at a site that had no fault. |
 | 14 | `NoWaiting`, `NoRefusal` | A node's disk filled just as its store was flushing. The store's worker ended on `ENOSPC`, and the node applied nothing for the 18 s until there was room, although it had released some of its reserve. |
 | 40 | `NoNeedlessConflict` | A file that only one site writes has a `same-name` copy, after that site was restored from a busy backup. Not traced. |

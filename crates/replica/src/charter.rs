@@ -2,7 +2,7 @@
 //!
 //! A site that adopts another's state goes through them, and so takes none of that on the other's word.
 
-use hawser_model::{Entry, FleetChange, Lamport, SiteId};
+use hawser_model::{Entry, FleetChange, Lamport, SiteId, Succession};
 use hawser_tree::Tree;
 use hawser_tree::storage::{Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,15 @@ impl Charter {
 
     pub fn addends(&self) -> impl Iterator<Item = Addend<'_>> {
         self.0.iter().enumerate().map(|(index, deed)| Addend::Deed(index, deed))
+    }
+
+    /// Whether one of them has given `site` the fleet's authority.
+    pub fn has_entrusted(&self, site: SiteId) -> bool {
+        self.0.iter().any(|Deed { author, change, .. }| match change {
+            FleetChange::Succession(Succession::TakeOver { .. }) => *author == site,
+            FleetChange::Succession(Succession::Nominate { heir: Some((heir, _)), .. }) => *heir == site,
+            _ => false,
+        })
     }
 
     /// Adds the next commit, if it is one of those.

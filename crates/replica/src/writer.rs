@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Sealed, Seen, codec};
+use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 
 use crate::batch::{BatchError, TARGET_ENTRIES};
+use crate::charter::Charter;
 use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow};
@@ -28,6 +29,8 @@ pub(crate) struct Writer {
     opens_epoch: bool,
     /// The entry that is being written has only the first part of a draft.
     is_mid_draft: bool,
+    /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
+    must_name_heir_again: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
 }
@@ -40,6 +43,7 @@ impl Writer {
             loaded: head,
             opens_epoch: false,
             is_mid_draft: false,
+            must_name_heir_again: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
@@ -54,6 +58,10 @@ impl Writer {
             self.head.committing = true;
             let opening = FleetChange::OpenEpoch(self.head.epoch + 1, tree.view().regime().tenure);
             self.write(tree, 0, Vec::new(), Some(opening));
+        }
+        // That voids its acceptance, so it looks again at what it has to fetch.
+        if let Some(nomination) = self.must_name_heir_again.then(|| tree.view().renomination()).flatten() {
+            self.write(tree, 0, Vec::new(), Some(FleetChange::Succession(nomination)));
         }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
         for id in std::mem::take(&mut self.perhaps_lost) {
@@ -187,6 +195,7 @@ impl Writer {
     /// or take the word back.
     pub fn commit_arrival(&mut self, tree: &mut Tree, entry: &Entry) -> Result<(), BatchError> {
         self.add_committed(tree, entry)?;
+        self.must_name_heir_again |= speaks_of_bytes(entry);
         let mut corrections =
             Vec::from_iter(entry.ops.iter().filter_map(|op| tree.view().correction(op, entry.ashore)));
         corrections.extend(tree.view().fallbacks_after(&corrections));
@@ -239,9 +248,53 @@ impl Writer {
             };
             let seq = self.tail.origin(tree.rows(), run.last.origin).committed + 1;
             let held = reader.read(tree.rows(), EntryId { seq, ..run.last });
-            self.commit(tree, &held.entry(), &held)?;
+            let entry = held.entry();
+            self.commit(tree, &entry, &held)?;
+            if entry.id.origin != tree.view().origin() && speaks_of_bytes(&entry) {
+                self.correct_gathered(tree, &entry)?;
+            }
         }
         Ok(())
+    }
+
+    /// Like the corrections in [`Self::commit_arrival`], for an entry that was tentative here.
+    ///
+    /// They must be committed ahead of this site's tentative entries, so they have an origin of their own, and
+    /// a timestamp that no peer finds too far ahead.
+    fn correct_gathered(&mut self, tree: &mut Tree, entry: &Entry) -> Result<(), BatchError> {
+        self.must_name_heir_again = true;
+        let view = tree.view();
+        // Should they be taken back, peers would refuse them ahead of its takeover. And until that, nothing is called committed.
+        if view.site() != view.genesis().primary.id && !Charter::load(tree.rows()).has_entrusted(view.site())
+        {
+            return Ok(());
+        }
+        // What is shown has the entry's word already, and no longer says whether the version had been stored.
+        let correction = |op: &Op| match op.action {
+            Action::Missing => {
+                view.has_landed(op.seen).then_some(Op { seen: op.seen, action: Action::Stored })
+            }
+            _ => view.correction(op, entry.ashore),
+        };
+        // They name only what the entry names: any other version that is shown may not be committed yet.
+        let corrections = Vec::from_iter(entry.ops.iter().filter_map(correction));
+        if corrections.is_empty() {
+            return Ok(());
+        }
+        let own = view.origin();
+        let origins = (0..).map(|step| Origin { nonce: (!own.nonce).wrapping_add(step), ..own });
+        let mut rows = origins.map(|origin| (origin, self.tail.origin(tree.rows(), origin)));
+        // Earlier corrections may have been taken back.
+        let (origin, row) = rows.find(|(_, row)| row.held == row.committed).expect("some origin is unused");
+        let id = EntryId { origin, seq: row.held + 1 };
+        let lamport = Lamport(entry.lamport.max(row.tip.lamport).0 + 1);
+        self.tail.keep_with_next();
+        // It says nothing of the site's drafts, whose entries come after it.
+        let sealed = Sealed::default();
+        self.add_committed(
+            tree,
+            &Entry { id, lamport, sealed, ..self.next_entry(tree, 0, corrections, None) },
+        )
     }
 
     fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
@@ -261,6 +314,14 @@ impl Writer {
             }
         }
     }
+}
+
+/// Whether `entry` says which bytes a primary holds or lacks.
+fn speaks_of_bytes(entry: &Entry) -> bool {
+    let speaks = |op: &Op| {
+        matches!(op.action, Action::Stored | Action::Missing) || entry.ashore && op.made().is_some()
+    };
+    entry.ops.iter().any(speaks)
 }
 
 impl Journal for Writer {

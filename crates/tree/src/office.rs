@@ -104,6 +104,13 @@ impl View<'_> {
         self.header.regime.heir.and_then(|_| self.office().nomination)
     }
 
+    /// For a primary that has an heir: the step that names it again.
+    pub fn renomination(&self) -> Option<Succession> {
+        let heir = self.regime().heir.filter(|_| self.is_primary())?;
+        let holder = self.office().holders.into_iter().find(|(site, _)| *site == heir)?;
+        Some(Succession::Nominate { during: self.regime().tenure, heir: Some(holder) })
+    }
+
     /// The sites that have left the fleet. One that took over while its predecessor retired it has not.
     pub fn retired(&self) -> Vec<SiteId> {
         let mut retired = if self.header.regime.revocations > 0 { self.office().retired } else { Vec::new() };

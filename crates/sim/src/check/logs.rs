@@ -92,7 +92,10 @@ impl Archive {
 
     /// Checks what a site's log has gained against what all others hold, and returns its new entries.
     pub fn absorb(&mut self, log: &Log, held: &mut Held, may_commit: bool) -> Checked<Vec<Entry>> {
-        let gained = held.advance(log, &self.origins);
+        let mut origins = self.origins.clone();
+        // A primary has one more for the corrections that it makes while it opens an epoch.
+        origins.extend(log.held().heads().map(|last| last.origin).filter(|it| !self.origins.contains(it)));
+        let gained = held.advance(log, &origins);
         for entry in &gained {
             let first = self.entries.entry(entry.id).or_insert_with(|| entry.clone());
             ensure!(first == entry, OneOrder, "one name for two entries: {first:?} and {entry:?}");

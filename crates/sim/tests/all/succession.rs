@@ -206,3 +206,44 @@ fn a_loser_doubts_its_commits_at_once_although_its_rival_has_handed_the_office_o
         assert!(story.0.view(loser).is_primary() || has_adopted || !is_committed(story, loser, "f"));
     });
 }
+
+/// Terne has won, and Lunde calls `f` committed. Skarv has lost and does not know it, and has said that it lacks `f`.
+fn rivals_of_which_the_loser_lacks_a_file() -> Story {
+    let story = Story::after(&[]).at(BERGEN, &[write("f", "1")]).meet(TERNE, BERGEN).meet(LUNDE, BERGEN);
+    let story = story.step(Step::Talk(SKARV, BERGEN)).step(Step::Cut(SKARV, BERGEN));
+    let story = [SKARV, TERNE, TERNE]
+        .iter()
+        .fold(story, |it, site| it.step(Step::TakeOver(*site)).at(*site, &[]).at(*site, &[]));
+    let story = story.meet(LUNDE, TERNE);
+    assert!(is_committed(&story, LUNDE, "f"));
+    story
+}
+
+#[test]
+fn a_losing_rival_that_is_named_the_heir_first_fetches_what_it_had_said_was_missing() {
+    let story = rivals_of_which_the_loser_lacks_a_file().step(Step::HandOver(SKARV));
+    let story = story.step(Step::Talk(SKARV, TERNE)).at(SKARV, &[]).at(SKARV, &[]);
+    let story = talk_slowly(story, SKARV, LUNDE, |story| assert!(is_committed(story, LUNDE, "f")));
+    assert!(story.0.view(TERNE).is_primary());
+    let story = story.settle().ends_with(&["f=1"], &[]);
+    assert!(story.0.view(SKARV).is_primary());
+}
+
+#[test]
+fn a_losing_rivals_word_takes_no_commit_back_when_it_arrives_while_the_primary_is_starting() {
+    let backlog = Vec::from_iter((0..200).map(|n| Act::Chmod("d".into(), 0o700 + n % 2)));
+    let story = backlog
+        .chunks(1)
+        .fold(rivals_of_which_the_loser_lacks_a_file().at(SKARV, &[mkdir("d")]), |it, act| it.at(SKARV, act));
+    let story = story.step(Step::Talk(SKARV, LUNDE));
+    let story = story.step(Step::Cut(SKARV, LUNDE)).step(Step::Restart(TERNE));
+    let turns = [(SKARV, TERNE), (TERNE, SKARV)].repeat(6).into_iter();
+    let story = turns
+        .fold(story.step(Step::Connect(SKARV, TERNE)), |it, (from, to)| it.step(Step::Deliver(from, to, 50)));
+    let log = Log::new(story.0.rows(TERNE));
+    assert!(!log.is_committing());
+    assert!(log.tentative_entries() > 100, "{}", log.tentative_entries());
+    let story = story.at(TERNE, &[]).at(TERNE, &[]);
+    let story = talk_slowly(story, TERNE, LUNDE, |story| assert!(is_committed(story, LUNDE, "f")));
+    story.settle().ends_with(&["d/", "f=1"], &[]);
+}
