@@ -324,6 +324,9 @@ pub(crate) struct Recover {
 pub(crate) struct Reset {
     #[command(flatten)]
     pub(crate) node: Own,
+    /// For a site's only node: give up only the end of its damaged site log, and keep all that was saved before
+    #[arg(long)]
+    pub(crate) log: bool,
 }
 
 fn address(text: &str) -> Result<String, &'static str> {

@@ -54,6 +54,15 @@ pub(crate) fn seed(args: args::Seed) -> Result<()> {
 pub(crate) fn reset(args: args::Reset) -> Result<()> {
     become_owner_of(&args.node.data)?;
     keep_files_private(&args.node.data)?;
+    if args.log {
+        hawser_node::reset_log(&args.node.data)?;
+        say!(
+            "At its next start, the node will end its site log before the damage, and keep the old one in log/damaged."
+        );
+        say!("Saves from there on will be missing, unless they had reached another site.");
+        suggest_serving(&args.node.data);
+        return Ok(());
+    }
     let (Prepared { site, neighbours }, aside) = hawser_node::reset(&args.node.data)?;
     say!("The old state is now in {}. Delete it once you are satisfied.", aside.display());
     match neighbours.join(", ").as_str() {

@@ -69,7 +69,7 @@ pub enum Error {
     },
     /// The site's stores cannot be opened.
     #[error(
-        "the data in {dir} cannot be used: {reason}\nhint: if it is damaged, `hawser reset --data {dir}` sets it \
+        "the data in {dir} cannot be used: {reason}\nhint: if it is damaged and nothing else helps, `hawser reset --data {dir}` sets it \
          aside, and the node then refills itself from other nodes"
     )]
     Unusable {

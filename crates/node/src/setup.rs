@@ -137,6 +137,12 @@ pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
     Ok((prepared, aside))
 }
 
+/// Has the node in `dir`, if it is its site's only one, start from what comes before the damage in its site log.
+pub fn reset_log(dir: &Path) -> Result<(), Error> {
+    let log = Home::open(dir)?.dir().join(hawser_site::LOG_DIR);
+    hawser_sitelog::allow_cut(&log).map_err(crate::error::at(&log))
+}
+
 /// Redeems `token` for the site's newest keys, and gives them to the stopped node in `dir`.
 pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
     let (token, home): (Token, _) = (token.parse()?, Home::open(dir)?);

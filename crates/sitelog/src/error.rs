@@ -12,7 +12,7 @@ pub enum OpenError {
     /// Part of the node's history is gone, and there is no neighbour to get it from.
     #[error(
         "the site log in {dir} is damaged ({reason}), and the site has no other node to repair it from; \
-         restore the data directory from a backup, or join the fleet again with an empty one"
+         `hawser reset --log` keeps all that was saved before the damage, also what has not been sent"
     )]
     Damaged {
         /// The log's directory.

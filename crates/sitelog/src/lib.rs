@@ -42,7 +42,7 @@ pub use group::{Group, Member, NodeStatus, Role};
 pub use link::{Reply, Transport};
 pub use machine::{Chore, Era, Index, Notes, Pieces, StateMachine};
 pub use recovery::{RecoveryPlan, Survivor};
-pub use sitelog::{Config, SiteLog, found, found_as, found_on_state};
+pub use sitelog::{Config, SiteLog, allow_cut, found, found_as, found_on_state};
 pub use submit::{Applied, Handling};
 pub use supervisor::LISTEN_ALONE;
 

@@ -36,6 +36,9 @@ use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor,
 /// How long a leader that is shutting down waits for its successor.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 
+/// See [`allow_cut`].
+const MAY_CUT: &str = "may-cut";
+
 /// How to run one node's log.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -83,6 +86,11 @@ pub fn found_on_state(dir: &Path, me: &Member, founding: Founding) -> Result<Not
     Ok(notes_after_founding(entry))
 }
 
+/// Lets the next start of a site's only node end its log before an entry that is damaged beyond repair.
+pub fn allow_cut(dir: &Path) -> std::io::Result<()> {
+    std::fs::write(dir.join(MAY_CUT), [])
+}
+
 fn first_entry(dir: &Path, me: &Member, founding: Founding) -> Result<(Vote, Entry), OpenError> {
     if !wal::list(dir)?.is_empty() {
         return Err(OpenError::Exists(dir.to_owned()));
@@ -128,16 +136,33 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
         known.clone_from(&config.seeds);
     }
     let is_alone = known.iter().all(|other| other.id == config.me.id);
-    if let (Found::Unusable(reason), Some(applied), true) = (&found, progress.applied, is_alone)
-        && let Some(salvage) = wal::Salvage::find(dir, applied)?
+    if let (Found::Unusable(reason), true) = (&found, is_alone)
+        && wal::mend(dir)?
     {
-        tracing::warn!(
-            "the site log is damaged ({reason}), but only where it is needed no more; check the disk"
-        );
-        machine.recall(salvage.spent_commands()).await?;
-        machine.sync().await?;
-        salvage.replace_files(dir)?;
+        tracing::warn!("the site log was damaged ({reason}), and has been mended; check the disk");
         found = wal::read(dir)?;
+    }
+    let may_cut = dir.join(MAY_CUT).exists();
+    if let (Found::Unusable(reason), Some(applied), true) = (&found, progress.applied, is_alone) {
+        let mut salvage = wal::Salvage::find(dir, applied)?;
+        if salvage.is_some() {
+            tracing::warn!(
+                "the site log is damaged ({reason}), but only where it is needed no more; check the disk"
+            );
+        } else if may_cut {
+            tracing::error!("the site log is damaged ({reason}); as asked, it now ends before the damage");
+            salvage = Some(wal::Salvage::up_to_damage(dir, applied)?);
+        }
+        if let Some(salvage) = salvage {
+            machine.recall(salvage.spent_commands()).await?;
+            machine.sync().await?;
+            salvage.replace_files(dir)?;
+            found = wal::read(dir)?;
+        }
+    }
+    if may_cut {
+        std::fs::remove_file(dir.join(MAY_CUT))?;
+        wal::sync_dir(dir)?;
     }
     let loss = match &found {
         Found::Unusable(reason) => Some(reason.as_str()),

@@ -1,15 +1,18 @@
 //! Frames: what one round of writing adds to a segment, and how to tell where they end.
 //!
 //! ```text
-//! length and a flag: u32 | check of those: u32 | body, padded to 8 bytes | check of the body: u64
+//! length and a flag: u32 | check of those: u32 | body, padded to 8 bytes | parity: 2 × u64 | check of all: u64
 //! ```
 //!
 //! Both checks also cover the frame's address. A segment is filled with zeros before it is used, and
 //! the flag says whether all earlier frames had been synced. So a crash can spoil only the frames
 //! from the last such one on, and only by leaving some of their sectors zero. Anything else is damage.
+//!
+//! A site's only node has no other copy of a frame, so the parity lets it mend any one damaged word.
 
 const AFTER_UNSYNCED: u32 = 1 << 31;
 const HEADER_BYTES: usize = 8;
+const PARITY_BYTES: usize = 16;
 const TRAILER_BYTES: usize = 8;
 const ALIGN: usize = 8;
 const SECTOR_BYTES: usize = 512;
@@ -35,9 +38,20 @@ fn check(segment: u64, offset: usize, bytes: &[u8]) -> [u8; 8] {
     check
 }
 
+/// Multiplies by x in GF(2^64).
+fn shift(word: u64) -> u64 {
+    (word << 1) ^ ((word >> 63) * 0x1b)
+}
+
+/// As in RAID 6: the sum of the words, and their sum with each shifted once for every word that follows it.
+fn parity(padded: &[u8]) -> [u64; 2] {
+    let words = padded.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    words.fold([0, 0], |[plain, weighted], word| [plain ^ word, shift(weighted) ^ word])
+}
+
 /// The length of the frame around a body.
 pub(super) fn length(body_bytes: usize) -> usize {
-    HEADER_BYTES + body_bytes.next_multiple_of(ALIGN) + TRAILER_BYTES
+    HEADER_BYTES + body_bytes.next_multiple_of(ALIGN) + PARITY_BYTES + TRAILER_BYTES
 }
 
 /// Frames `body`, which must not be empty, for one place in one segment.
@@ -48,7 +62,8 @@ pub(super) fn encode(segment: u64, offset: usize, body: &[u8], after_unsynced: b
     frame.extend(first);
     frame.extend(&check(segment, offset, &first)[..4]);
     frame.extend(body);
-    frame.resize(length(body.len()) - TRAILER_BYTES, 0);
+    frame.resize(HEADER_BYTES + body.len().next_multiple_of(ALIGN), 0);
+    frame.extend(parity(&frame[HEADER_BYTES..]).map(u64::to_le_bytes).as_flattened());
     frame.extend(check(segment, offset, &frame));
     frame
 }
@@ -66,6 +81,36 @@ pub(super) fn decode(segment: u64, bytes: &[u8], offset: usize) -> Option<&[u8]>
     let body_bytes = header(segment, bytes, offset)?;
     let (covered, stored) = bytes[offset..][..length(body_bytes)].split_last_chunk::<TRAILER_BYTES>()?;
     (*stored == check(segment, offset, covered)).then(|| &covered[HEADER_BYTES..][..body_bytes])
+}
+
+/// The frame that was written at `offset`, if what is there differs from it in one word. Of the four bytes
+/// that give its length, only one may be wrong.
+pub(super) fn mend(segment: u64, bytes: &[u8], offset: usize) -> Option<Vec<u8>> {
+    let (stored_first, stored_check) = bytes.get(offset..offset + HEADER_BYTES)?.split_first_chunk::<4>()?;
+    let with_byte = |(place, byte)| {
+        let mut first = *stored_first;
+        first[place] = byte;
+        first
+    };
+    let mut firsts =
+        (0..4usize).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))).map(with_byte);
+    let first = firsts.find(|first| check(segment, offset, first)[..4] == *stored_check);
+    let first = u32::from_le_bytes(first.unwrap_or(*stored_first));
+    let body_bytes = (first & !AFTER_UNSYNCED) as usize;
+    let stored = bytes.get(offset..offset + length(body_bytes)).filter(|_| body_bytes > 0)?;
+
+    let (padded, rest) = stored[HEADER_BYTES..].split_at(body_bytes.next_multiple_of(ALIGN));
+    let sums = parity(padded);
+    let [error, weighted] = [0, 1].map(|n| sums[n] ^ u64::from_le_bytes(rest.as_chunks().0[n]));
+    let mut body = padded.to_vec();
+    let shifted = std::iter::successors(Some(error), |error| Some(shift(*error)));
+    if let Some((word, _)) =
+        body.as_chunks_mut().0.iter_mut().rev().zip(shifted).find(|(_, it)| *it == weighted)
+    {
+        *word = (u64::from_le_bytes(*word) ^ error).to_le_bytes();
+    }
+    let frame = encode(segment, offset, &body[..body_bytes], first & AFTER_UNSYNCED != 0);
+    (frame.chunks(ALIGN).zip(stored.chunks(ALIGN)).filter(|(a, b)| a != b).count() == 1).then_some(frame)
 }
 
 /// Where the first sound frame after `offset` is.
@@ -121,6 +166,18 @@ mod tests {
             prop_assert_eq!(read(&bytes), (end, End::Clean));
             bytes[bit / 8 % end] ^= 1 << (bit % 8);
             prop_assert_eq!(read(&bytes).1, End::Damaged);
+        }
+
+        #[test]
+        fn any_damaged_byte_is_mended_and_two_words_never_wrongly(
+            first in 1..300usize, second in 1..3000usize, at: usize, other: usize, wrong in 1..=u8::MAX,
+        ) {
+            let (sound, start, end) = segment(first, second);
+            let (mut bytes, at, other) = (sound.clone(), at % (end - start), other % (end - start));
+            bytes[start + at] ^= wrong;
+            prop_assert_eq!(mend(7, &bytes, start), Some(sound[start..end].to_vec()));
+            bytes[start + other] ^= wrong;
+            prop_assert!(at / ALIGN == other / ALIGN || mend(7, &bytes, start).is_none());
         }
 
         #[test]

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::frame::End;
 pub(crate) use self::log::{Head, Log, Record};
-pub(crate) use self::salvage::Salvage;
+pub(crate) use self::salvage::{Salvage, mend};
 pub(crate) use self::writer::Writer;
 
 /// The first frame of a segment. It makes all older segments unnecessary, but for their entries.

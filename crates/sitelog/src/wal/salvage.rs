@@ -1,10 +1,14 @@
 //! Carrying on from a damaged log, where there is no other node to ask.
 //!
+//! A frame with one damaged word is mended. Failing that:
+//!
 //! Most of a log has been applied long ago. The first entry after the last damaged frame, or the first [`Record::End`],
 //! says how far the lost entries can have gone. If the state machine has come that far, nothing is missing.
+//! Otherwise only an administrator may say that the log is to end before the damage.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -15,6 +19,28 @@ use super::frame::{self, End};
 use super::writer::segment_bytes;
 use super::{Head, Log, Opening, Record, list, move_aside, path, sync_dir};
 use crate::types::{LogId, Vote};
+
+/// Puts right the frames that can be. Returns whether there were any.
+pub(crate) fn mend(dir: &Path) -> io::Result<bool> {
+    let mut has_mended = false;
+    for number in list(dir)? {
+        let (bytes, mut next) = (fs::read(path(dir, number))?, Some(0));
+        while let Some(offset) = next {
+            next = if let Some(body) = frame::decode(number, &bytes, offset) {
+                Some(offset + frame::length(body.len()))
+            } else if let Some(frame) = frame::mend(number, &bytes, offset) {
+                let file = File::options().write(true).open(path(dir, number))?;
+                file.write_all_at(&frame, offset as u64)?;
+                file.sync_data()?;
+                has_mended = true;
+                Some(offset + frame.len())
+            } else {
+                frame::next_sound(number, &bytes, offset)
+            };
+        }
+    }
+    Ok(has_mended)
+}
 
 /// What is left of a damaged log.
 pub(crate) struct Salvage {
@@ -31,6 +57,22 @@ pub(crate) struct Salvage {
 impl Salvage {
     /// `None` if an entry after `applied` may be lost. It changes nothing.
     pub fn find(dir: &Path, applied: LogId) -> io::Result<Option<Self>> {
+        let salvage = Self::read_all(dir, applied)?;
+        Ok(salvage.is_enough().then_some(salvage))
+    }
+
+    /// Gives up the first entry after `applied` that is lost, and all that follow: they would mean something else without it.
+    pub fn up_to_damage(dir: &Path, applied: LogId) -> io::Result<Self> {
+        let mut salvage = Self::read_all(dir, applied)?;
+        let entries = &salvage.all.entries;
+        let is_the_same = entries.get(&applied.index).is_none_or(|entry| entry.log_id == applied);
+        let kept = (applied.index + 1..).map_while(|index| entries.get(&index).filter(|_| is_the_same));
+        salvage.rest = Log::default();
+        kept.for_each(|entry| salvage.rest.play(Record::Append(entry.clone())));
+        Ok(salvage)
+    }
+
+    fn read_all(dir: &Path, applied: LogId) -> io::Result<Self> {
         let (all, rest) = Default::default();
         let mut salvage = Self { applied, segments: list(dir)?, all, rest, whole_from: None };
         let mut previous = None;
@@ -39,13 +81,14 @@ impl Salvage {
                 salvage.read(number, &fs::read(path(dir, number))?, previous).map_err(io::Error::other)?;
             previous = Some((number, end));
         }
-        let next = applied.index + 1;
-        let is_unbroken =
-            salvage.rest.entries.range(next..).zip(next..).all(|((at, _), wanted)| *at == wanted);
-        let is_the_same =
-            salvage.rest.entries.get(&applied.index).is_none_or(|entry| entry.log_id == applied);
-        let is_enough = salvage.whole_from.is_some_and(|from| from <= next) && is_unbroken && is_the_same;
-        Ok(is_enough.then_some(salvage))
+        Ok(salvage)
+    }
+
+    fn is_enough(&self) -> bool {
+        let (entries, next) = (&self.rest.entries, self.applied.index + 1);
+        let is_unbroken = entries.range(next..).zip(next..).all(|((at, _), wanted)| *at == wanted);
+        let is_the_same = entries.get(&self.applied.index).is_none_or(|entry| entry.log_id == self.applied);
+        self.whole_from.is_some_and(|from| from <= next) && is_unbroken && is_the_same
     }
 
     /// Plays one segment, given the number and the end of the one before, and returns its own end.

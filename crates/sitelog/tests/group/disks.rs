@@ -199,6 +199,44 @@ fn a_lone_node_refuses_a_damaged_log_and_leaves_it_as_it_is() {
     assert!(matches!(site.open(1), Err(OpenError::Damaged { .. })));
 }
 
+/// Damages so many words of the fourth of five commands, none of which is in the machine after the power cut.
+fn lone_node_with_a_damaged_entry(words: usize) -> (Site, Vec<bytes::Bytes>) {
+    let mut site = Site::of(1);
+    site.fill(1, 5, 64);
+    let rows = site.disks[&1].lock().committed.rows.clone();
+    site.kill(1);
+    let path = site.dir(1).join(format!("{:012}.log", segments(&site, 1)[0]));
+    let (mut bytes, command) = (fs::read(&path).unwrap(), &rows[rows.len() - 2]);
+    let at = bytes.windows(command.len()).rposition(|window| window == command).unwrap();
+    (0..words).for_each(|word| bytes[at + 8 * word] ^= 0x55);
+    fs::write(path, bytes).unwrap();
+    (site, rows)
+}
+
+#[test]
+fn a_lone_node_mends_one_word_of_an_entry_that_it_needs() {
+    let (mut site, _) = lone_node_with_a_damaged_entry(1);
+    site.start(1);
+    site.check();
+}
+
+#[test]
+fn a_lone_node_ends_its_log_before_worse_damage_only_if_it_is_told_to() {
+    let (mut site, rows) = lone_node_with_a_damaged_entry(3);
+    assert!(site.open(1).unwrap_err().to_string().contains("hawser reset --log"));
+    hawser_sitelog::allow_cut(&site.dir(1)).unwrap();
+    site.forget_history();
+    site.start(1);
+    site.write(1).wait();
+    let now = site.disks[&1].lock().committed.rows.clone();
+    let (kept, lost) = rows.split_at(rows.len() - 2);
+    assert!(now.starts_with(kept) && lost.iter().all(|command| !now.contains(command)));
+
+    site.kill(1);
+    site.damage_end(1);
+    assert!(matches!(site.open(1), Err(OpenError::Damaged { .. })), "it was told so only once");
+}
+
 #[test]
 fn a_disk_from_when_the_site_had_one_node_rejoins_or_stops() {
     let mut site = Site::of(1);
