@@ -1,6 +1,9 @@
 //! The inviting side of a join: issues tokens, and redeems each of them once.
 //!
-//! The fleet's log records which have been used. A site without a majority can record nothing, and may be waiting for
+//! The fleet's log records which have been used. A site that is restored forgets that, and cannot tell a restore from
+//! a restart, so no token outlives a restart of its whole site.
+//!
+//! A site without a majority can record nothing, and may be waiting for
 //! the very node that is to join, with a new disk. So a token that it issues is *confined* to one node's memory.
 
 use std::collections::BTreeSet;
@@ -20,6 +23,8 @@ const MAJORITY_BACK_WITHIN: Duration = Duration::from_secs(10);
 
 /// Well within the time for which a joining node waits.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(20);
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What a joining node sends.
 #[derive(Serialize, Deserialize)]
@@ -43,11 +48,17 @@ pub(crate) struct Grant {
 }
 
 impl Node {
-    pub(crate) fn invite(&self, site: SiteName, lifetime: Duration) -> Result<Token, String> {
+    pub(crate) async fn invite(&self, site: SiteName, lifetime: Duration) -> Result<Token, String> {
+        let is_own = site == *self.identity.credentials.site_name();
+        let cold_start = tokio::select! {
+            biased;
+            () = async { while !(is_own && self.lacks_majority()) { tokio::time::sleep(LOOK_EVERY).await } } => None,
+            rows = self.fresh() => Some(rows?.cold_start()),
+        };
         // A joining node tries them in order, and this one is known to be up.
         let mut addresses = vec![self.identity.addresses.advertise.clone()];
         let others = self.site.nodes().into_iter().filter(|node| node.member.id != self.identity.node);
-        let is_confined = site == *self.identity.credentials.site_name() && self.lacks_majority();
+        let is_confined = cold_start.is_none();
         addresses.extend(
             others.filter(|node| node.role != Role::Down && !is_confined).map(|node| node.member.address),
         );
@@ -57,8 +68,8 @@ impl Node {
         // A node that has just been given new keys may not have heard of the revocation yet.
         let generation = key_generation(&rows, &theirs).max(theirs.generation());
         let token = ours.invite(site, generation, addresses, expires).map_err(|error| error.to_string())?;
-        if !is_confined {
-            return Ok(token);
+        if let Some(cold_start) = cold_start {
+            return Ok(ours.tie_to_start(token, cold_start));
         }
         self.confined_tokens.lock().push(token.id());
         Ok(ours.confine(token))
@@ -76,15 +87,25 @@ impl Node {
         }
     }
 
-    /// A primary that has just started may have been restored, and first hears what the sites within reach have.
-    async fn claim(&self, token: &Token) -> bool {
-        self.site.ready().await;
+    /// Records the use of a token, or says why it is no good.
+    async fn claim(&self, token: &Token) -> Result<hawser_site::View, &'static str> {
+        const USED: &str = "the token has already been used";
+        let rows = self.site.fresh().await;
+        if rows.tree().is_claimed(&token.id().0) {
+            return Err(USED);
+        } else if rows.cold_start() != token.cold_start() {
+            return Err(
+                "the inviting site has restarted since it issued the token, and cannot be sure that it is unused",
+            );
+        }
+        drop(rows);
+        // A primary that has just started may have been restored, and first hears what the sites within reach have.
         let is_listening = |rows: hawser_site::View| rows.log().is_primary() && !rows.log().is_committing();
         let began = Instant::now();
         while is_listening(self.site.view()) && began.elapsed() < CAUGHT_UP_WITHIN {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(LOOK_EVERY).await;
         }
-        self.site.claim(token.id().0).await
+        if self.site.claim(token.id().0).await { Ok(self.site.fresh().await) } else { Err(USED) }
     }
 
     /// Uses a token up, and returns the rows to judge it by.
@@ -96,9 +117,9 @@ impl Node {
             "the token has already been used, or the node that issued it has restarted"
         } else {
             tokio::select! {
-                is_unused = self.claim(token) => match is_unused {
-                    true => return Ok(self.site.fresh().await),
-                    false => "the token has already been used",
+                claimed = self.claim(token) => match claimed {
+                    Ok(rows) => return Ok(rows),
+                    Err(refusal) => refusal,
                 },
                 () = self.loss_of_majority() => "the inviting site has lost its majority since it issued the token",
             }

@@ -160,6 +160,8 @@ pub(crate) enum Row {
     Released = 10,
     /// See [`Order::Holders`].
     Holders = 11,
+    /// The nonce of the latest era that began cold.
+    ColdStart = 20,
 }
 
 impl Row {
@@ -246,6 +248,9 @@ impl Executor<'_> {
     /// site give two entries one name.
     fn begin(&mut self, era: Era) {
         self.txn.put(Table::Host, Row::Era.key(), &era.nonce);
+        if era.cold {
+            self.txn.put(Table::Host, Row::ColdStart.key(), &era.nonce);
+        }
         self.run_now(&Command::Restart { nonce: era.nonce as u32, cold: era.cold });
     }
 

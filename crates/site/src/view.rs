@@ -1,9 +1,10 @@
 //! Reading the site's metadata.
 
 use hawser_store::Snapshot;
-use hawser_tree::storage::{Rows, Scan, Table};
+use hawser_tree::storage::{Rows, Scan, Table, load};
 
 use crate::Position;
+use crate::order::Row;
 
 /// The site's metadata at one position of its log. Cheap to clone; do not keep one for minutes,
 /// since the store cannot free what it still shows.
@@ -17,6 +18,11 @@ impl View {
     /// Orders views: one with a later position includes all that this does.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Random, and new whenever the site as a whole may have forgotten something: a restore looks like any restart.
+    pub fn cold_start(&self) -> u64 {
+        load(self, Table::Host, Row::ColdStart.key()).unwrap_or_default()
     }
 
     /// What the site shows.

@@ -37,6 +37,7 @@ struct Terms {
     generation: u32,
     expires_seconds: i64,
     is_confined: bool,
+    cold_start: u64,
 }
 
 /// Why a token is no good.
@@ -79,6 +80,11 @@ impl Token {
         self.terms.is_confined
     }
 
+    /// See [`Credentials::tie_to_start`].
+    pub fn cold_start(&self) -> u64 {
+        self.terms.cold_start
+    }
+
     /// The only site that may be shown this token.
     pub fn inviter(&self) -> SiteId {
         self.terms.inviter
@@ -110,6 +116,7 @@ impl Credentials {
             generation,
             expires_seconds: expires.parts().0,
             is_confined: false,
+            cold_start: 0,
         };
         Ok(Token { seal: self.seal(&terms).into(), terms })
     }
@@ -117,6 +124,12 @@ impl Credentials {
     /// Makes a new token good only at the node that has issued it, for when its site can record nothing.
     pub fn confine(&self, token: Token) -> Token {
         let terms = Terms { is_confined: true, ..token.terms };
+        Token { seal: self.seal(&terms).into(), terms }
+    }
+
+    /// Notes in a new token which start of its site it is from. After another, the site may have forgotten its use.
+    pub fn tie_to_start(&self, token: Token, cold_start: u64) -> Token {
+        let terms = Terms { cold_start, ..token.terms };
         Token { seal: self.seal(&terms).into(), terms }
     }
 

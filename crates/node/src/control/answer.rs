@@ -74,7 +74,7 @@ pub(super) async fn answer(
         }
         Request::Invite { site, lifetime } => {
             opened()?.require_current().await?;
-            Ok(Response::Token(opened()?.invite(site, lifetime)?.to_string()))
+            Ok(Response::Token(opened()?.invite(site, lifetime).await?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
         Request::RemoveNode { which, may_lose } => {
