@@ -37,3 +37,4 @@ The local run took 30% more processor time. Probably most of that is because the
   from before wait for a link to another site. [Details](bugs/busy-backup-brings-deleted-file-back.md).
 - A node on which one flush of content takes over 23 s, while a majority's disks are quick, loses its programs' locks. Nodes sync once a second while a neighbour's disk keeps it waiting.
 - A node stops if its gate is killed. With `serve --user`, a long append, a handle's first write after each save, and each look for mappings take a trip to the gate.
+- A token is void after its whole site has restarted. Each frame of the site log has 16 bytes of parity. Nodes fetch each other's digests once a second.

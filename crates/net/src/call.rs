@@ -50,6 +50,8 @@ pub enum Service {
     Mount,
     /// Whether a step of the site log has failed on a node.
     Poison,
+    /// The digests of what a node has lately shown.
+    Digests,
 }
 
 /// A node, and where it listens.

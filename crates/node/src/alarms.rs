@@ -60,6 +60,8 @@ pub enum AlarmKind {
     Superseded,
     /// Another site shows another tree after the same commits.
     TreesDiffer,
+    /// Another node of this site shows another tree after the same entries of the site log.
+    NodesDiffer,
 }
 
 impl AlarmKind {
@@ -99,6 +101,13 @@ impl Node {
         }
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
+        }
+        if let differing @ [_, ..] = &self.site.differing_nodes()[..] {
+            let nodes = Vec::from_iter(differing.iter().map(|node| node.address.as_str())).join(", ");
+            alarms.push(AlarmKind::NodesDiffer.because(format!(
+                "this node shows another tree than {nodes}, after the same changes. Copy what differs aside; \
+                 then stop the node that differs from most, and run `hawser reset` there"
+            )));
         }
         for peer in &report.peers {
             if peer.diverged {

@@ -9,6 +9,7 @@ use hawser_tree::Event;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, watch};
 
+use crate::digests::Digests;
 use crate::{Position, View};
 
 /// A subscriber that is this many batches behind gets [`Change::Missed`].
@@ -64,6 +65,7 @@ pub(crate) struct Published {
     positions: watch::Sender<Position>,
     changes: broadcast::Sender<Change>,
     cache: RwLock<Option<Weak<dyn Cache>>>,
+    pub digests: Digests,
     /// Notified when the view may hold fewer locks than before.
     pub locks_changed: Notify,
     /// When a program's call was last made on this node, or applied from any.
@@ -82,6 +84,7 @@ impl Published {
             positions: watch::Sender::default(),
             changes: broadcast::Sender::new(QUEUED_BATCHES),
             cache: RwLock::default(),
+            digests: Digests::default(),
             locks_changed: Notify::new(),
             called_at: Mutex::default(),
             time_passed_at: Instant::now().into(),

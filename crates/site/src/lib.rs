@@ -9,6 +9,7 @@
 
 mod bytes;
 mod changes;
+mod digests;
 mod duties;
 mod founding;
 mod leases;

@@ -267,6 +267,7 @@ impl StateMachine for Machine {
         if self.effects.has_skipped {
             self.store.sync()?;
         }
+        self.published.digests.note(position, self.store.snapshot());
         self.publish();
         Ok(())
     }
@@ -295,6 +296,7 @@ impl StateMachine for Machine {
     fn clear(&mut self) -> io::Result<()> {
         self.discard();
         self.replaced = true;
+        self.published.digests.forget();
         self.store.clear()
     }
 

@@ -167,6 +167,7 @@ impl Site {
         self.spawn(self.clone().report_stopwatch());
         self.spawn(self.clone().keep_bytes());
         self.spawn(self.clone().confirm_poison());
+        self.spawn(self.clone().compare_digests());
         self.do_duties().await;
     }
 

@@ -3,6 +3,7 @@
 mod bytes;
 mod calls;
 mod cargo;
+mod digests;
 mod leases;
 mod locks;
 mod voters;
