@@ -29,6 +29,7 @@ Each node keeps a mark of all that it has applied, which changes with each leade
 compare ten times a second. A node with another mark is a *rival*. Nothing is taken from it, and it counts as an empty disk.
 
 - A node whose rivals are a majority of its voters, and agree, drops its rows and log. If it has served, it stops first.
+  But a voter that has no vote in their history [keeps all](bugs/two-old-disks-outvote-a-later-node.md): they did not wait to hear what it holds.
 - A sole voter that meets running voters with another history unmounts its tree, delivers its saves, and stops for good.
 - Otherwise nobody gives way until `hawser recover` chooses.
 

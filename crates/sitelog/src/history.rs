@@ -56,6 +56,9 @@ pub(crate) enum Verdict {
     GiveWay,
     /// It has been confirming commands by itself, beside a site that has other voters.
     RanApart,
+    /// A majority has gone on from a time before this node voted, so did not wait to hear what it holds.
+    /// It may have the only copy of all that came since.
+    Overlooked,
 }
 
 /// Decides for node `me`, whose report is `own`. Unless the others' claim is the better by far, it carries on:
@@ -77,12 +80,15 @@ pub(crate) fn judge(me: u64, own: &Report, rivals: &BTreeMap<u64, Report>) -> Ve
     };
     let has_recovered = |rival: &Report| rival.leading && rival.founding.number() > own.founding.number();
     let side: BTreeSet<u64> = own.kin.iter().copied().chain([me]).collect();
-    if rivals.iter().any(is_backed)
-        || rivals.values().any(has_recovered) && !any_majority(&|id| side.contains(&id))
-    {
-        Verdict::GiveWay
-    } else {
-        Verdict::CarryOn
+    let was_asked =
+        |rival: &Report| is_voter(&rival.applied_roster, me) || !is_voter(&own.applied_roster, me);
+    if rivals.values().any(has_recovered) && !any_majority(&|id| side.contains(&id)) {
+        return Verdict::GiveWay;
+    }
+    match rivals.iter().find(|rival| is_backed(*rival)) {
+        Some((_, rival)) if was_asked(rival) => Verdict::GiveWay,
+        Some(_) => Verdict::Overlooked,
+        None => Verdict::CarryOn,
     }
 }
 

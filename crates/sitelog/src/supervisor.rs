@@ -20,8 +20,8 @@ use crate::{fitness, upkeep};
 const PERIOD: Duration = Duration::from_millis(10);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// How long a node that believes itself alone listens first. Its disk may be a copy from before the site grew,
-/// and then the others are calling. Toward a machine that was off, their attempts come once a second.
+/// How long a node listens first, if it hears none that is running already. The disks of all that it knows may be
+/// copies from before the site grew, and then the others are calling. Toward a machine that was off, their attempts come once a second.
 pub const LISTEN_ALONE: Duration = Duration::from_millis(2500);
 /// The same for a site that has only just been founded.
 const LISTEN_NEW: Duration = Duration::from_millis(400);
@@ -178,10 +178,12 @@ impl Node {
                 contacts.retain(|id, _| !reports.contains_key(id));
                 contacts.into_keys().map(NodeId).collect::<Vec<_>>()
             };
-            let sole_voter = self.roster().voter_ids().eq([self.id()]);
+            let reports = self.link.peers.lock().settled_reports();
+            let is_first = self.roster().voter_ids().eq([self.id()])
+                || reports.values().all(|report| report.standing == Standing::Asking);
             let is_new = self.store.log().last().is_some_and(|last| last.index == 0);
             let listen = if is_new && unheard().is_empty() { LISTEN_NEW } else { LISTEN_ALONE };
-            if let Some(floors) = self.floors().filter(|_| !sole_voter || started.elapsed() > listen) {
+            if let Some(floors) = self.floors().filter(|_| !is_first || started.elapsed() > listen) {
                 break floors;
             }
             if complained.elapsed() > COMPLAIN_EVERY {

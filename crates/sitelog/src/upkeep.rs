@@ -111,7 +111,7 @@ async fn probe(node: Arc<Node>, to: Member) -> u64 {
         if is_rival && !was_rival {
             tracing::error!(
                 "node {} at {} has applied another history than this one, so one of them has a disk from an earlier \
-                 life of the site; if neither has a majority behind it, run `hawser recover` on the one to keep",
+                 life of the site; if neither gives way by itself, run `hawser recover` on the one to keep",
                 to.id,
                 to.address
             );
@@ -131,13 +131,13 @@ async fn probe(node: Arc<Node>, to: Member) -> u64 {
                 node.outdated_by.send_replace(Some(addresses));
             }
             _ if node.is_outdated() => {}
-            _ if removed && (!is_rival || is_later || verdict == Verdict::GiveWay) => {
+            _ if removed && (!is_rival || is_later || verdict != Verdict::CarryOn) => {
                 node.stop(Stopped::Removed)
             }
             // Programs may hold files that the site's history does not have.
             Verdict::GiveWay if node.was_ready.load(Ordering::Acquire) => node.stop(Stopped::Forked),
             Verdict::GiveWay => node.give_way.notify_waiters(),
-            Verdict::CarryOn => {}
+            Verdict::CarryOn | Verdict::Overlooked => {}
         }
     }
     to.id.0

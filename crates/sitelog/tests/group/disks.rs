@@ -440,6 +440,30 @@ fn a_disk_from_an_abandoned_history_gives_way_to_the_majority() {
     }
 }
 
+/// Nodes 1 and 2 are stopped, and have disks from before node 3 joined. That alone has the latest commands.
+fn grown_and_partly_restored() -> Site {
+    let mut site = Site::of(2);
+    let backups = [1, 2].map(|id| back_up(&mut site, id));
+    site.start(3);
+    site.settle();
+    site.fill(3, 5, 0);
+    [1, 2].into_iter().for_each(|id| site.kill(id));
+    (1..).zip(&backups).for_each(|(id, backup)| site.restore(id, backup));
+    site
+}
+
+#[test]
+fn old_disks_that_know_only_each_other_listen_for_a_later_node() {
+    let mut site = grown_and_partly_restored();
+    site.isolate(3);
+    [1, 2].into_iter().for_each(|id| site.start(id));
+    // Toward a machine that was off, attempts come this seldom.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    site.heal();
+    site.write(1).wait();
+    site.check();
+}
+
 #[test]
 fn a_disk_from_when_a_second_node_was_joining_overrules_nobody() {
     let mut site = Site::of(1);
