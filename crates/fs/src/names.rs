@@ -237,11 +237,9 @@ impl FileSystem {
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let process = self.0.threads.process_of(caller.thread);
         let basis = self.0.editors.lock().basis(process, to_key);
-        let source = self.0.site.view().tree().lookup(from.dir, &from.name);
-        if let Ok(source) = &source
-            && self.0.site.view().tree().is_way_out(from.dir, to.dir)
-        {
-            self.save_before_exposing(source).await?;
+        self.save_before_moving(&from, to.dir).await?;
+        if mode == RenameMode::Exchange {
+            self.save_before_moving(&to, from.dir).await?;
         }
         let just_closed = self.has_just_closed(caller, &from);
         let moved = self

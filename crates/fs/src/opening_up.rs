@@ -6,7 +6,7 @@
 use std::pin::Pin;
 
 use hawser_model::{AttrChange, Body};
-use hawser_tree::{Ino, Item};
+use hawser_tree::{At, Ino, Item};
 
 use crate::file::OpenFile;
 use crate::progress::Change;
@@ -32,7 +32,17 @@ impl FileSystem {
         if opens_up { self.save_before_exposing(&item).await } else { Ok(()) }
     }
 
-    pub(crate) async fn save_before_exposing(&self, item: &Item) -> Result<()> {
+    pub(crate) async fn save_before_moving(&self, from: &At, into: Ino) -> Result<()> {
+        let item = self.0.site.view().tree().lookup(from.dir, &from.name);
+        match item {
+            Ok(item) if self.0.site.view().tree().is_way_out(from.dir, into) => {
+                self.save_before_exposing(&item).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn save_before_exposing(&self, item: &Item) -> Result<()> {
         self.save_rewrites(item.ino).await?;
         let has_bytes = item.body.is_directory() || matches!(item.body, Body::File(it) if it.size > 0);
         if let Some(ask) = self.0.ask_neighbours.get().filter(|_| has_bytes) {
