@@ -131,9 +131,9 @@ impl Attrs {
         is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
     }
 
-    /// Adds those of the `user.` attributes of `other` whose names are not here yet.
-    pub fn merge_user_xattrs(&mut self, other: &Self) {
-        for (name, value) in other.xattrs.iter().filter(|(name, _)| name.starts_with(b"user.")) {
+    /// Adds those extended attributes of `other`, which has the [same access](Self::same_access), whose names are not here yet.
+    pub fn merge_xattrs(&mut self, other: &Self) {
+        for (name, value) in &other.xattrs {
             self.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
         }
     }

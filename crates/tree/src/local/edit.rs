@@ -154,7 +154,7 @@ impl<'t, 'a> Edit<'t, 'a> {
         // A change can reorder merged files, so first make it immaterial which of them leads.
         if !thing.is_directory() {
             let mut leader = self.face(slots[0]).clone();
-            slots[1..].iter().for_each(|slot| leader.attrs.merge_user_xattrs(&self.face(*slot).attrs));
+            slots[1..].iter().for_each(|slot| leader.attrs.merge_xattrs(&self.face(*slot).attrs));
             for slot in &slots {
                 let face = self.face(*slot);
                 (face.mtime, face.attrs) = (leader.mtime, leader.attrs.clone());

@@ -42,10 +42,10 @@ impl Thing {
         &self.faces[0]
     }
 
-    /// The leader's, with the extended attributes that users have put on any of the others.
+    /// The leader's, with the extended attributes of the others.
     pub fn attrs(&self) -> Attrs {
         let mut attrs = self.leader().attrs.clone();
-        self.faces[1..].iter().for_each(|face| attrs.merge_user_xattrs(&face.attrs));
+        self.faces[1..].iter().for_each(|face| attrs.merge_xattrs(&face.attrs));
         attrs
     }
 
