@@ -6,9 +6,11 @@ but the files were there by then, and everybody could read them.
 
 **Cause.** A directory that the archive has not described yet is taken to be the tree's. The later difference was only reported.
 
-**Fix.** The import remembers what it puts into directories that were there already. If one of those turns out to be more open than the source's, each is closed
-to all but its owner, and listed. Like `tar` itself, it cannot know any sooner, so they are open until then; also if the import is broken off before.
+**Fix.** If the tree's directory turns out to be more open than the source's, each file beneath it that is the archive's, by its path, bytes and rights, is closed
+to all but its owner, and listed. Like `tar` itself, the import cannot know any sooner, so they are open until then. Their names stay visible.
 
 **Test.** `tests/defects/fleet/import-opens-what-precedes-its-directory.sh` failed before and passes now.
 
-**Cost.** A path in memory for each such thing. Their modes must be set again by hand.
+**Cost.** Their modes must be set again by hand. That also befalls an earlier import's files, in a directory that has since been opened on purpose.
+
+**Review.** The first fix remembered what one run had brought. An independent review broke a run off and ran it again, and the first run's files stayed open. The script now does that.

@@ -1,7 +1,7 @@
 //! Loads a directory or a tar stream into a site, far faster than copying it through the mount.
 //!
 //! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
-//! majority, and still earlier ones are named. Nothing in the tree is replaced or given other rights, and a file
+//! majority, and still earlier ones are named. Nothing in the tree is replaced or opened up, and a file
 //! that is there with the same size, time and rights is not read again, so an import that was interrupted is simply run again.
 
 mod archive;

@@ -1,15 +1,14 @@
 //! Gathers what a source holds into batches, storing file bytes on the way.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
 
 use hawser_content::{Purpose, Saved};
-use hawser_model::{AttrChange, Attrs, Body, Name, Time};
+use hawser_model::{AttrChange, Attrs, Body, Kind, Name, Time};
 use hawser_site::Site;
-use hawser_tree::{Call, Imported, Ino, Item, Protection, Shipment, placeholder};
+use hawser_tree::{Call, Imported, Ino, Item, Listed, Protection, Shipment, placeholder};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
@@ -67,8 +66,6 @@ pub(crate) struct Packer {
     originals: Option<Originals>,
     /// The destination, if it was there before the import, and so stays as it is.
     destination: Option<Attrs>,
-    /// What this import has put into directories that the tree already had.
-    newcomers: BTreeSet<Vec<Name>>,
 }
 
 impl Packer {
@@ -84,7 +81,6 @@ impl Packer {
             looked_up: None,
             originals: None,
             destination: None,
-            newcomers: BTreeSet::new(),
         };
         if !packer.is_placeholder(&packer.to)
             && let Some(Item { attrs, .. }) = packer.find(&packer.to)
@@ -183,7 +179,6 @@ impl Packer {
         } else if let Some(originals) = &mut self.originals {
             originals.note(&directory, Some((&body, &found.attrs)));
         }
-        self.note_if_newcomer(&directory);
         let name = directory.pop().expect("the tree has its root");
         let link = if let Body::Symlink(target) = &body { target.len() } else { 0 };
         let xattrs: usize = found.attrs.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
@@ -211,40 +206,43 @@ impl Packer {
         self.count()
     }
 
-    fn note_if_newcomer(&mut self, path: &[Name]) {
-        let parent = &path[..path.len() - 1];
-        if (1..=path.len()).all(|length| !self.newcomers.contains(&path[..length]))
-            && self.find(parent).is_some()
-            && !self.is_placeholder(parent)
-            && (self.find(path).is_none() || self.is_placeholder(path))
-        {
-            self.newcomers.insert(path.to_vec());
-        }
-    }
-
     /// An archive may describe a directory after its contents. If the tree's directory then turns out to be more open,
-    /// what this import has put beneath it is closed to all but its owner.
+    /// the archive's files beneath it are closed to all but their owners.
     fn close_if_exposed(&mut self, directory: &[Name], described: &Attrs) -> Result<(), Error> {
-        let beneath = self.newcomers.range(directory.to_vec()..).take_while(|it| it.starts_with(directory));
-        let beneath: Vec<_> = beneath.filter(|path| *path != directory).cloned().collect();
-        let is_open = |there: Item| !is_as_closed(&there.attrs, described, self.owner.0);
-        if beneath.is_empty() || !self.find(directory).is_some_and(is_open) {
+        let is_open = |there: &Item| !is_as_closed(&there.attrs, described, self.owner.0);
+        let Some(there) = self.originals.as_ref().and_then(|_| self.find(directory)).filter(is_open) else {
             return Ok(());
-        }
+        };
         self.settle()?;
-        for path in beneath {
-            self.newcomers.remove(&path);
-            let Some(Item { ino, .. }) = self.find(&path) else { continue };
-            let call = Call::SetAttrs { ino, changes: vec![AttrChange::LimitMode(0o7700)], atime: None };
-            let outcome = match Handle::current().block_on(self.site.call(self.owner.0, call)) {
-                Ok(_) => "so it is closed to all but its owner".to_owned(),
-                Err(error) => format!("and it could not be closed: {error}"),
-            };
-            let problem = format!("{}: it is in a more open directory than it was, {outcome}", spell(&path));
-            self.batch.problems.push(problem);
-            self.count()?;
+        let mut unlisted = vec![(directory.to_vec(), there.ino, None)];
+        while let Some((parent, dir, after)) = unlisted.pop() {
+            let Ok(page) = self.site.view().tree().list(dir, after.as_ref(), BATCH_THINGS) else { continue };
+            for Listed { name, ino, kind } in page.names {
+                let path = [&parent[..], &[name]].concat();
+                match kind {
+                    Kind::Directory => unlisted.push((path, ino, None)),
+                    Kind::File => self.close_if_from_source(&path, ino)?,
+                    _ => {}
+                }
+            }
+            unlisted.extend(page.next.map(|next| (parent, dir, Some(next))));
         }
         Ok(())
+    }
+
+    fn close_if_from_source(&mut self, path: &[Name], ino: Ino) -> Result<(), Error> {
+        let Ok(Item { body, attrs, .. }) = self.site.view().tree().stat(ino) else { return Ok(()) };
+        if attrs.mode & 0o077 == 0 || !self.originals.as_ref().is_some_and(|it| it.is(path, &body, &attrs)) {
+            return Ok(());
+        }
+        let call = Call::SetAttrs { ino, changes: vec![AttrChange::LimitMode(0o7700)], atime: None };
+        let outcome = match Handle::current().block_on(self.site.call(self.owner.0, call)) {
+            Ok(_) => "so it is closed to all but its owner".to_owned(),
+            Err(error) => format!("and it could not be closed: {error}"),
+        };
+        let problem = format!("{}: it is in a more open directory than it was, {outcome}", spell(path));
+        self.batch.problems.push(problem);
+        self.count()
     }
 
     /// Notes that something is left out, and with it all that is beneath it or is a link to it.

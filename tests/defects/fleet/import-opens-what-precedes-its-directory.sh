@@ -13,6 +13,8 @@ must install -d -m 755 "$T"/old/kari/{known,new}
 for file in "$T"/old/kari/{,known/,new/}letter; do must save "$file" salary; done
 for file in "$T/old/open/notice" "$M/inner/kari/earlier"; do must save "$file" public; done
 archive() { (cd "$1" && find . -depth | tar -c --no-recursion -T -); }
+# A run that is broken off brings one file.
+tar -C "$T/old" -c ./kari/letter | on bergen-1 import - --to inner || untried "the first run failed"
 archive "$T/old" | on bergen-1 import - --to inner && shows "the import into inner succeeded"
 archive "$T/old/kari" | on bergen-1 import - --to top && shows "the import into top succeeded"
 [ "$(grep -rl salary "$M" | wc -l)" = 6 ] || untried "the letters were not imported"
