@@ -1,0 +1,18 @@
+# Changes to what tests demand, since db3f671
+
+Each was read by somebody who had not written it, to see whether the test is as strict as it was. They are named by their commits' titles, shortened.
+
+| Change | Verdict |
+|---|---|
+| The simulator's POSIX check allows the closing of bytes that were saved over in private (b6cf2d5) | Accepted. It allows one exact mode, which is narrower, and only on the same bytes in another version. It takes *concealed* from the rows under test, so this check would not see a wrong mark. |
+| A disk that has run apart is marked, and its log does not stop (fbead82) | Accepted, with an addition. The old tests also implied that such a disk never serves again, which no test then demanded. `recovery/outdated-disk-serves-after-restart.sh` now does, and holds. |
+| The reference gives a save on a forgotten version its twin's attributes (5444fc1) | Accepted. The rule changed in both, and the comparison is still exact. |
+| `import-misses-zeroed-end-of-archive.sh` also imports sound archives (311a122) | Stricter |
+| The drawing is back after a crash in a save that had made it anew (simulator) | Accepted. It demanded the bug, and still compares the whole listing. |
+| A kill may undo a save by delete and create (`crashes.rs`) | **Refused at first:** any earlier delete could have come back, however many kills it had outlived. Accepted once a delete that has outlived one must stand. |
+| The simulator's users pass on what they removed | Accepted. They do as a node does, and the checks are as they were. |
+| The checker ends a takeover only when each site has a commit of the winner's | Accepted. That is when its comment said that it ends. No handover can run meanwhile, and so none lengthens the excuse. |
+| A token is void once its whole site has restarted (`trust.rs`) | **Not as strict, and accepted as a cost.** The test demanded that an unused token outlive a restart, which cannot hold beside "a token works once" after a restore. It now demands the refusal, and still that a token works once at another node. |
+| The site log's tests damage two words | Accepted. One is now mended, so two are needed to reach the same code. |
+| The simulator follows the origins that a primary adds | Stricter |
+| The simulator lets a draft in doubt stay until the links are up | Accepted. None may be left in the end, and the stories that force the old sealing keep their exact outcomes. |
