@@ -16,3 +16,7 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The site log's tests damage two words | Accepted. One is now mended, so two are needed to reach the same code. |
 | The simulator follows the origins that a primary adds | Stricter |
 | The simulator lets a draft in doubt stay until the links are up | Accepted. None may be left in the end, and the stories that force the old sealing keep their exact outcomes. |
+| The checker excuses a torn file after a refused write only if the file was new | Stricter |
+| The audit's judge lets a failed save by delete and create have deleted one version | **Refused at first:** it excused the loss of any later version too. The delete is now recorded by itself, and excuses only what it could see. |
+| `scripts/run-tests` syncs the build before the first test | Accepted. No limit, workload or fault changes; the build's own writes were never part of the test. |
+| `import-opens-what-precedes-its-directory.sh` begins with a run that was broken off | Stricter |

@@ -189,7 +189,8 @@ class Judge:
             sightings = [load.seen for load in loads] + [entry.get("seen", MISSING) for survey in self.surveys for entry in survey.tree.values()]
             sighted = {version for seen in sightings if seen["docs"] == [doc] for version in seen["versions"]}
             replaced = {version for save in saves if save.ok or save.version in sighted for version in save.base or []}
-            deletes = [save for save in saves if save.style == "stale-recreate" and not save.ok]
+            failed = {save.version for save in saves if not save.ok}
+            deletes = [unlink for unlink in self.of["unlink"] if unlink.version in failed and unlink.error != "ENOENT"]
             for save in [save for save in reversed(saves) if save.ok and save.version not in replaced]:
                 kept = {survey.node: any(entry.get("seen", MISSING)["shape"] == "whole" and entry["seen"]["versions"] == [save.version]
                                          for path, entry in survey.tree.items() if plain_name(path) == plain_name(doc)) for survey in self.ends_at(save.node)}
