@@ -12,7 +12,7 @@ use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow};
 use crate::replay::{Agenda, committed_state};
-use crate::{Sum, Term, office};
+use crate::{Log, Sum, Term, office};
 
 /// An entry ends with the operation that takes it past this.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
@@ -69,6 +69,13 @@ impl Writer {
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
             self.write_from_here(tree, &ops);
         }
+        let mut forsaken = tree.take_forsaken();
+        if !forsaken.is_empty() {
+            self.tail.flush(tree.txn());
+            let is_late = Log::new(tree.rows()).is_after_forgetting();
+            forsaken.retain(|file| is_late(file.entry()));
+            tree.save_forsaken(forsaken, &mut self);
+        }
         if tree.view().regime() != self.regime {
             // Only now, so that no run is half committed.
             self.head.committing &= tree.view().regime().tenure == self.regime.tenure;
@@ -124,6 +131,7 @@ impl Writer {
         let entry = self.next_entry(tree, uid, ops, fleet);
         let origin = entry.id.origin;
         let mut corrections = Vec::new();
+        tree.note_choices(&entry);
         if self.head.committing {
             self.add_committed(tree, &entry).expect("it is the next of its origin");
             // A move that waited in a draft may revive a version which only an earlier primary held.

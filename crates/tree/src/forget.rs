@@ -7,7 +7,8 @@
 //! - a forgotten version of a file that is still known counts as its first, so a save on it forks. Only its author may read
 //!   that, unless its site has saved the same bytes there before. A move of it revives nothing;
 //! - a save on a file that is forgotten altogether makes it again, under `Recovered/`;
-//! - anything else that is done to such a file holds no bytes, and does nothing.
+//! - anything else that is done to such a file holds no bytes, and does nothing. A site that has moved or kept it
+//!   [saves it again](crate::choice).
 //!
 //! Directories are never forgotten, so every place stays valid.
 

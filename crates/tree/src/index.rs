@@ -12,7 +12,7 @@ use crate::face::Face;
 use crate::object::Branch;
 use crate::record::{Landed, Record};
 use crate::storage::{Key, Table, load};
-use crate::{At, Digest, Event, Ino, Totals, Tree, View, conflict_name};
+use crate::{At, Digest, Event, Forsaken, Ino, Totals, Tree, View, conflict_name};
 
 /// One of the faces that want a place: enough to list it without reading its record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +75,7 @@ impl Tree<'_> {
         self.index_vacancies(id, &old, &new);
         self.index_remains(id, &old, &new);
         self.touched.awaited.exchange(&old, &new);
+        self.touched.forsaken.extend(new.forsaken(id, &was));
 
         // Most entries change nothing that is shown until their bytes land, and hashing a face takes time.
         let (gone, come) = if was == is { (&[][..], &[][..]) } else { (&was[..], &is[..]) };
@@ -255,6 +256,7 @@ pub(crate) struct Touched {
     pub files: BTreeMap<ObjectId, Vec<Face>>,
     /// Files that it has changed which have been moved, and whose bytes are still on their way.
     pub moved_ahead: BTreeSet<ObjectId>,
+    pub forsaken: Vec<Forsaken>,
 }
 
 #[derive(Default)]
@@ -291,6 +293,7 @@ impl Touched {
         debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
         self.events.extend(part.events);
         self.moved_ahead.extend(part.moved_ahead);
+        self.forsaken.extend(part.forsaken);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
     }

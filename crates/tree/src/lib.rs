@@ -13,6 +13,7 @@ mod abandon;
 mod ascent;
 mod awaited;
 mod call;
+mod choice;
 mod companion;
 mod conflict_name;
 mod depth;
@@ -44,6 +45,7 @@ pub use ascent::Ascent;
 pub use call::{
     At, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save, Writing,
 };
+pub use choice::Forsaken;
 pub use companion::Companion;
 pub use conflict_name::attributed_name;
 pub use depth::MAX_DEPTH;

@@ -6,6 +6,7 @@
 use hawser_model::{Body, Content, ObjectId, Passage, Place, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::choice::Choice;
 use crate::face::Face;
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::{Sketch, Slot};
@@ -28,6 +29,8 @@ pub(crate) struct Record {
     pub makers: Vec<Maker>,
     /// For those of its files that this site has saved.
     pub last_saves: Vec<(Ino, LastSaves)>,
+    /// For those of its versions that this site has [moved or kept](crate::choice).
+    pub choices: Vec<Choice>,
     /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
     pub ctime: Time,

@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Action, Attrs, Barriers, Lamport, ObjectId, Op, Origin, Place, Seen};
+use hawser_model::{Action, Attrs, Barriers, Lamport, ObjectId, Op, Origin, Passage, Place, Seen};
 
 use crate::face::Face;
 use crate::{Journal, Tree, View};
 
 /// What is to be saved again, each directory before what is in it, with the barriers that it was behind.
-pub struct Rescued(Vec<(Barriers, Face)>);
+pub struct Rescued(pub(crate) Vec<(Barriers, Face)>);
 
 impl View<'_> {
     /// The shown versions of `objects` that were saved after the fleet's `latest` entry of their origin.
@@ -40,7 +40,9 @@ impl Tree<'_> {
     /// Logs `rescued` as new files and directories. Each keeps its inode number.
     pub fn save_again(&mut self, Rescued(faces): Rescued, journal: &mut dyn Journal) {
         let mut directories = BTreeMap::new();
-        for (barriers, Face { seen: old, ino, place, body, mtime, mut attrs, author, .. }) in faces {
+        for (barriers, Face { seen: old, ino, place, body, mtime, mut attrs, author, pinned_from, .. }) in
+            faces
+        {
             let object = ObjectId(self.header.next_version());
             let place =
                 Place { parent: directories.get(&place.parent).copied().unwrap_or(place.parent), ..place };
@@ -51,11 +53,13 @@ impl Tree<'_> {
             }
             self.guard_directory(author.uid, place.parent, journal);
             let seen = Seen { object, version: object.0 };
-            journal.append(
-                self,
-                author.uid,
-                vec![Op { seen, action: Action::Create { place, body, mtime, attrs } }],
-            );
+            // A copy first goes where it wanted to be and is then pinned, so that it has a record.
+            let from = Place { name: pinned_from.unwrap_or(place.name.clone()), ..place };
+            let mut actions = vec![Action::Create { place: from.clone(), body, mtime, attrs }];
+            if from != place {
+                actions.push(Action::Move { from, to: place, pin: true, passage: Passage::default() });
+            }
+            journal.append(self, author.uid, actions.into_iter().map(|action| Op { seen, action }).collect());
             self.land_as(seen, Some(ino));
         }
     }

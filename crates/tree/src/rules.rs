@@ -165,8 +165,10 @@ pub fn apply(
             around.keep_old_version(op.seen.object, seen);
             Ok(advance(branch, new, context))
         }
-        // The version may have been another fork's, so this is no reason to undo a delete.
-        Action::Move { .. } if is_forgotten && branch.removal().is_some() => Ok(Outcome::AlreadyDone),
+        // The version may have been another fork's, so this is no reason to undo a delete, or to make a copy of this one.
+        Action::Move { pin, .. } if is_forgotten && (*pin || branch.removal().is_some()) => {
+            Ok(Outcome::AlreadyDone)
+        }
         Action::Move { from, to, pin, passage } => {
             let cycle =
                 branch.head.body.is_directory() && from != to && lies_in(to.parent, op.seen.object, around)?;

@@ -193,6 +193,7 @@ impl<'a> Tree<'a> {
             frozen,
             makers: old.makers.clone(),
             last_saves: old.last_saves.clone(),
+            choices: old.choices.clone(),
             ..old
         };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);

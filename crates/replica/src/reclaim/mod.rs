@@ -108,6 +108,23 @@ impl Log<'_> {
         self.acknowledged(&Agreed::load(self.rows), site)
     }
 
+    /// Tells whether an entry of this site's comes after the deletes of all files that have been forgotten. This site
+    /// had acknowledged each of those, if only in a future that it has lost.
+    pub(crate) fn is_after_forgetting(&self) -> impl Fn(EntryId) -> bool + use<> {
+        let done = self.truncated().csn.max(self.acknowledged_by(self.view.site()));
+        let mut first = BTreeMap::new();
+        for (before, segment) in Commits::scan(self.rows, done.next()) {
+            for id in segment.entries().skip(done.0.saturating_sub(before.0) as usize) {
+                first.entry(id.origin).or_insert(id.seq);
+            }
+        }
+        let (committed, held) = (self.committed(), self.held());
+        move |EntryId { origin, seq }| {
+            (first.get(&origin).copied().unwrap_or(committed.get(origin) + 1)..=held.get(origin))
+                .contains(&seq)
+        }
+    }
+
     fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {
         agreed.acknowledged.get(&site).filter(|at| self.counts(**at)).map_or(Csn(0), |at| at.csn)
     }

@@ -23,6 +23,12 @@ impl Story {
         self.tidy(&[SKARV, TERNE, LUNDE, BERGEN])
     }
 
+    /// Has all that is outlived forgotten. Unless it `has_swept`, Terne still has the log from before.
+    fn forget(self, has_swept: bool) -> Self {
+        let story = self.tidy(&[SKARV, TERNE, LUNDE]).tidy(&[BERGEN]).settle();
+        if has_swept { story.tidy_all() } else { story }
+    }
+
     fn on_day(self, day: i64) -> Self {
         (BERGEN..=LUNDE).fold(self, |story, site| story.step(Step::Skew(site, day * DAY)))
     }
@@ -109,6 +115,53 @@ fn a_restored_site_keeps_what_it_saves_on_forgotten_files() {
         &["Recovered/", &format!("{path}=6"), "f=4", "f (conflict from Skarv)=5", "own/"],
         &["edit-edit f: Skarv", &format!("recovered {path}: Skarv")],
     );
+}
+
+/// `site` is restored, and shows `gone`, which the fleet has deleted and forgotten. Others have swept their logs, or not yet.
+fn restored_with_a_forgotten_file(site: usize, has_swept: bool) -> Story {
+    let story = Story::after(&[write("gone", "1"), write("other", "2")]).step(Step::KeepNothing).settle();
+    let story = story.step(Step::Backup(site)).at(LUNDE, &[rm("gone")]).settle();
+    story.forget(has_swept).step(Step::Restore(site))
+}
+
+#[test]
+fn a_forgotten_file_that_is_moved_over_another_is_saved_again() {
+    for (site, has_swept) in [(SKARV, true), (SKARV, false), (BERGEN, true)] {
+        let moved = || restored_with_a_forgotten_file(site, has_swept).begin(site, &[mv("gone", "other")]);
+        moved().meet(site, TERNE).settle().shows(TERNE, &["other=1"]);
+        moved().at(site, &[]).meet(site, TERNE).settle().shows(TERNE, &["other=1"]);
+        let story = moved().at(site, &[]).step(Step::Restart(site)).step(Step::Talk(TERNE, site));
+        story.settle().shows(TERNE, &["other=1"]).tidy_all().settle().shows(TERNE, &["other=1"]);
+    }
+}
+
+#[test]
+fn a_forgotten_copy_that_is_kept_in_place_of_its_original_is_saved_again() {
+    let story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
+    let story = story.at(SKARV, &[write("f", "s")]).at(TERNE, &[write("f", "t")]).commit(&[SKARV, TERNE]);
+    let story = story.step(Step::Backup(SKARV)).at(LUNDE, &[rm("f (conflict from Terne)")]).settle();
+    let story = story.tidy_all().step(Step::Restore(SKARV)).at(SKARV, &[rm("f")]).settle();
+    // Lunde had chosen the other side, so both stay.
+    story.shows(BERGEN, &["f=s", "f (conflict from Terne)=t"]);
+}
+
+#[test]
+fn a_move_that_a_backup_had_yet_to_send_does_not_bring_a_forgotten_file_back() {
+    for has_swept in [true, false] {
+        let story = Story::after(&[write("f", "1")]).step(Step::KeepNothing).at(SKARV, &[mv("f", "g")]);
+        let story = story.step(Step::Backup(SKARV)).settle().at(LUNDE, &[rm("g")]).settle();
+        story.forget(has_swept).step(Step::Restore(SKARV)).meet(SKARV, TERNE).settle().ends_with(&[], &[]);
+    }
+}
+
+#[test]
+fn a_forgotten_file_that_is_saved_again_stays_as_private_as_its_directory_was() {
+    let story = Story::after(&[mkdir("d"), Act::Chmod("d".into(), 0o700), write("d/f", "1")]);
+    let story = story.step(Step::KeepNothing).step(Step::Backup(SKARV));
+    let story = story.at(BERGEN, &[rm("d/f"), Act::Chmod("d".into(), 0o755)]).settle().tidy_all();
+    let story = story.step(Step::Restore(SKARV)).at(SKARV, &[mv("d/f", "d/g")]).settle();
+    let file = story.0.shown(BERGEN).nodes().find(|node| node.path == "d/g").unwrap();
+    assert_eq!(file.item.attrs.mode & 0o077, 0);
 }
 
 #[test]
