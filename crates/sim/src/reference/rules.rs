@@ -129,7 +129,7 @@ impl Reference {
                     (false, None) => Rule::Write,
                 }
             }
-            Action::Move { .. } if !is_known && deleter.is_some() => Rule::OnForgottenFile,
+            Action::Move { pin, .. } if !is_known && (*pin || deleter.is_some()) => Rule::OnForgottenFile,
             Action::Move { from, to, pin, passage } => {
                 let rule = self.relocate(index, (from, to, *pin), passage, deed);
                 if rule == Rule::Move && is_known {

@@ -112,7 +112,7 @@ fn a_restored_site_keeps_what_it_saves_on_forgotten_files() {
     assert_eq!(recovered.item.attrs.mode, 0o600);
     let path = recovered.path.clone();
     story.ends_with(
-        &["Recovered/", &format!("{path}=6"), "f=4", "f (conflict from Skarv)=5", "own/"],
+        &["Recovered/", &format!("{path}=6"), "f=4", "f (conflict from Skarv)=5", "i=3", "own/"],
         &["edit-edit f: Skarv", &format!("recovered {path}: Skarv")],
     );
 }
