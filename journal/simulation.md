@@ -251,6 +251,5 @@ We looked for a way to make seeds cheaper, at 7 a second on a core. The profile 
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - No random seed stalls a node. Only `tests/all/stalls.rs` does.
-- About one seed in 2,000 breaks `OwnSaves` by [rename-to-backup-hides-earlier-save](bugs/rename-to-backup-hides-earlier-save.md).
 - Seed 31009601 of 0e48e28 (`LateBytes`) is kept as `a-name-stays-after-a-restore-and-a-rename.ron`, and passes.
 - Seeds from 7900000000 found [old-backup-keeps-forgotten-file-in-vain](bugs/old-backup-keeps-forgotten-file-in-vain.md) and [revived-directory-respells-another](bugs/revived-directory-respells-another.md).

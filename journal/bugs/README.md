@@ -8,13 +8,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md): Opening a folder shows bytes that were written over on a node that cannot save
 
-## Open, and not reached (12)
+## Open, and not reached (11)
 
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close does not reach other sites while a duplicate of its descriptor stays open
-- [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site goes on confirming saves that reach nobody
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaces a version that it never saw, if its connection has ended meanwhile
@@ -23,7 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (235)
+## Fixed (236)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -181,6 +180,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
+- [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
 - [replacing-a-node-loses-history](replacing-a-node-loses-history.md): Replacing a server lost the history

@@ -11,6 +11,8 @@
 //!   would otherwise show before the `db` into which its commits were copied;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
 //! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
+//! - a file that goes because a version of it, whose bytes are still on their way, has become a backup. It is shown in
+//!   that one's stead, as if it had been moved;
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
 //!   of a site that is restored from an old backup.
 //!
@@ -20,13 +22,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use hawser_model::{Body, Content, Lamport, ObjectId, Place, VersionId};
+use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
+use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
 
 const LOCK_ROW: &[u8] = b"l";
 const LEFT_ROW: &[u8] = b"d";
@@ -40,7 +42,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this database, or of this file that was moved over them.
+    /// The bytes of this database, of this file that was moved over them, or of this backup of theirs.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -53,7 +55,7 @@ pub struct Frozen {
     pub object: ObjectId,
     /// The locked file that it waits for, which may be itself.
     pub lock: Option<Ino>,
-    /// Or else the file whose bytes it waits for: its database, or what was moved over it.
+    /// Or else the file whose bytes it waits for: its database, what was moved over it, or its backup.
     pub awaited: Option<ObjectId>,
     /// The size of the versions that would be shown instead.
     pub bytes: u64,
@@ -68,6 +70,10 @@ impl Cause {
             Self::Forgotten(object) => Key::new().bytes(FORGOTTEN_ROW).version(object.0),
         }
     }
+}
+
+fn wanted_by(event: &Event) -> Option<ObjectId> {
+    if let Event::Wants(id) = event { Some(*id) } else { None }
 }
 
 fn key(row: &[u8], ino: Ino) -> Key {
@@ -125,8 +131,7 @@ impl Tree<'_> {
             }
         }
         if self.header.totals.frozen > 0 {
-            let wanting = |event: &Event| if let Event::Wants(id) = event { Some(*id) } else { None };
-            for file in Vec::from_iter(self.touched.events().filter_map(wanting)) {
+            for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
                 self.unfreeze(Cause::Incoming(file));
                 self.unfreeze(Cause::Forgotten(file));
             }
@@ -154,6 +159,7 @@ impl Tree<'_> {
         }
         frozen.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_moved_over(&mut changed);
+        self.freeze_files_backed_up(&mut changed);
         self.freeze_files_renamed_over_frozen(&mut changed);
         changed.retain(|id, was| {
             !(self.view().awaits_successor(*id, was) && self.freeze(*id, was, Cause::Forgotten(*id)))
@@ -184,6 +190,42 @@ impl Tree<'_> {
             });
             !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
         });
+    }
+
+    /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
+    /// They take the backup's name, since the program's next save wants theirs.
+    fn freeze_files_backed_up(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+        let view = self.view();
+        let mut gone = HashMap::new();
+        for (id, was) in changed.iter().filter(|(_, was)| !was.is_empty()) {
+            let is = view.record(*id).faces(*id);
+            for old in was.iter().filter(|old| is.iter().all(|face| face.line != old.line)) {
+                let Some(branch) = view.branch_of(old.seen) else { continue };
+                let deletion = branch.deletion().filter(|_| branch.head.body != old.body);
+                gone.extend(deletion.map(|it| ((it.lamport, it.by.site, branch.head.body), old.clone())));
+            }
+        }
+        let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
+        for backup in BTreeSet::from_iter(wanting) {
+            let record = self.view().record(backup);
+            let made = self.view().old_version(Seen { object: backup, version: backup.0 });
+            for Branch { head, place, .. } in record.incoming() {
+                let mut versions = [head].into_iter().chain(made.iter().map(|made| &made.version));
+                let Some(old) =
+                    versions.find_map(|it| gone.remove(&(it.lamport, it.by.site, it.body.clone())))
+                else {
+                    continue;
+                };
+                // What was saved in one directory may have been private there, and is never shown in another.
+                let place = if place.parent == old.place.parent { place.clone() } else { old.place.clone() };
+                let is_free = record.faces(backup).is_empty() && self.view().tenants_at(&place).is_empty();
+                if is_free && changed.remove(&old.seen.object).is_some() {
+                    let id = old.seen.object;
+                    let faces = [self.view().record(id).faces(id), vec![Face { place, ..old }]].concat();
+                    self.freeze_as(id, faces, Cause::Incoming(backup));
+                }
+            }
+        }
     }
 
     /// One that is frozen for this may in turn hide bytes that came to it from a third.

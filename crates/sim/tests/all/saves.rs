@@ -494,3 +494,32 @@ fn an_edit_never_follows_a_drawing_to_its_backup_however_slow_the_program_is() {
         }
     }
 }
+
+/// Bergen has saved over Skarv's drawing and renamed it to a backup's name. Skarv has heard so, but has no bytes.
+fn backed_up_before_its_bytes_came(backup: &str) -> Story {
+    let story = Story::after(&[mkdir("d")]).at(SKARV, &[write("f", "own")]).settle();
+    story.at(BERGEN, &[write("f", "later")]).at(BERGEN, &[mv("f", backup)]).step(Step::Talk(SKARV, BERGEN))
+}
+
+#[test]
+fn a_file_that_has_become_a_backup_is_shown_until_its_bytes_come() {
+    backed_up_before_its_bytes_came("f.bak")
+        .shows(SKARV, &["d/", "f.bak=own"])
+        .at(SKARV, &[write("f", "next")])
+        .shows(SKARV, &["d/", "f=next", "f.bak=own"])
+        .settle()
+        .ends_with(&["d/", "f=next", "f.bak=later"], &[]);
+    backed_up_before_its_bytes_came("d/f.bak")
+        .shows(SKARV, &["d/", "f=own"])
+        .settle()
+        .ends_with(&["d/", "d/f.bak=later"], &[]);
+}
+
+#[test]
+fn what_is_done_to_a_file_that_stands_in_for_its_backup_loses_nothing() {
+    let after = |act: Act| backed_up_before_its_bytes_came("f.bak").at(SKARV, &[act]).settle();
+    after(rm("f.bak")).shows(BERGEN, &["d/", "f.bak=later"]);
+    after(write("f.bak", "edit")).shows(BERGEN, &["d/", "f=edit", "f.bak=later"]);
+    after(mv("f.bak", "g")).shows(BERGEN, &["d/", "g=later", "f.bak=later"]);
+    after(mv("f.bak", "f")).shows(BERGEN, &["d/", "f=later", "f.bak=later"]);
+}

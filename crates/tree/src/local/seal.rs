@@ -14,7 +14,7 @@ use crate::face::{DRAFT, Face};
 use crate::sketch::{Before, Sketch, Slot};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{DraftId, Note, Tree};
+use crate::{Branch, DraftId, Note, Tree};
 
 impl Tree<'_> {
     /// Seals a draft that has been open for a while, unless it has joined another.
@@ -150,6 +150,19 @@ impl Tree<'_> {
                     let (moved, pin) = moves_from(before.place.clone());
                     let guard = moved.as_ref().and_then(|moved| view.guard_for_move(before.seen, moved));
                     [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));
+                    // A deleted file that stood in for its backup is at that name in the log, so the move does nothing.
+                    let never_left = |it: Branch| {
+                        it.place == place
+                            && it.former_places.iter().all(|former| former.place != before.place)
+                    };
+                    if before.place != place
+                        && view
+                            .branch_of(before.seen)
+                            .filter(|it| it.deletion().is_some())
+                            .is_some_and(never_left)
+                    {
+                        emit(before.seen, Action::Keep);
+                    }
                 }
                 let mut changes = before.attrs.changes_to(&attrs);
                 changes.extend(before.attrs.limit_without_list(&attrs));
