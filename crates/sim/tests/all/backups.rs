@@ -94,3 +94,10 @@ fn a_name_that_a_draft_left_before_a_crash_is_soon_free_for_another_file() {
     let story = story.begin(SKARV, &[mv("a", "b")]).step(Step::Restart(SKARV)).at(SKARV, &[]);
     story.at(SKARV, &[write("a", "other")]).settle().ends_with(&["a=other", "b=terne"], &[]);
 }
+
+#[test]
+fn a_draft_stays_in_sight_until_the_backup_that_another_site_has_made_of_it_lands() {
+    let story = Story::after(&[]).begin(SKARV, &[write("f", "new")]).step(Step::Backup(SKARV)).settle();
+    let story = story.step(Step::Restore(SKARV)).at(BERGEN, &[mv("f", "f.bak")]);
+    story.step(Step::Talk(SKARV, BERGEN)).shows(SKARV, &["f=new"]).settle().ends_with(&["f.bak=new"], &[]);
+}

@@ -15,7 +15,9 @@
 //! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
 //! them is no new change, since the forgotten future had no more to go on with.
 
-use hawser_model::{Moment, ObjectId, Seen};
+use std::collections::HashSet;
+
+use hawser_model::{Body, Moment, ObjectId, Seen};
 
 use super::{Draft, Journal};
 use crate::object::NoteKind;
@@ -35,9 +37,9 @@ impl View<'_> {
 
     /// Whether [`Tree::review_drafts`] has anything to do.
     pub fn needs_review(&self, is_sealed: impl Fn(Moment, bool) -> bool, has_heard: bool) -> bool {
-        let is_held_up = || self.awaited_file().is_some_and(|id| self.may_replace_a_draft(id));
+        let is_held_up = self.awaited_file().is_some_and(self.may_replace_a_draft());
         self.drafts_in_doubt().iter().any(|(_, draft)| match is_sealed(draft.changed, draft.was_open) {
-            true => !is_held_up() && self.may_drop(draft),
+            true => !is_held_up && self.may_drop(draft),
             false => has_heard,
         })
     }
@@ -59,12 +61,19 @@ impl View<'_> {
         load(self.rows, Table::Meta, AWAITED_KEY)
     }
 
-    /// Whether a file is incoming that this site made or saved in the future which it has forgotten. A new file's draft may
-    /// have gone on as any of those.
-    fn may_replace_a_draft(&self, id: ObjectId) -> bool {
-        let (site, first) = (self.site(), Seen { object: id, version: id.0 });
-        let was_made_here = id.0.origin.site == site && self.has_returned(first);
-        self.record(id).incoming().any(|branch| was_made_here || branch.head.by.site == site)
+    /// Tells whether a file is incoming that a draft may have gone on as: one that this site made or saved in the future
+    /// which it has forgotten, or one with a draft's bytes.
+    fn may_replace_a_draft(&self) -> impl Fn(ObjectId) -> bool {
+        let objects = self.drafts_in_doubt().into_iter().flat_map(|(_, draft)| draft.objects);
+        let bodies: HashSet<Body> =
+            objects.flat_map(|id| self.record(id).faces(id)).map(|face| face.body).collect();
+        move |id| {
+            let (site, first) = (self.site(), Seen { object: id, version: id.0 });
+            let was_made_here = id.0.origin.site == site && self.has_returned(first);
+            self.record(id)
+                .incoming()
+                .any(|it| was_made_here || it.head.by.site == site || bodies.contains(&it.head.body))
+        }
     }
 
     /// Nothing is swapped under a lock, and a file must not go back to how it was before the draft.
@@ -149,7 +158,10 @@ impl Tree<'_> {
         let rest = view.scan_after(Table::Incoming, last).map(|(id, _)| id);
         let start =
             view.scan_after(Table::Incoming, None).map(|(id, _)| id).take_while(|id| Some(*id) <= last);
-        let awaited = rest.chain(start).find(|id| view.may_replace_a_draft(*id));
+        let awaited = {
+            let is_awaited = view.may_replace_a_draft();
+            rest.chain(start).find(|id| is_awaited(*id))
+        };
         awaited.inspect(|id| self.txn.put(Table::Meta, AWAITED_KEY, id)).is_some()
     }
 
