@@ -252,4 +252,3 @@ We looked for a way to make seeds cheaper, at 7 a second on a core. The profile 
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - No random seed stalls a node. Only `tests/all/stalls.rs` does.
 - Seed 31009601 of 0e48e28 (`LateBytes`) is kept as `a-name-stays-after-a-restore-and-a-rename.ron`, and passes.
-- Seeds from 7900000000 found [old-backup-keeps-forgotten-file-in-vain](bugs/old-backup-keeps-forgotten-file-in-vain.md) and [revived-directory-respells-another](bugs/revived-directory-respells-another.md).

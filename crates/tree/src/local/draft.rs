@@ -135,8 +135,8 @@ impl Edit<'_, '_> {
             None => Cause::Call,
         };
         let (id, is_due) = self.show(cause);
-        if !self.concealed.is_empty() {
-            journal.append(self.tree, self.by.uid, std::mem::take(&mut self.concealed));
+        if !self.first.is_empty() {
+            journal.append(self.tree, self.by.uid, std::mem::take(&mut self.first));
         }
         self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
         match is_due {

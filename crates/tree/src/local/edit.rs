@@ -29,8 +29,8 @@ pub(super) struct Edit<'t, 'a> {
     /// Drafts that must reach the log first. They are sealed only once the call has had its effect,
     /// since sealing can let through changes from other sites, which the caller has not seen.
     pub follows: BTreeSet<DraftId>,
-    /// Operations that must reach the log before the draft too: see [`Self::prepare_to_expose`].
-    pub concealed: Vec<Op>,
+    /// Operations that must reach the log before the draft too, such as those of [`Self::prepare_to_expose`].
+    pub first: Vec<Op>,
     /// What the call's new bytes were made from, as far as that is known.
     pub source: Source,
     /// The numbers that have lost their names, unless the call goes on to keep them as conflict copies.
@@ -81,7 +81,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             saved: None,
             urgent: false,
             follows,
-            concealed: Vec::new(),
+            first: Vec::new(),
             source,
             unlinked,
             recalled,

@@ -226,7 +226,7 @@ impl Edit<'_, '_> {
         };
         let view = self.tree.view();
         let overwritten = slots.iter().filter_map(Slot::being_overwritten);
-        self.concealed.extend(overwritten.filter_map(|old| view.concealment(old)));
+        self.first.extend(overwritten.filter_map(|old| view.concealment(old)));
     }
 
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {

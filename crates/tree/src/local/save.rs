@@ -1,6 +1,6 @@
 //! The calls that change a file's content or attributes.
 
-use hawser_model::{AttrChange, Attrs, Body, Name, ObjectId, Place, Seen, SiteId, Time};
+use hawser_model::{Action, AttrChange, Attrs, Body, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time};
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
@@ -130,7 +130,7 @@ impl Edit<'_, '_> {
             successor.as_ref().is_some_and(|file| has_gone(file) && !self.may_displace(file, save))
                 && view.object(place.parent).is_some_and(|parent| parent.is_directory())
         });
-        self.renumber_hidden(left_behind.unwrap_or(&branch.place).parent);
+        self.prepare_to_revive(left_behind.unwrap_or(&branch.place).parent);
         handles.into_iter().chain([basis]).for_each(|seen| self.reclaim_number(seen, save.ino));
         if let Some(place) = left_behind {
             self.add(place.clone(), inode, None);
@@ -177,7 +177,7 @@ impl Edit<'_, '_> {
     fn save_afresh(&mut self, save: &Save, last: &LastShown) -> Result<Ino, CallError> {
         let parent = self.tree.view().object(last.place.parent);
         require(parent.is_some_and(|parent| parent.is_directory()), CallError::Forgotten)?;
-        self.renumber_hidden(last.place.parent);
+        self.prepare_to_revive(last.place.parent);
         // The old number may be waiting on a deleted version, to be revived with it.
         let ino = self.tree.header.next_ino();
         self.add(last.place.clone(), brought_back(ino, last.attrs.clone(), save), None);
@@ -187,17 +187,29 @@ impl Edit<'_, '_> {
     }
 
     /// Directories that are about to be revived come back as newcomers, so that one which merges with
-    /// a shown directory does not change that one's inode number.
-    fn renumber_hidden(&mut self, mut directory: ObjectId) {
-        let mut ascent = Ascent::default();
+    /// a shown directory changes neither that one's inode number nor its spelling.
+    fn prepare_to_revive(&mut self, mut directory: ObjectId) {
+        let (mut ascent, mut hidden) = (Ascent::default(), Vec::new());
         loop {
             let mut record = self.tree.view().record(ascent.pass(directory));
             let Some(object) = record.object.as_ref().filter(|_| record.faces(directory).is_empty()) else {
-                return;
+                break;
             };
             let parent = object.trunk().place.parent;
+            hidden.push((Seen { object: directory, version: directory.0 }, object.trunk().place.clone()));
             record.landed.iter_mut().for_each(|landed| landed.ino = self.tree.header.next_ino());
             self.tree.store(std::mem::replace(&mut directory, parent), record);
+        }
+        let view = self.tree.view();
+        let mut dir = view.directory_of(directory);
+        for (seen, from) in hidden.into_iter().rev() {
+            let shown = dir.and_then(|dir| view.things(&dir, &view.key(&from.name)).into_iter().next());
+            let Some(shown) = shown.filter(Thing::is_directory) else { break };
+            dir = Some(shown.as_directory());
+            if shown.name != from.name {
+                let (to, passage) = (Place { name: shown.name, ..from }, Passage::default());
+                self.first.push(Op { seen, action: Action::Move { from, to, pin: false, passage } });
+            }
         }
     }
 
