@@ -127,6 +127,11 @@ impl Edit<'_, '_> {
         let mut left = self.vacancies(&to_dir, &to.name, is_file);
         let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, basis);
         let moving = self.vacate(&from_dir, &source);
+        // What has been replaced since it left that name is no longer the file that did.
+        left.retain(|&(slot, vacancy)| {
+            let Slot { now, vacancies, .. } = self.slot(slot);
+            !moving.contains(&slot) || now.as_ref().is_some_and(|now| now.ino == vacancies[vacancy].face.ino)
+        });
         // A rename is durable when it returns, and so then is the file that it names.
         moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(|hold| hold.saved = true));
         let replaced = if let Some(target) = target {
