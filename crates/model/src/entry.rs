@@ -51,8 +51,9 @@ pub struct Sealed {
     pub count: u64,
     /// The drafts that began with a change up to this number are in the log altogether, since their files have been closed.
     pub closed: u64,
-    /// The last change before this life began. Only an origin's first entry has it.
-    pub after: Option<Moment>,
+    /// The last change in each of the latest lives before this one that made any, newest first. One that has just
+    /// started again may have logged nothing. Only an origin's first entry has them.
+    pub after: Option<[Moment; 4]>,
 }
 
 impl Sealed {
@@ -61,7 +62,7 @@ impl Sealed {
     pub fn covers(&self, origin: Origin, change: Moment, was_open: bool) -> bool {
         let has_seen = |after: Moment| after.origin == change.origin && change.count <= after.count;
         change.count <= if was_open { self.closed } else { self.count }
-            && (origin == change.origin || self.after.is_some_and(has_seen))
+            && (origin == change.origin || self.after.into_iter().flatten().any(has_seen))
     }
 }
 

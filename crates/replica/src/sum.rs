@@ -34,7 +34,7 @@ pub struct StateHash(pub [u8; 16]);
 #[derive(Serialize)]
 pub(crate) enum Addend<'a> {
     Object(ObjectId, &'a Object),
-    Origin(Origin, OriginRow),
+    Origin(Origin, Box<OriginRow>),
     Deed(usize, &'a Deed),
 }
 
@@ -47,7 +47,7 @@ impl<'a> Addend<'a> {
     pub fn origin(origin: Origin, row: OriginRow) -> Option<Self> {
         Some(row.as_committed())
             .filter(|row| *row != OriginRow::default())
-            .map(|row| Self::Origin(origin, row))
+            .map(|row| Self::Origin(origin, Box::new(row)))
     }
 }
 

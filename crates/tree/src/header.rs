@@ -18,9 +18,10 @@ pub(crate) struct Header {
     /// The last number given to a version, draft or arrival.
     pub serial: u64,
     pub last_ino: Ino,
-    /// The last change to a draft, and the last that was made in an earlier life.
+    /// The last change to a draft.
     pub last_change: Option<Moment>,
-    pub began_after: Option<Moment>,
+    /// See [`hawser_model::Sealed::after`].
+    pub began_after: Option<[Moment; 4]>,
     /// Advanced by ticks only, so wall clocks cannot hurry or stall a draft.
     pub clock_ms: u64,
     /// The latest [`crate::record::Maker::new_until_ms`].

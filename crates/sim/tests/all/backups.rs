@@ -101,3 +101,11 @@ fn a_draft_stays_in_sight_until_the_backup_that_another_site_has_made_of_it_land
     let story = story.step(Step::Restore(SKARV)).at(BERGEN, &[mv("f", "f.bak")]);
     story.step(Step::Talk(SKARV, BERGEN)).shows(SKARV, &["f=new"]).settle().ends_with(&["f.bak=new"], &[]);
 }
+
+#[test]
+fn a_draft_is_known_although_a_life_in_between_logged_nothing() {
+    let story = Story::after(&[]).begin(SKARV, &[write("f", "new")]).step(Step::Backup(SKARV));
+    let story = story.step(Step::Restart(SKARV)).begin(SKARV, &[rm("f")]).step(Step::Restart(SKARV));
+    let story = story.settle().at(SKARV, &[mkdir("d")]).settle();
+    story.step(Step::Restore(SKARV)).settle().ends_with(&["d/"], &[]);
+}

@@ -46,7 +46,10 @@ impl Tree<'_> {
     /// So their new objects and versions take new ids.
     pub fn change_origin(&mut self, origin: Origin) {
         self.txn.put(Table::Meta, life_key(self.header.origin), &self.header.serial);
-        self.header.began_after = self.header.last_change;
+        self.header.began_after = self.header.last_change.map(|last| match self.header.began_after {
+            Some([a, b, c, _]) if a != last => [last, a, b, c],
+            earlier => earlier.unwrap_or([last; 4]),
+        });
         if std::mem::replace(&mut self.header.origin, origin).site != origin.site {
             self.index_doubts_anew();
         }

@@ -64,7 +64,7 @@ impl Maker {
                 sealed: Sealed {
                     count: self.number(),
                     closed: self.number(),
-                    after: self.0.random_bool(0.1).then_some(Moment { origin: first.origin, count: n }),
+                    after: self.0.random_bool(0.1).then_some([Moment { origin: first.origin, count: n }; 4]),
                 },
                 ops: vec![op, again, self.op()],
                 fleet: self.0.random_bool(0.1).then_some(FleetChange::OpenEpoch(
