@@ -21,7 +21,7 @@ RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let p
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
          "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"}}
-PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree"}
+PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36}
 FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38,
            "small-edit": 40, "used-token": 37, "free-space": 34}
@@ -373,6 +373,7 @@ class Judge:
             if call.op not in PLAIN:
                 continue
             excused = self.faults("down", call.node, call.entered, call.t1) or call.op == "tree" and call.error in RACES
+            excused = excused or call.op == "unlink" and call.error == "ENOENT"  # another site's editor was there first
             if call.error in ("ENOSPC", "EFAULT") and (call.op in ("save", "append") or call.verb in ("make", "save", "mkdir")):
                 excused = excused or self.faults("full", call.node, call.t0 - RECLAIMING, call.t1)
             self.expect(6, not call.error or excused, f"{call.op} {call.verb or ''} of {call.doc or call.thing} at {call.node} failed with {call.error}", call)
