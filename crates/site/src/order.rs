@@ -44,8 +44,8 @@ pub(crate) enum Order {
     Lease(leases::Step),
     /// Prepares a change of the site's voters.
     Voters(voters::Step),
-    /// These voters have all that the site shows, or it has said what it lacks.
-    Holders(Vec<NodeId>),
+    /// These nodes, with a vote or without, have all that the site shows, or it has said what it lacks.
+    Holders(Vec<(NodeId, bool)>),
     /// The site has skipped this step. A node that has executed it must not go on.
     ConfirmPoison(StepId),
     /// An administrator has seen the steps that were skipped.
@@ -294,8 +294,8 @@ impl Executor<'_> {
                 self.live(index, by);
                 if voters::apply(&mut self.txn, by, step) { Answer::Done } else { Answer::Refused }
             }
-            Order::Holders(ref voters) => {
-                self.txn.put(Table::Host, Row::Holders.key(), voters);
+            Order::Holders(ref nodes) => {
+                self.txn.put(Table::Host, Row::Holders.key(), nodes);
                 Answer::Done
             }
             Order::ConfirmPoison(id) => {

@@ -1,7 +1,7 @@
-//! Finding out what went with a voter.
+//! Finding out what went with a node.
 //!
 //! After a recovery, the rows may show a version whose bytes no node that is left has. So whenever the site
-//! has lost a voter, its leader looks for such versions, and makes them incoming again. They are then
+//! has lost a node or a voter, its leader looks for such versions, and makes them incoming again. They are then
 //! fetched and waited for like any other, or abandoned if no site has them.
 //!
 //! It does so at no other time, and only on the word of every node: bytes that are missing then may come back.
@@ -24,32 +24,36 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const OBJECTS_PER_PAGE: usize = 512;
 
-/// The voters that the site had when it last knew that it has what it shows.
-fn holders(view: &View) -> Vec<NodeId> {
+/// The nodes that the site had when it last knew that it has what it shows, and whether each had a vote.
+/// One without a vote counts too: after a recovery it may have the only copies.
+fn holders(view: &View) -> Vec<(NodeId, bool)> {
     load(view, Table::Host, Row::Holders.key()).unwrap_or_default()
 }
 
+fn has_lost_any(holders: &[(NodeId, bool)], nodes: &[(NodeId, bool)]) -> bool {
+    holders.iter().any(|&(node, voted)| !nodes.contains(&(node, true)) && !nodes.contains(&(node, voted)))
+}
+
 impl Site {
-    /// Whether the site has lost a voter, and has yet to find out whether any bytes went with it.
+    /// Whether the site has lost a node or a voter, and has yet to find out whether any bytes went with it.
     pub fn may_have_lost_bytes(&self) -> bool {
-        let voters = self.voters();
-        holders(&self.view()).iter().any(|holder| !voters.contains(holder))
+        has_lost_any(&holders(&self.view()), &self.nodes_and_votes())
     }
 
-    fn voters(&self) -> Vec<NodeId> {
-        self.nodes().iter().filter(|node| node.voter).map(|node| node.member.id).collect()
+    fn nodes_and_votes(&self) -> Vec<(NodeId, bool)> {
+        self.nodes().iter().map(|node| (node.member.id, node.voter)).collect()
     }
 
     /// For the leader.
     pub(crate) async fn watch_for_missing_bytes(&self) {
         self.ready().await;
         loop {
-            let (voters, holders) = (self.voters(), holders(&self.view()));
-            if holders.iter().any(|holder| !voters.contains(holder)) {
+            let (nodes, holders) = (self.nodes_and_votes(), holders(&self.view()));
+            if has_lost_any(&holders, &nodes) {
                 self.find_missing().await;
             }
-            if voters != holders {
-                self.submit(Order::Holders(voters)).await;
+            if nodes != holders {
+                self.submit(Order::Holders(nodes)).await;
             }
             sleep(LOOK_EVERY).await;
         }
