@@ -123,7 +123,10 @@ impl Tree<'_> {
     pub(crate) fn freeze_changed_files(&mut self) -> BTreeMap<ObjectId, Vec<Face>> {
         if self.header.totals.left_databases > 0 {
             let mut cleared = self.view().files_with(LEFT_ROW);
+            // One that this command would show under another name must stay beside its log.
+            let was = |ino: Ino| self.touched.files.values().flatten().find(|face| face.ino == ino);
             cleared.retain(|ino| !self.view().has_companion_to_clear_up(*ino));
+            cleared.retain(|ino| !was(*ino).is_some_and(|was| self.view().is_log_left_beside(&was.place)));
             for ino in cleared {
                 self.txn.delete(Table::Locked, key(LEFT_ROW, ino));
                 self.header.totals.left_databases -= 1;
@@ -362,8 +365,11 @@ impl View<'_> {
     }
 
     fn has_companion_to_clear_up(&self, database: Ino) -> bool {
-        let Ok(Item { place, .. }) = self.stat(database) else { return false };
-        let companions = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(&place, kind));
+        self.stat(database).is_ok_and(|Item { place, .. }| self.is_log_left_beside(&place))
+    }
+
+    fn is_log_left_beside(&self, place: &Place) -> bool {
+        let companions = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(place, kind));
         companions.iter().flatten().any(|it| self.writing(it.ino).is_some_and(|it| it.fate == Fate::Kept))
     }
 

@@ -52,7 +52,9 @@ impl FileSystem {
     /// The database that `file` is or belongs to, with its log or else its journal.
     fn database_with_companion(&self, file: &Item) -> Option<(Item, Companion, Item)> {
         let rows = self.0.site.view();
-        let database = rows.tree().database_of(&file.place).map_or_else(|| file.clone(), |(_, it)| it);
+        // It may have got another name since its handle last looked.
+        let file = rows.tree().stat(file.ino).unwrap_or_else(|_| file.clone());
+        let database = rows.tree().database_of(&file.place).map_or(file, |(_, it)| it);
         let find = |kind| Some((kind, rows.tree().companion_of(&database.place, kind)?));
         let (kind, companion) = find(Companion::Wal).or_else(|| find(Companion::Journal))?;
         Some((database, kind, companion))
