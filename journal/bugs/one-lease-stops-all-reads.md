@@ -5,4 +5,4 @@ Status: fixed
 **Cause.** The kernel opens each file that is read for the gate, and that open waits for up to 45 s until a write lease is given up. The gate took all reads on one thread.
 **Fix.** Each read is taken and answered by a thread of its own, and one is always left waiting for the next.
 **Test.** `tests/defects/nodes/one-lease-stops-all-reads.sh` failed before and passes now.
-**Cost.** A thread for each read that is waiting. The holder's own read still breaks its lease, and waits for that: `fanotify` can only open the file or fail the read.
+**Cost.** A thread for each read that is waiting, up to 1,024. Beyond that, further reads wait too. The holder's own read still breaks its lease, and waits for that: `fanotify` can only open the file or fail the read.

@@ -8,6 +8,7 @@ use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
 use crate::lost_locks::Program;
+use crate::process::Process;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
 
@@ -169,9 +170,12 @@ impl FileSystem {
         let mut mtime = set.mtime;
         if let Some(file) = &file
             && let Some(unsaved) = &mut file.state.lock().await.unsaved
-            && let Some(time) = mtime.take()
+            && let Some(time) = mtime
         {
             (unsaved.mtime, unsaved.ctime) = (time, now());
+            // A writer has its save still to come. Anybody else has no other way to make the time durable.
+            let id = self.0.threads.process_of(caller.thread).map_or(0, Process::pid);
+            mtime.take_if(|_| unsaved.programs.contains(&Program { uid: caller.uid, id }));
         }
         changes.extend(mtime.map(AttrChange::Mtime));
         if !changes.is_empty() || set.atime.is_some() {

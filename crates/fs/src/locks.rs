@@ -214,11 +214,15 @@ impl FileSystem {
         let (turn, state) = (file.turn_to_save().await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();
+        // A user who has written nothing must not be able to have other users' writes thrown away.
+        let is_anothers = |uid| state.unsaved.iter().flat_map(|it| &it.programs).all(|it| it.uid != uid);
+        let is_stranger = is_bystander && through.is_some_and(|it| it.uid != 0 && is_anothers(it.uid));
         drop(state);
         let occasion = if is_bystander { Occasion::Unasked } else { Occasion::Close };
         if !is_nothing_to_save
             && !file.is_kept().await
             && let Err(error) = self.save(file, &turn, occasion).await
+            && !is_stranger
             && !file.is_kept().await
         {
             // Saved later, they would land on top of whatever the next holder of the lock has written.

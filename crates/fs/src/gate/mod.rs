@@ -106,8 +106,7 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
     let (mountpoint, guarded) = (Arc::<Path>::from(mountpoint), Arc::new(OnceLock::new()));
     while let Ok((id, request)) = receive(&mut io::stdin().lock()) {
         let (mountpoint, guarded) = (mountpoint.clone(), guarded.clone());
-        // Any may wait for the node, and that for the reply to another.
-        thread::Builder::new().spawn(move || {
+        let answer = move || {
             let reply = match codec::decode(&request) {
                 Ok(Request::Guard(device)) => {
                     let guarding = reads::guard(&mountpoint, device).map(|()| _ = guarded.set(device));
@@ -116,8 +115,13 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
                 Ok(Request::Inquire(inquiry)) => inquiry.answer(),
                 Err(_) => Vec::new(),
             };
-            send(&mut io::stdout().lock(), id, reply)
-        })?;
+            // It fails only if the node has ended.
+            let _ = send(&mut io::stdout().lock(), id, reply);
+        };
+        // Any may wait for the node, and that for the reply to another.
+        if thread::Builder::new().spawn(answer.clone()).is_err() {
+            answer()
+        }
     }
     guarded.get().map_or(Ok(()), |device| reads::drop_all_pages(*device))
 }

@@ -36,6 +36,8 @@ const TRIES_TO_STAT: usize = 4;
 /// `/proc` can wait for a process that is in `exec`.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 
+/// The node shares a service's limit on threads, and stops if it gets none.
+const MOST_THREADS: usize = 1024;
 const MOST_IDLE_THREADS: usize = 8;
 
 /// Each read has a thread to itself, since any step can wait. Even taking it does: the kernel then opens its file
@@ -73,8 +75,8 @@ impl Reads {
     fn serve(self: Arc<Self>) {
         while self.idle_threads.fetch_add(1, Relaxed) < MOST_IDLE_THREADS {
             self.wait_for_read();
-            if self.idle_threads.fetch_sub(1, Relaxed) == 1 {
-                // If that fails, the next read waits for this one.
+            if self.idle_threads.fetch_sub(1, Relaxed) == 1 && Arc::strong_count(&self) < MOST_THREADS {
+                // Failing that, the next read waits for this one.
                 let _ = self.add_thread();
             }
             if let Some((caller, file)) = self.take_read() {

@@ -1,0 +1,8 @@
+# `touch` on a file that another program was writing returned before it was durable
+Status: fixed
+
+**How it showed.** It had been suspected from reading. After a kill of the node the old time was back.
+**Cause.** A new modification time joined the file's staged writes, whoever had made those, and went nowhere else.
+**Fix.** It still joins them. Unless the caller's process is one of the writers, it also goes to the site at once.
+**Test.** `tests/defects/saves/touch-joins-anothers-writes.sh` failed before and passes now.
+**Cost.** Such a `touch` takes as long as any other.
