@@ -46,16 +46,17 @@ fn note(txn: &mut Txn, node: NodeId, change: impl FnOnce(&mut Vec<Ino>)) {
 /// Call it before the node's locks are released. If it is restarted, its programs live on, and only this remembers them.
 pub(crate) fn note_release(txn: &mut Txn, node: NodeId) {
     note(txn, node, |_| {});
-    let mut locks = table::held_on(txn, node);
+    let mut locks = table::held_on(txn, |id| id == node);
     if !locks.is_empty() {
-        locks.extend(released(txn, node));
+        locks.extend(released_from(txn, |id| id == node));
         locks.truncate(REMEMBERED_LOCKS);
         txn.put(Table::Host, Row::Released.key().number(node.0), &locks);
     }
 }
 
-pub(crate) fn released(rows: &dyn Rows, node: NodeId) -> Vec<LostLock> {
-    load(rows, Table::Host, Row::Released.key().number(node.0)).unwrap_or_default()
+pub(crate) fn released_from(rows: &dyn Rows, is_chosen: impl Fn(NodeId) -> bool) -> Vec<LostLock> {
+    let all = Row::Released.all::<Vec<LostLock>>(rows).into_iter();
+    all.filter(|(node, _)| is_chosen(NodeId(*node))).flat_map(|(_, locks)| locks).collect()
 }
 
 fn dropped_in(rows: &dyn Rows, dir: Ino) -> Vec<Dropped> {

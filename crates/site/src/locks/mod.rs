@@ -246,8 +246,16 @@ impl Site {
     }
 
     /// The last locks that this node has lost, also before it was started. Their owners may be long gone.
+    ///
+    /// A machine that joins again with an empty disk is a new node, but its programs live on. So the locks of each
+    /// node that has left, or has this one's address, count too. It may not have been given up yet.
     pub fn locks_lost_earlier(&self) -> Vec<LostLock> {
-        losses::released(&self.view(), self.node())
+        let (rows, members) = (self.view(), Vec::from_iter(self.nodes().into_iter().map(|it| it.member)));
+        let address = |id: NodeId| members.iter().find(|it| it.id == id).map(|it| &it.address);
+        let was_here = |id: NodeId| address(id).is_none() || address(id) == address(self.node());
+        let mut locks = losses::released_from(&rows, was_here);
+        locks.extend(table::held_on(&rows, |id| id != self.node() && was_here(id)));
+        locks
     }
 
     /// The files that this node had created and not saved when it was given up, and whose names have been taken since.

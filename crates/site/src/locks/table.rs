@@ -157,10 +157,10 @@ pub(crate) fn replace(
     Ok([file].into_iter().chain(entry.successor).map(replace_in).collect())
 }
 
-/// The locks that programs on `node` hold.
-pub(crate) fn held_on(rows: &dyn Rows, node: NodeId) -> Vec<LostLock> {
+/// The locks that programs on the chosen nodes hold.
+pub(crate) fn held_on(rows: &dyn Rows, is_chosen: impl Fn(NodeId) -> bool) -> Vec<LostLock> {
     let entries = Row::Locks.all::<Vec<Entry>>(rows).into_iter().flat_map(|(_, entries)| entries);
-    let of_programs = entries.filter(|it| it.holding.node == node && it.holding.family <= Family::Flock);
+    let of_programs = entries.filter(|it| is_chosen(it.holding.node) && it.holding.family <= Family::Flock);
     let lock = |Entry { file, holding: Holding { family, owner, pid, uid, .. }, .. }| LostLock {
         file,
         family,
