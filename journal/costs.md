@@ -41,3 +41,4 @@ The local run took 30% more processor time. Probably most of that is because the
 - A site of several nodes that restarts as a whole first listens for 2.5 s, as a lone node does. A node that joined after the backup from which the others were restored needs `hawser recover` or `hawser reset`.
 - A move or a choice of one side of a conflict is noted in the file's row, [in case the fleet has forgotten it](bugs/old-backup-keeps-forgotten-file-in-vain.md). The formats have changed.
 - The removal of a node without a vote walks the tree once more.
+- On a site of several nodes, rewriting a private file in place takes [two more rounds of the site log](bugs/opening-a-folder-outruns-silent-node.md). The formats have changed.

@@ -9,4 +9,4 @@ another node were that node's.
 written over (`fs/src/opening_up.rs`).
 **Test.** `tests/defects/access/opening-a-folder-outruns-unsent-writes.sh` failed before and passes now.
 **Cost.** Such a call takes a round trip to the other nodes, and their saves' time. It waits 2 s for a node that has just fallen silent, and 5 s at most. One new message.
-**What is left.** [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md).
+**What was left.** [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md), since fixed.

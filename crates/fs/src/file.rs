@@ -84,6 +84,8 @@ pub(crate) struct State {
     pub kept_under: Option<Ino>,
     /// The handle whose close was refused, and why, until the file is written or saved again, or that handle's release is done.
     pub refused_close: Option<(HandleId, Errno)>,
+    /// The content that was last found to need no [announcement](crate::opening_up) before it is written over.
+    pub public_base: Option<Content>,
 }
 
 /// What the next save will consist of.
@@ -163,6 +165,7 @@ impl OpenFile {
             index: None,
             kept_under: None,
             refused_close: None,
+            public_base: None,
         };
         Self {
             ino,

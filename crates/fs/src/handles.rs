@@ -204,6 +204,10 @@ impl FileSystem {
             }
         }
 
+        if access.truncate {
+            self.announce_overwrite(ino, &mut state, caller.uid).await;
+        }
+
         let view = rows.tree();
         let mut way = Way::default();
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
@@ -295,10 +299,14 @@ impl FileSystem {
         let (of, is_index) = (state.pages.twins, state.index.is_some());
         drop(state);
         let bytes = self.read_into(true, handle, offset, len).await?;
-        let needs_twins = !is_index && self.has_neighbours() && !self.mappers_of(&file).is_empty();
+        let mapper = (!is_index && self.has_neighbours()).then(|| self.mappers_of(&file).pop()).flatten();
+        if let Some(mapper) = &mapper {
+            // No call will tell of a store into these pages.
+            self.announce_overwrite(file.ino, &mut *file.state.lock().await, mapper.uid).await;
+        }
         let mut twins = self.0.twins.lock();
         twins.forget(of, &(offset..offset + len as u64));
-        if needs_twins {
+        if mapper.is_some() {
             twins.keep(of, offset, &bytes);
         }
         Ok(bytes)
@@ -482,6 +490,9 @@ impl FileSystem {
             drop(state);
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
+        }
+        if Change::by(&edit, state.base().size) == Change::Rewritten {
+            self.announce_overwrite(file.ino, &mut state, handle.uid).await;
         }
         let mut staged = self.stage_from(source, handle, &mut state, &edit);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
@@ -697,6 +708,7 @@ impl FileSystem {
         }
         self.unlock_all(&handle).await;
         handle.pages_were_dropped(&mut *file.state.lock().await);
+        self.end_overwrite(file).await;
         saved
     }
 
@@ -791,7 +803,7 @@ impl Handle {
         self.access.read
     }
 
-    fn may_have_written(&self) -> bool {
+    pub fn may_have_written(&self) -> bool {
         self.access.write || self.access.truncate
     }
 

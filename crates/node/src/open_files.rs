@@ -49,7 +49,7 @@ enum Question {
     Unsaved,
     /// This node is stopping. If the site cannot do without it, save now.
     Farewell,
-    /// This is about to be opened up, so save what has been written over there.
+    /// This is about to be opened up, so save what has been written over there. If that fails, the answer is empty.
     SaveRewrites(Ino),
 }
 
@@ -64,9 +64,8 @@ impl Node {
         fs.ask_neighbours_by(Box::new(move |ino| {
             let node = asker.upgrade();
             Box::pin(async move {
-                if let Some(node) = node {
-                    node.ask_neighbours(Question::SaveRewrites(ino), REWRITES_LIMIT).await;
-                }
+                let Some(node) = node else { return Vec::new() };
+                node.ask_neighbours(Question::SaveRewrites(ino), REWRITES_LIMIT).await.into_keys().collect()
             })
         }));
         self.net.serve(Service::Mount, move |from, question| {
@@ -81,7 +80,9 @@ impl Node {
                     (Ok(Question::SaveRewrites(ino)), _) => {
                         // In a task of its own, since a save must run to its end.
                         let saved = tokio::spawn(async move { fs.save_rewrites(ino).await });
-                        drop(timeout(REWRITES_LIMIT, saved).await);
+                        let Ok(Ok(Ok(()))) = timeout(REWRITES_LIMIT, saved).await else {
+                            return Bytes::new();
+                        };
                         Vec::new()
                     }
                     _ => fs.unsaved().await,
@@ -132,14 +133,15 @@ impl Node {
 
     /// The files with writes that no disk has, on any node of the site. Ask before taking a view of the site.
     pub(crate) async fn unsaved(&self) -> HashSet<Ino> {
-        let mut unsaved = self.ask_neighbours(Question::Unsaved, ANSWER_LIMIT).await;
+        let answers = self.ask_neighbours(Question::Unsaved, ANSWER_LIMIT).await;
+        let mut unsaved: HashSet<Ino> = answers.into_values().flatten().collect();
         if let Some(fs) = self.fs.get() {
             unsaved.extend(fs.unsaved().await);
         }
         unsaved
     }
 
-    async fn ask_neighbours(&self, question: Question, limit: Duration) -> HashSet<Ino> {
+    async fn ask_neighbours(&self, question: Question, limit: Duration) -> HashMap<NodeId, Vec<Ino>> {
         let (question, mut answers) = (Bytes::from(codec::encode(&question)), JoinSet::new());
         for node in self.site.nodes().into_iter().filter(|node| node.role != Role::Down) {
             let to = NodeAddr { id: node.member.id, address: node.member.address };
@@ -148,14 +150,14 @@ impl Node {
                 answers.spawn(async move {
                     let is_down = |node: &NodeStatus| node.member.id == to.id && node.role == Role::Down;
                     tokio::select! {
-                        answer = timeout(limit, net.call(&to, Service::Mount, question)) => answer.ok()?.ok(),
+                        answer = timeout(limit, net.call(&to, Service::Mount, question)) => Some((to.id, answer.ok()?.ok()?)),
                         _ = group.wait_for(|group| group.nodes.iter().any(is_down)) => None,
                     }
                 });
             }
         }
         let answers = answers.join_all().await.into_iter().flatten();
-        answers.filter_map(|answer| codec::decode::<Vec<Ino>>(&answer).ok()).flatten().collect()
+        answers.filter_map(|(node, answer)| Some((node, codec::decode(&answer).ok()?))).collect()
     }
 
     /// The programs that hold locks on `files`, or map them.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::Cargo;
 use crate::leases;
-use crate::locks::{self, Fence, Holding, Lock, losses};
+use crate::locks::{self, Family, Fence, Holding, Lock, losses};
 use crate::poison::{self, StepId};
 use crate::voters;
 
@@ -282,6 +282,7 @@ impl Executor<'_> {
             }
             Order::LetGo => {
                 self.release(by, at);
+                locks::release(&mut self.txn, by, |family| family == Family::Overwrite);
                 losses::forget_names(&mut self.txn, by);
                 Answer::Done
             }
@@ -392,7 +393,7 @@ impl Executor<'_> {
                     losses::note_dropped(&mut self.txn, node, file, place);
                 }
             }
-            let files = locks::release_all(&mut self.txn, node);
+            let files = locks::release(&mut self.txn, node, |family| family != Family::Overwrite);
             self.note_locks(at, files);
         }
         Answer::Done

@@ -104,6 +104,9 @@ pub enum Call {
         /// If the record is of a file that has been lost from the directory `ino`, that file's name.
         lost: Option<Name>,
     },
+    /// Keeps the file's present version [for its owner and root](crate::View::is_withheld). It is about to be
+    /// opened up, and has been written over on a node that cannot save.
+    Withhold(Ino),
 }
 
 /// The arguments of [`Call::Save`].

@@ -75,7 +75,7 @@ impl Called<'_> {
                 let file = inodes.get_mut(&ino).ok_or(CallError::NotFound)?;
                 (file.body, file.mtime) = (Body::File(save.content), Some(save.mtime));
             }
-            Call::Release { .. } | Call::Break { .. } | Call::Dismiss { .. } => {}
+            Call::Release { .. } | Call::Break { .. } | Call::Dismiss { .. } | Call::Withhold(_) => {}
             Call::Unlink(at) | Call::RemoveDir(at) => {
                 let ino = self.holder(at)?.ok_or(CallError::NotFound)?;
                 self.removable(ino, matches!(self.call, Call::RemoveDir(_)))?;

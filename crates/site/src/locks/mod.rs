@@ -22,7 +22,7 @@ use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
 use crate::order::{Answer, Life, Order, life};
 use crate::{Site, or_wait};
 pub use losses::Fence;
-pub(crate) use table::{Holding, release_all, replace};
+pub(crate) use table::{Holding, release, replace};
 
 /// The kinds of lock. As on Linux, none sees another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub enum Family {
     /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it. So does
     /// one that sets an attribute depending on whether it is there, on another byte.
     RightOfWay,
+    /// Taken by no program, and only ever shared: the node may have unsaved writes over bytes that not everybody may read.
+    /// A node that is given up may still save those, so this lasts until it stops or starts.
+    Overwrite,
 }
 
 /// Whom a lock keeps out.

@@ -91,7 +91,7 @@ fn write(txn: &mut Txn, file: Ino, entries: &[Entry]) -> bool {
         [] => txn.delete(Table::Host, Row::Locks.key().number(file.0)),
         _ => txn.put(Table::Host, Row::Locks.key().number(file.0), &entries),
     }
-    entries.iter().any(|entry| entry.holding.family != Family::RightOfWay)
+    entries.iter().any(|entry| entry.holding.family < Family::RightOfWay)
 }
 
 /// See [`Entry::successor`]. It stays the same for as long as the owner holds anything.
@@ -171,11 +171,11 @@ pub(crate) fn held_on(rows: &dyn Rows, is_chosen: impl Fn(NodeId) -> bool) -> Ve
     of_programs.map(lock).collect()
 }
 
-/// Releases every lock that was taken on `node`. Returns what [`replace`] does.
-pub(crate) fn release_all(txn: &mut Txn, node: NodeId) -> Vec<(Ino, bool)> {
+/// Releases the locks of some families that were taken on `node`. Returns what [`replace`] does.
+pub(crate) fn release(txn: &mut Txn, node: NodeId, of: impl Fn(Family) -> bool) -> Vec<(Ino, bool)> {
     let mut affected = Vec::new();
     for (file, mut all) in Row::Locks.all::<Vec<Entry>>(txn) {
-        if all.extract_if(.., |held| held.holding.node == node).count() > 0 {
+        if all.extract_if(.., |held| held.holding.node == node && of(held.holding.family)).count() > 0 {
             affected.push((Ino(file), write(txn, Ino(file), &all)));
         }
     }
@@ -188,10 +188,19 @@ impl crate::View {
         entries(self, file).iter().find(|it| it.holding.family == Family::Posix).map(|it| it.holding.node)
     }
 
+    /// The files that have a [`Family::Overwrite`], and on which node.
+    pub fn being_overwritten(&self) -> Vec<(Ino, NodeId)> {
+        let entries = Row::Locks.all::<Vec<Entry>>(self).into_iter().flat_map(|(_, entries)| entries);
+        entries
+            .filter(|it| it.holding.family == Family::Overwrite)
+            .map(|it| (it.file, it.holding.node))
+            .collect()
+    }
+
     /// The programs that hold locks on `file`, each once.
     pub fn lock_holders(&self, file: Ino) -> Vec<Holder> {
         let holdings = entries(self, file).into_iter().map(|entry| entry.holding);
-        let of_programs = holdings.filter(|held| held.family != Family::RightOfWay);
+        let of_programs = holdings.filter(|held| held.family < Family::RightOfWay);
         let mut holders: Vec<_> =
             of_programs.map(|Holding { node, uid, pid, .. }| Holder { node, uid, pid }).collect();
         holders.sort();

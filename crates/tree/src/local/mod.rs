@@ -48,6 +48,9 @@ impl Tree<'_> {
         if let Call::Release { ino, node: NO_NODE } = call {
             self.recovering = self.view().change_in_doubt([*ino]);
         }
+        if let Call::Withhold(ino) = call {
+            self.withhold(uid, *ino, journal);
+        }
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         let mut edit = Edit::new(self, uid);
@@ -84,6 +87,7 @@ impl Edit<'_, '_> {
                 self.dismiss(*ino, *kind, *site, lost.as_ref());
                 return Ok(None);
             }
+            Call::Withhold(_) => return Ok(None),
         };
         Ok(Some(ino))
     }
