@@ -321,9 +321,13 @@ fn a_crash_in_the_middle_of_a_save_keeps_every_call_that_returned() {
         for step in 0..=save.len() {
             let story = Story::after(&[write("f.dwg", "old")]).begin(SKARV, &save[..step]);
             let mut shown = story.0.shown(SKARV).listing();
-            // A file that has only been opened is not durable yet.
+            // A file that has only been opened is not durable yet. If it was to replace the drawing, that is back.
             if let Some(Act::Open(path)) = save[..step].last() {
                 shown.retain(|line| *line != format!("{path}="));
+                if path == "f.dwg" && !shown.contains(&"f.dwg=old".into()) {
+                    shown.push("f.dwg=old".into());
+                    shown.sort();
+                }
             }
             assert_eq!(story.step(Step::Restart(SKARV)).settle().0.shown(BERGEN).listing(), shown);
         }
