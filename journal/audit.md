@@ -74,7 +74,7 @@ The debug build, on five cores of a busy machine, with nothing left out. Odd see
 **Seed 223.** The vessel's editor saved the shared document twice, a second apart, and its node was killed 0.4 s later. Both offices saved over the
 version before those. The vessel came back, and its disk filled. The editor read an office's version, had one save refused, read again, and saved when there
 was room. Its save from before the kill, which no editor had read, was in no file at the end. Ten scripted runs of that story, with the kill or with a restart, did not show it.
-So there is no test yet.
+It has since been traced to a later power cut: [restarted-node-lets-editor-replace-its-copy](bugs/restarted-node-lets-editor-replace-its-copy.md).
 
 **The judge's mistake.** Since 11c8d10 a status asks the site's other nodes for staged writes, and says `tentative` and `unsaved` if there are any. The judge
 took that for a commit taken back. It now passes at the writer's site during a save, and an independent review accepted the change.

@@ -10,7 +10,7 @@ made a new file, whose write a full disk refused. The name then showed the versi
 
 **Test.** `stalls::a_rewrite_that_is_broken_off_leaves_the_save_before_it_although_that_is_still_a_draft`, in the simulator, passes. It was written with the fix.
 
-**Cost.** None known. If the program *deleted* an unsealed save and its new file is then refused, the version before that save still comes back.
+**Cost.** None known. See also [the same after a delete](broken-recreation-undoes-earlier-save.md).
 
 **Review.** An independent review tried to show that leftover on a one-node fleet at d4c99df: a save in place, by rename or by delete and create, at once a delete and a new file, and then a
 full disk or a kill. The older version never came back, so it has no test. The kill found [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md).

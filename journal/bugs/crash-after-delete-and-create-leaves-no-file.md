@@ -1,8 +1,10 @@
 # A crash in a save by delete and create leaves no file
-Status: open
+Status: fixed
 
 **How it showed.** An independent review, while trying variants of [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md). docs/semantics.md says that the last whole version keeps the name.
-**Cause.** By reading: `leave_unfinished` (`tree/src/local/hold.rs`) drops a new file that was never saved, even if it refills a name, so the delete stands alone.
-**Fix.** None yet.
-**Test.** `tests/defects/admitted/crash-after-delete-and-create-leaves-no-file.sh` showed it at d4c99df, and is expected to fail.
-**Cost.** None.
+**Cause.** `leave_unfinished` (`tree/src/local/hold.rs`) drops a new file that was never saved, even if it refills a name, so the delete stands alone.
+**Fix.** A file that refills the name of one which was deleted, or renamed to a backup's name, is half of a rewrite from the start (`Fate::SetAside`), so the last whole version comes back.
+A rotated log and a database's journal do not. Nor does a file that was deleted within 0.25 s of being first created, which the log never had.
+**Test.** `tests/defects/admitted/crash-after-delete-and-create-leaves-no-file.sh` failed before, and passes. `stalls::a_save_by_delete_and_create_that_gets_no_further_leaves_the_last_whole_version`
+and `stalls::a_crash_brings_back_neither_a_rotated_log_nor_a_journal` are in the simulator.
+**Cost.** If the node was only paused, its save then comes as a conflict copy, since the old version has the name again.

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hawser_model::{NameRules, Seen, codec};
-use hawser_tree::{At, Ino};
+use hawser_tree::{At, Basis, Ino};
 
 use crate::editors_file::{EditorsFile, Opened};
 use crate::process::Process;
@@ -33,9 +33,17 @@ impl NameKey {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Sighting {
-    seen: Seen,
+    basis: Basis,
     /// The process made the file under this name, so it may be the temporary file of a save.
     made: bool,
+}
+
+/// A file just before it was renamed.
+#[derive(Clone, Copy)]
+pub(crate) struct Moved {
+    pub seen: Seen,
+    /// Another site saved it.
+    pub is_foreign: bool,
 }
 
 pub(crate) struct Editors {
@@ -55,8 +63,10 @@ impl Editors {
     pub fn keep_in(&mut self, file: Opened) {
         let (file, records) = EditorsFile::start(file);
         let mut records = &records[..];
-        while let Ok((process, dir, hash, seen, made)) = codec::take_field(&mut records) {
-            self.note(Some(Process::from_parts(process)), NameKey(dir, hash), Sighting { seen, made });
+        while let Ok((process, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
+            // Later records may never have reached the file.
+            let basis = Basis { seen, may_be_outdated: true, removed };
+            self.note(Some(Process::from_parts(process)), NameKey(dir, hash), Sighting { basis, made });
         }
         self.sweep();
         self.file = Some(file);
@@ -73,26 +83,40 @@ impl Editors {
     }
 
     /// What a save by `process` to `name` is based on.
-    pub fn basis(&self, process: Option<Process>, name: NameKey) -> Option<Seen> {
-        self.sighting(process, name).map(|sighting| sighting.seen)
+    pub fn basis(&self, process: Option<Process>, name: NameKey) -> Option<Basis> {
+        self.sighting(process, name).map(|sighting| sighting.basis)
     }
 
     /// The process read or saved `seen`.
     pub fn saw(&mut self, process: Option<Process>, name: NameKey, seen: Seen) {
         let made = self.sighting(process, name).is_some_and(|sighting| sighting.made);
-        self.note(process, name, Sighting { seen, made });
+        self.note(process, name, Sighting { basis: seen.into(), made });
     }
 
     pub fn made(&mut self, process: Option<Process>, name: NameKey, seen: Seen) {
-        self.note(process, name, Sighting { seen, made: true });
+        self.note(process, name, Sighting { basis: seen.into(), made: true });
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the
     /// backup, and leaves the original's name as it was, for the file that will take it.
-    pub fn renamed(&mut self, process: Option<Process>, from: NameKey, to: NameKey, seen: Seen) {
-        let own = self.sighting(process, from).is_some_and(|sighting| sighting.made);
-        if own || self.sighting(process, to).is_some() {
-            self.note(process, to, Sighting { seen, made: false });
+    ///
+    /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
+    pub fn renamed(&mut self, process: Option<Process>, [from, to]: [NameKey; 2], source: Moved, seen: Seen) {
+        let (at_from, at_to) = (self.sighting(process, from), self.sighting(process, to));
+        let comes_back = at_to.is_some_and(|it| it.basis.removed == Some(source.seen));
+        let is_known =
+            !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
+        self.removed(process, from, source.seen);
+        if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
+            self.note(process, to, Sighting { basis: seen.into(), made: false });
+        }
+    }
+
+    /// The process has deleted `removed`, or renamed it away from `name`. That may be the first step of a save.
+    pub fn removed(&mut self, process: Option<Process>, name: NameKey, removed: Seen) {
+        if let Some(mut sighting) = self.sighting(process, name) {
+            sighting.basis.removed = Some(removed);
+            self.note(process, name, sighting);
         }
     }
 
@@ -133,5 +157,6 @@ impl Editors {
 }
 
 fn put_record(records: &mut Vec<u8>, process: Process, NameKey(dir, hash): NameKey, sighting: Sighting) {
-    codec::put_field(records, &(process.parts(), dir, hash, sighting.seen, sighting.made));
+    let Sighting { basis: Basis { seen, removed, .. }, made } = sighting;
+    codec::put_field(records, &(process.parts(), dir, hash, seen, removed, made));
 }

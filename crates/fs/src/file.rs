@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use hawser_model::{AttrChange, Body, Content, Seen, Time};
+use hawser_model::{AttrChange, Body, Content, Time};
 use hawser_site::{Family, Position, Site, SitePin, View};
-use hawser_tree::{Ino, Item};
+use hawser_tree::{Basis, Ino, Item};
 use tokio::sync::{Mutex, RwLock};
 
 use crate::appends::HalfAppended;
 use crate::database::Index;
 use crate::lost_locks::{Maker, Program};
 use crate::open_files::{Cached, OpenFiles};
+use crate::overlaps::Overwritten;
 use crate::pages::PageCache;
 use crate::process::Process;
 use crate::progress::{Change, Progress, SAVE_AFTER};
@@ -45,6 +46,8 @@ pub(crate) struct OpenFile {
     /// Since when this node has left its index to another, though that was free.
     pub giving_way: parking_lot::Mutex<Option<Instant>>,
     pub is_autosaving: AtomicBool,
+    /// Its last write could not learn how far the site has come.
+    pub is_out_of_touch: AtomicBool,
     pub half_appended: parking_lot::Mutex<Option<HalfAppended>>,
     unlinked: AtomicBool,
     table: OpenFiles,
@@ -99,13 +102,15 @@ pub(crate) struct Unsaved {
     /// The user who wrote last.
     pub uid: u32,
     /// An earlier version, if that is the last one that a writer saw.
-    pub basis: Option<Seen>,
+    pub basis: Option<Basis>,
     /// A writer opened the file under its real name, and not as a conflict copy.
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
     pub writers: HashMap<HandleId, Option<Process>>,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,
+    /// What its ranges were written over.
+    pub overwritten: Overwritten,
     /// Those who made them, or may have.
     pub programs: HashSet<Program>,
     /// Why a close could not save them.
@@ -126,6 +131,7 @@ impl Unsaved {
             by_real_name: false,
             writers: HashMap::new(),
             truncated: None,
+            overwritten: Overwritten::default(),
             programs: HashSet::new(),
             refused: None,
             is_mapped: false,
@@ -179,6 +185,7 @@ impl OpenFile {
             is_database: false.into(),
             giving_way: Default::default(),
             is_autosaving: false.into(),
+            is_out_of_touch: false.into(),
             half_appended: None.into(),
             unlinked: false.into(),
             table,
@@ -197,6 +204,18 @@ impl OpenFile {
             }
             tokio::time::sleep(RELEASE_FOLLOWS_WITHIN / 50).await;
         }
+    }
+
+    /// Waits for the release that follows a close which has just saved the file, unless that was not the last close.
+    pub async fn outwait_release(&self) {
+        let closed_at = self.state.lock().await.progress.closed_at;
+        while closed_at.is_some_and(|at| at.elapsed() < RELEASE_FOLLOWS_WITHIN)
+            && !self.state.lock().await.holders.is_empty()
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // One that has a large mapping to save is not waited for.
+        drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
     }
 
     /// Changes the unsaved writes, if there are any.

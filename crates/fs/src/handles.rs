@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_model::{Body, Content, Seen};
+use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Family};
-use hawser_tree::{Companion, Ino};
+use hawser_tree::{Basis, Companion, Ino};
 use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
@@ -88,7 +88,7 @@ enum Source {
 pub(crate) struct Way {
     name: Option<NameKey>,
     by_conflict_name: bool,
-    basis: Option<Seen>,
+    basis: Option<Basis>,
     unread: bool,
 }
 
@@ -108,11 +108,11 @@ pub(crate) struct Handle {
     writer: Mutex<Program>,
     pub by_real_name: bool,
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
-    basis: Mutex<Option<Seen>>,
+    basis: Mutex<Option<Basis>>,
     /// The process, and the name that it opened.
     document: Option<(Process, NameKey)>,
-    /// It opened a version that is new to it, and has yet to read that.
-    unread: AtomicBool,
+    /// The size of a version that was new to it when it opened that, until it has read any of it. Otherwise 0.
+    unread_bytes: AtomicU64,
     /// Its reads and writes go past the kernel's cache of pages.
     pub bypasses_cache: bool,
     has_written: AtomicBool,
@@ -218,7 +218,8 @@ impl FileSystem {
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
-            way.unread = reads && state.size() > 0 && basis.is_some_and(|basis| basis != state.item.seen);
+            way.unread =
+                reads && state.size() > 0 && basis.is_some_and(|basis| basis.seen != state.item.seen);
             way.name = Some(name);
             if reads && !way.unread {
                 editors.saw(process, name, state.item.seen);
@@ -255,7 +256,7 @@ impl FileSystem {
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
             document,
-            unread: unread.into(),
+            unread_bytes: if unread { state.size() } else { 0 }.into(),
             // The node must hear of the first read, which could be from pages that another program has brought in.
             bypasses_cache: self.bypasses_cache(access, unread),
             has_written: false.into(),
@@ -322,7 +323,8 @@ impl FileSystem {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         let rows = site.fresh().await;
         if let Some(document) = handle.document
-            && handle.unread.swap(false, Ordering::Relaxed)
+            && offset < handle.unread_bytes.load(Ordering::Relaxed)
+            && handle.unread_bytes.swap(0, Ordering::Relaxed) > 0
             && self.counts_as_seen(&handle, document)
             && handle.basis.lock().take().is_some()
         {
@@ -368,7 +370,7 @@ impl FileSystem {
     }
 
     /// The inner error is about the bytes of `base`.
-    async fn read_staged(
+    pub(crate) async fn read_staged(
         &self,
         base: Content,
         stage: &Stage,
@@ -447,6 +449,8 @@ impl FileSystem {
         if let Edit::Truncate(_) = edit {
             // It cuts all that has been saved by now.
             self.0.site.fresh().await;
+        } else if source != Source::Mapping && !matches!(edit, Edit::Append(_)) && self.has_neighbours() {
+            self.catch_up_before_writing(file).await;
         }
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
@@ -519,7 +523,7 @@ impl FileSystem {
             state.as_truncated(&rows)
         });
         let (now, change) = (now(), Change::by(edit, state.size()));
-        let changed = edit.range(state.size());
+        let (changed, base) = (edit.range(state.size()), state.base());
         let apply = |stage: &mut Stage| match (source, edit) {
             (Source::Mapping, Edit::Write { offset, data }) => {
                 state.pages.trusted(changed.clone()).into_iter().try_for_each(|part| {
@@ -551,6 +555,13 @@ impl FileSystem {
         }
         let empties = matches!(edit, Edit::Truncate(0));
         unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
+        match edit {
+            Edit::Write { .. } | Edit::Zero(_) if unsaved.truncated.is_none() => {
+                unsaved.overwritten.insert(&self.0.site, changed.clone(), base)
+            }
+            Edit::Truncate(_) => unsaved.overwritten.remove(changed.clone()),
+            _ => {}
+        }
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
         unsaved.programs.insert(handle.writer());

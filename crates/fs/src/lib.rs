@@ -30,6 +30,7 @@ mod mappings;
 mod names;
 mod open_files;
 mod opening_up;
+mod overlaps;
 mod pages;
 mod process;
 mod progress;

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name};
-use hawser_tree::{At, Call, Ino, Item, RenameMode};
+use hawser_tree::{At, Call, Companion, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
-use crate::editors::NameKey;
+use crate::editors::{Moved, NameKey};
 use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
@@ -202,7 +202,14 @@ impl FileSystem {
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
-        self.call_for(caller.into(), Call::Unlink(at)).await?.map(drop).map_err(Cause::errno)
+        self.outwait_release_of(&at).await;
+        let (name, file) = (self.name_key(&at), self.0.site.view().tree().lookup(dir, &at.name));
+        // Those hold nobody's work, and are removed unread as a matter of course.
+        let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
+        let process = self.0.threads.process_of(caller.thread);
+        self.call_for(caller.into(), Call::Unlink(at)).await?.map_err(Cause::errno)?;
+        file.into_iter().for_each(|file| self.0.editors.lock().removed(process, name, file.seen));
+        Ok(())
     }
 
     /// Removes an empty directory.
@@ -226,6 +233,7 @@ impl FileSystem {
             && !self.has_just_closed(caller, &from)
             && self.has_just_closed(caller, &to);
         let (from, to) = if is_reversed { (to, from) } else { (from, to) };
+        self.outwait_release_of(&from).await;
         let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
@@ -242,12 +250,16 @@ impl FileSystem {
             self.save_before_moving(&to, from.dir).await?;
         }
         let just_closed = self.has_just_closed(caller, &from);
+        let source = self.0.site.view().tree().lookup(from.dir, &from.name);
         let moved = self
             .call_for(caller.into(), Call::Rename { from, to, mode, basis, just_closed })
             .await?
             .map_err(Cause::errno)?;
         if let Some(moved) = moved {
-            self.0.editors.lock().renamed(process, from_key, to_key, moved.seen);
+            let source = source.as_ref().unwrap_or(&moved);
+            let source =
+                Moved { seen: source.seen, is_foreign: source.author != self.0.site.view().tree().site() };
+            self.0.editors.lock().renamed(process, [from_key, to_key], source, moved.seen);
         }
         Ok(())
     }
@@ -258,6 +270,17 @@ impl FileSystem {
         let attrs_bytes =
             site.view().tree().lookup(at.dir, &at.name).map_or(0, |item| item.attrs.xattr_bytes());
         site.admit_rewrite(caller.uid, attrs_bytes).await.map_err(Cause::errno)
+    }
+
+    /// The site takes a file that has just been saved for half-written until its release. If it left its name before
+    /// that, and the save that follows were broken off, an older version would come back.
+    async fn outwait_release_of(&self, at: &At) {
+        let item = self.0.site.view().tree().lookup(at.dir, &at.name).ok();
+        // A file that has only one version is as likely a temporary one, and has no older.
+        let item = item.filter(|item| item.seen.version != item.seen.object.0);
+        if let Some(file) = item.and_then(|item| self.0.files.get(item.ino)) {
+            file.outwait_release().await;
+        }
     }
 
     fn has_just_closed(&self, caller: Caller, at: &At) -> bool {

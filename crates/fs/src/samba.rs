@@ -86,6 +86,7 @@ impl FileSystem {
         let is_displaced =
             |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
         let open = self.0.documents.lock().other_versions((client, name), present.ino);
-        open.iter().any(is_displaced) && self.0.editors.lock().basis(Some(client), name) != Some(present.seen)
+        open.iter().any(is_displaced)
+            && self.0.editors.lock().basis(Some(client), name).is_none_or(|basis| basis.seen != present.seen)
     }
 }

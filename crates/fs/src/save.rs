@@ -1,6 +1,7 @@
 //! Turns a file's unsaved writes into a version that is durable on a majority of the site's nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_content::{Purpose, Saved, Store};
@@ -103,8 +104,9 @@ impl FileSystem {
         state.observe(site, &rows);
         let size = state.size();
         let spared = state.order_truncation(&rows);
-        let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
         drop(rows);
+        let spared = if self.covers_later_save(&state).await? { Spared::Copy } else { spared };
+        let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
         let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
                 state.holders.clear();
@@ -181,6 +183,7 @@ impl FileSystem {
         let Metadata { mtime, ctime, .. } = self.as_seen_here(state.metadata(file.ino));
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         *file.maker.lock() = None;
+        file.is_out_of_touch.store(false, Ordering::Relaxed);
         // The file changes for this node too if it gains another's bytes.
         if !has_gained {
             self.0.change_times.lock().note_save(file.ino, item.ctime, ctime);
@@ -267,7 +270,7 @@ impl FileSystem {
             built_on: Some(state.base()),
             manner,
             keeps_present: spared == Spared::Copy,
-            basis: unsaved.basis.or(Some(seen)),
+            basis: unsaved.basis.or(Some(seen.into())),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
@@ -311,7 +314,7 @@ impl FileSystem {
         let save = Save {
             built_on,
             manner: Manner::Append,
-            basis: Some(seen),
+            basis: Some(seen.into()),
             held_by,
             writing,
             public,

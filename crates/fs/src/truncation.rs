@@ -24,7 +24,7 @@ pub(crate) enum Spared {
     Nothing,
     /// Those from this offset on, which were appended. They go to the end.
     Tail(u64),
-    /// All, as a conflict copy, since the site does not know which ranges are new.
+    /// All, as a conflict copy: some are newer than the stage that cuts or [covers](crate::overlaps) them.
     Copy,
 }
 

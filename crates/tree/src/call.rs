@@ -47,7 +47,7 @@ pub enum Call {
         /// The node that has it open. Other sites see nothing of it until that node lets go.
         held_by: Option<NodeId>,
         /// Matters if the name was vacated a moment ago, which makes this a save by replacement.
-        basis: Option<Seen>,
+        basis: Option<Basis>,
     },
     /// Gives a regular file new content.
     Save(Save),
@@ -78,7 +78,7 @@ pub enum Call {
         /// What to do if the new name is taken.
         mode: RenameMode,
         /// The basis for `to`.
-        basis: Option<Seen>,
+        basis: Option<Basis>,
         /// The caller's node has written the file, and has it open still or has only just closed it.
         /// The tree hears of no close that follows an `fsync`.
         just_closed: bool,
@@ -109,6 +109,23 @@ pub enum Call {
     Withhold(Ino),
 }
 
+/// What the calling process has had of the name that it is now writing: see [`Call`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The version that it last read or saved there.
+    pub seen: Seen,
+    /// Its node has restarted since, and may have forgotten a later reading. So the new bytes need not come from `seen`.
+    pub may_be_outdated: bool,
+    /// The version that it has since deleted or renamed from there, however long ago.
+    pub removed: Option<Seen>,
+}
+
+impl From<Seen> for Basis {
+    fn from(seen: Seen) -> Self {
+        Self { seen, may_be_outdated: false, removed: None }
+    }
+}
+
 /// The arguments of [`Call::Save`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Save {
@@ -123,10 +140,10 @@ pub struct Save {
     pub built_on: Option<Content>,
     /// How they were made from those.
     pub manner: Manner,
-    /// The file's present version stays, as a conflict copy: a truncation that came before it is only now being saved.
+    /// The file's present version stays, as a conflict copy: a change that came before it is only now being saved.
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
-    pub basis: Option<Seen>,
+    pub basis: Option<Basis>,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
     /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
     pub held_by: Option<NodeId>,
@@ -186,8 +203,8 @@ pub struct LastSaves {
     pub rewritten_at: Option<Time>,
     /// When it was last patched.
     pub patched_at: Option<Time>,
-    /// Another site's version, if this one has only appended to that, and the last serial from before it began to.
-    pub appended_to: Option<(Seen, u64)>,
+    /// Another site's version, if this one has only patched that or appended to it, and the last serial from before it began to.
+    pub changed_from: Option<(Seen, u64)>,
 }
 
 /// What is known of content that is held.

@@ -43,7 +43,8 @@ mod view;
 
 pub use ascent::Ascent;
 pub use call::{
-    At, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save, Writing,
+    At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save,
+    Writing,
 };
 pub use choice::Forsaken;
 pub use companion::Companion;

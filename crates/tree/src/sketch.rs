@@ -78,6 +78,8 @@ pub(crate) struct Vacancy {
     pub uid: Option<u32>,
     /// The file as it was under that name.
     pub face: Face,
+    /// Its last whole version then, if it had one. That is `face`, unless a program was still writing it.
+    pub whole: Option<Face>,
 }
 
 impl Sketch {
@@ -93,6 +95,13 @@ impl Hold {
     pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
         let (public, public_attrs, writing) = Default::default();
         Self { holders: vec![(node, ino)], public, public_attrs, saved, writing }
+    }
+
+    /// A file that has only been created is to outlive its node as it is.
+    pub fn call_saved(&mut self) {
+        if !std::mem::replace(&mut self.saved, true) {
+            self.writing.fate = Fate::Sealed;
+        }
     }
 
     /// Whether it keeps a program's save from other sites.

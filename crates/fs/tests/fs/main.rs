@@ -6,6 +6,7 @@ mod listing;
 mod lost_locks;
 mod mappings;
 mod nodes;
+mod overlaps;
 mod reclaiming;
 mod sites;
 mod support;

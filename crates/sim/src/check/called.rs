@@ -122,9 +122,9 @@ impl Called<'_> {
         match self.call {
             Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
             Call::Create { basis, at, .. } | Call::Rename { basis, to: at, .. } => {
-                (*basis, self.before.holder(at))
+                (basis.map(|basis| basis.seen), self.before.holder(at))
             }
-            Call::Save(save) => (save.basis, self.before.node(save.ino)),
+            Call::Save(save) => (save.basis.map(|basis| basis.seen), self.before.node(save.ino)),
             Call::Unlink(at) => (None, self.before.holder(at)),
             _ => (None, None),
         }

@@ -83,11 +83,12 @@ impl Created {
                     |node: &Node| [".bak", ".tmp", "~"].iter().any(|end| node.path.ends_with(end));
                 let is_going = |left: &&Node| {
                     let now = called.before.node(left.item.ino);
-                    let may_be_unseen = basis.is_some_and(|basis| !is_own_successor(view, &left.item, basis));
+                    let may_be_unseen =
+                        basis.is_some_and(|basis| !is_own_successor(view, &left.item, basis.seen));
                     target.is_none() && ages[0].is_some() && now.is_none_or(is_backup) && may_be_unseen
                 };
                 let mut targets = target.into_iter().chain(called.predecessors().filter(is_going));
-                let has_seen_target = basis.is_none() || targets.all(|it| Some(it.item.seen) == *basis);
+                let has_seen_target = basis.is_none_or(|basis| targets.all(|it| it.item.seen == basis.seen));
                 if is_plain && has_seen_target && ages.iter().flatten().all(is_old) && !called.unmasked {
                     for moved in [Some(source), swapped].into_iter().flatten() {
                         let now = called.after.node(moved.item.ino).map(|node| &node.members);

@@ -66,7 +66,7 @@ impl Called<'_> {
     ) -> Checked {
         if let Call::Rename { to, mode: RenameMode::Exchange, basis: Some(basis), .. } = self.call {
             // The two change places as ever, and the one that the caller has not seen may leave a copy.
-            let unseen = self.before.holder(to).filter(|old| old.item.seen != *basis);
+            let unseen = self.before.holder(to).filter(|old| old.item.seen != basis.seen);
             let is_its_copy = |(ino, inode): &(&Ino, &Inode)| {
                 self.before.node(**ino).is_none()
                     && self.after.node(**ino).is_some_and(|node| node.item.is_copy)

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Acl, AttrChange, Body, Content, Kind, NodeId, Seen, Special, Time};
+use hawser_model::{Acl, AttrChange, Body, Content, Kind, NodeId, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
 use hawser_tree::{
-    Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, RenameMode, Resolution, Save, View,
+    Basis, Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, RenameMode, Resolution, Save, View,
 };
 
 use super::World;
@@ -18,7 +18,7 @@ use crate::shown::content;
 #[derive(Default)]
 pub struct Process {
     /// The version last loaded or saved under each path that it has loaded.
-    loaded: BTreeMap<Path, Seen>,
+    loaded: BTreeMap<Path, Basis>,
     /// Its open file, as it last saw it, and the path that it opened.
     pub open: Option<(Item, Path)>,
 }
@@ -70,7 +70,7 @@ impl World {
             ),
             Act::Resolve(path, how) => return self.resolve(site, user, path, &Resolution::ALL[*how]),
             Act::Load(path) => {
-                let loaded = tree.find(path).map(|node| (path.clone(), node.item.seen));
+                let loaded = tree.find(path).map(|node| (path.clone(), node.item.seen.into()));
                 self.process(site, user).loaded.extend(loaded);
                 return Ok(());
             }
@@ -87,9 +87,17 @@ impl World {
             }
         };
         let Some(call) = call.filter(|call| self.privacy.lets_call(tree, user, call)) else { return Ok(()) };
-        if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) =
-            (self.call(site, user, call)?, act)
-        {
+        let leaving = match act {
+            Act::Unlink(path) | Act::Rename(path, _) | Act::RenameNew(path, _) => {
+                tree.find(path).map(|node| (path, node.item.seen))
+            }
+            _ => None,
+        };
+        let result = self.call(site, user, call)?;
+        if let Some((path, seen)) = leaving.filter(|(path, _)| self.shown(site).find(path).is_none()) {
+            self.process(site, user).loaded.entry(path.clone()).and_modify(|it| it.removed = Some(seen));
+        }
+        if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) = (result, act) {
             let process = self.process(site, user);
             process.saved(to, &item);
             // A save counts for the name that the file has by then.
@@ -194,7 +202,7 @@ impl World {
         let loaded = self.process(site, user).loaded.get(&path).copied();
         let shown = self.sites[site].shown.node(opened.ino);
         let save = Save {
-            basis: Some(loaded.unwrap_or(opened.seen)),
+            basis: Some(loaded.unwrap_or(opened.seen.into())),
             held_by,
             reclaim: !opened.is_copy,
             last_shown: Some(Box::new(LastShown::of(&opened))),
@@ -249,6 +257,6 @@ fn list_admitting(guest: User) -> Acl {
 
 impl Process {
     fn saved(&mut self, path: &Path, item: &Item) {
-        self.loaded.entry(path.clone()).and_modify(|seen| *seen = item.seen);
+        self.loaded.entry(path.clone()).and_modify(|basis| *basis = item.seen.into());
     }
 }

@@ -4,7 +4,7 @@ use hawser_model::{Attrs, Body, Content, Name, NodeId, ObjectId, Time};
 use hawser_replica::{Command, execute_for};
 use hawser_sim::hostile::{BYSTANDER, Replica};
 use hawser_sim::shown::content;
-use hawser_tree::{At, Call, Ino, Item, LastShown, RenameMode, Save, Stopwatch, View};
+use hawser_tree::{At, Basis, Call, Fate, Ino, Item, LastShown, RenameMode, Save, Stopwatch, View, Writing};
 
 /// The most that the drafts' clock counts of a time in which the whole site does not answer.
 const STALL_MS: u64 = 250;
@@ -42,6 +42,13 @@ impl Desk {
     fn create(&mut self, name: &str) {
         let (body, attrs) = (Body::File(content(name)), Attrs::default());
         self.call(Call::Create { at: at(name), body, attrs, held_by: None, basis: None });
+    }
+
+    /// Creates a file as a node does, which saves nothing yet.
+    fn begin(&mut self, name: &str) -> Ino {
+        let (body, held_by) = (Body::File(Content::EMPTY), Some(self.stopwatch.node));
+        self.call(Call::Create { at: at(name), body, attrs: Attrs::default(), held_by, basis: None });
+        self.item(name).ino
     }
 
     fn rename(&mut self, from: &str, to: &str, just_closed: bool) {
@@ -152,6 +159,76 @@ fn a_rewrite_that_is_broken_off_leaves_the_save_before_it_although_that_is_still
     assert_eq!(desk.item("plan").body, Body::File(content("new")));
     desk.work_on(2_000);
     assert!(desk.is_logged() && desk.item("plan").body == Body::File(content("new")));
+}
+
+#[test]
+fn a_save_by_delete_and_create_that_gets_no_further_leaves_the_last_whole_version() {
+    for (is_sealed, has_crashed, backup) in
+        (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, (bits & 4 > 0).then_some("plan~")))
+    {
+        let mut desk = Desk::with(&["plan"]);
+        let node = desk.stopwatch.node;
+        desk.create("new");
+        desk.rename("new", "plan", true);
+        desk.work_on(if is_sealed { 2_000 } else { 0 });
+        match backup {
+            Some(backup) => desk.rename("plan", backup, false),
+            None => desk.call(Call::Unlink(at("plan"))),
+        }
+        let ino = desk.begin("plan");
+        desk.execute(match has_crashed {
+            true => Command::NodeGone(node),
+            false => Command::Call { uid: 0, call: Call::Break { ino, node } },
+        });
+        desk.work_on(2_000);
+        assert!(desk.is_logged());
+        assert_eq!(
+            desk.item("plan").body,
+            Body::File(content("new")),
+            "{is_sealed} {has_crashed} {backup:?}"
+        );
+    }
+}
+
+#[test]
+fn that_is_never_half_of_a_rewrite() {
+    let mut desk = Desk::with(&["plan"]);
+    let node = desk.stopwatch.node;
+    desk.create("new");
+    desk.rename("new", "plan", true);
+    let (held_by, writing) = (Some(node), Writing { is_unasked: true, fate: Fate::SetAside });
+    let save = Save::new(desk.item("plan").ino, content("half"), Time(0));
+    desk.call(Call::Save(Save { held_by, writing, ..save }));
+    desk.call(Call::Unlink(at("plan")));
+    let ino = desk.begin("plan");
+    desk.call(Call::Break { ino, node });
+    assert_eq!(desk.item("plan").body, Body::File(content("new")));
+}
+
+#[test]
+fn a_crash_brings_back_neither_a_rotated_log_nor_a_journal() {
+    let mut desk = Desk::with(&["log", "db-journal"]);
+    desk.rename("log", "log.1", false);
+    desk.call(Call::Unlink(at("db-journal")));
+    ["log", "db-journal"].iter().for_each(|name| _ = desk.begin(name));
+    desk.execute(Command::NodeGone(desk.stopwatch.node));
+    for name in ["log", "db-journal"] {
+        assert!(View::new(&desk.site.rows).lookup(Ino::ROOT, &at(name).name).is_err(), "{name}");
+    }
+}
+
+#[test]
+fn an_editor_whose_last_reading_may_be_forgotten_replaces_no_copy() {
+    for (may_be_outdated, files) in [(false, 2), (true, 3)] {
+        let mut desk = Desk::with(&["plan"]);
+        let Item { ino, seen: own, .. } = desk.item("plan");
+        desk.call(Call::Save(Save { keeps_present: true, ..Save::new(ino, content("rival"), Time(0)) }));
+        desk.work_on(2_000);
+        let basis = Some(Basis { may_be_outdated, ..own.into() });
+        desk.call(Call::Save(Save { basis, ..Save::new(ino, content("next"), Time(0)) }));
+        let names = View::new(&desk.site.rows).list(Ino::ROOT, None, 99).unwrap().names;
+        assert_eq!(names.iter().filter(|it| it.name.as_bytes().starts_with(b"plan")).count(), files);
+    }
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Edit<'_, '_> {
         }
     }
 
-    fn wants(&self, face: &Face, dir: &Directory, name: &Name) -> bool {
+    pub fn wants(&self, face: &Face, dir: &Directory, name: &Name) -> bool {
         dir.members.contains(&face.place.parent) && self.tree.header.names.same(&face.place.name, name)
     }
 }

@@ -47,7 +47,7 @@ pub(super) enum Source {
     Basis,
     /// These bytes, whatever the process has read.
     Patched(Content),
-    /// Nothing: the file that had the name was moved away to be kept, as a log is when it is rotated.
+    /// Nothing that is known. Or the file that had the name was moved away to be kept, as a log is when it is rotated.
     Nothing,
 }
 

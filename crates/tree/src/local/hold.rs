@@ -10,7 +10,7 @@ use crate::{Companion, Fate, Ino, Tree};
 
 impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
-    /// created goes, so that no other site is shown an empty file that nobody saved.
+    /// created goes, so that no other site is shown an empty file that nobody saved. If that was to replace a file, the file stays.
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
         self.forget_stopwatch(node);
         for id in self.view().sealable_drafts() {
@@ -54,7 +54,7 @@ impl Edit<'_, '_> {
         let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
         for (slot, face) in Vec::from_iter(held.iter().map(|(face, _)| (self.slot_of(face), face))) {
             self.keep_new(face.ino, false);
-            self.slot(slot).hold.iter_mut().for_each(|hold| hold.saved = true);
+            self.slot(slot).hold.iter_mut().for_each(Hold::call_saved);
             if let Some(hold) = self.end_hold(slot, |by| ends(face, by)).filter(|_| is_broken_off) {
                 self.set_aside_rewrite(slot, hold, true);
             }
@@ -71,11 +71,11 @@ impl Edit<'_, '_> {
 
     /// Deals with the content of a slot whose `hold` has just been broken off.
     fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold) {
-        match if hold.saved { hold.writing.fate } else { Fate::Dropped } {
-            Fate::Sealed => {}
+        match hold.writing.fate {
+            Fate::Sealed if hold.saved => {}
             Fate::SetAside => self.set_aside_rewrite(slot, hold, false),
-            Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
-            Fate::Dropped | Fate::Kept => self.slot(slot).hold_for_no_node(hold),
+            Fate::Sealed | Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
+            Fate::Sealed | Fate::Dropped | Fate::Kept => self.slot(slot).hold_for_no_node(hold),
         }
     }
 

@@ -19,7 +19,7 @@ mod seal;
 mod stale;
 mod stall;
 
-use hawser_model::{Op, Seen};
+use hawser_model::Op;
 
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
@@ -27,8 +27,8 @@ pub use plan::Plan;
 pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 
-use crate::{Call, CallError, Ino, Item, NO_NODE, Save, Tree};
-use edit::Edit;
+use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
+use edit::{Edit, Source};
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -65,14 +65,18 @@ impl Tree<'_> {
 
 impl Edit<'_, '_> {
     fn dispatch(&mut self, call: &Call) -> Result<Option<Ino>, CallError> {
-        let current = |basis: &Option<Seen>| basis.map(|basis| self.tree.view().reissued(basis));
         let ino = match call {
             Call::Create { at, body, attrs, held_by, basis } => {
-                self.make(at, body, attrs, *held_by, current(basis))?
+                let basis = self.work_from(*basis);
+                self.make(at, body, attrs, *held_by, basis)?
             }
-            Call::Save(save) => self.save(&Save { basis: current(&save.basis), ..save.clone() })?,
+            Call::Save(save) => {
+                let basis = self.work_from(save.basis);
+                self.save(&Save { basis, ..save.clone() })?
+            }
             Call::Rename { from, to, mode, basis, just_closed } => {
-                self.rename([from, to], *mode, current(basis), *just_closed)?
+                let basis = self.work_from(*basis);
+                self.rename([from, to], *mode, basis, *just_closed)?
             }
             Call::SetAttrs { ino, changes, atime } => self.set_attrs(*ino, changes, *atime)?,
             Call::Unlink(at) | Call::RemoveDir(at) => {
@@ -90,5 +94,15 @@ impl Edit<'_, '_> {
             Call::Withhold(_) => return Ok(None),
         };
         Ok(Some(ino))
+    }
+
+    /// Notes what the call's bytes were made from, and returns `basis` with the ids that its versions have now.
+    fn work_from(&mut self, basis: Option<Basis>) -> Option<Basis> {
+        let (basis, view) = (basis?, self.tree.view());
+        if basis.may_be_outdated {
+            self.source = Source::Nothing;
+        }
+        let removed = basis.removed.map(|removed| view.reissued(removed));
+        Some(Basis { seen: view.reissued(basis.seen), removed, ..basis })
     }
 }

@@ -9,7 +9,7 @@ use super::save::check_attrs;
 use crate::sketch::{Hold, Slot};
 use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};
-use crate::{At, Call, CallError, ConflictKind, Ino, RenameMode, Tree};
+use crate::{At, Basis, Call, CallError, Companion, ConflictKind, Fate, Ino, RenameMode, Tree};
 
 impl Tree<'_> {
     /// Undoes the removal of a directory that is shown only for what is in it, now that somebody works there
@@ -54,7 +54,7 @@ impl Edit<'_, '_> {
         body: &Body,
         attrs: &Attrs,
         held_by: Option<NodeId>,
-        basis: Option<Seen>,
+        basis: Option<Basis>,
     ) -> Result<Ino, CallError> {
         let (dir, existing) = self.resolve(at)?;
         require(existing.is_none(), CallError::Exists)?;
@@ -66,6 +66,7 @@ impl Edit<'_, '_> {
         let ino = self.tree.header.next_ino();
         let hold = held_by.map(|node| Hold::new(node, ino, false));
         let inode = Inode { ino, body: body.clone(), mtime: self.tree.now, attrs: attrs.clone(), hold };
+        self.keep_removed_version(&dir, &at.name, &inode, basis);
         let left = self.vacancies(&dir, &at.name, !body.is_directory());
         if left.is_empty() {
             let place = Place { parent: dir.members[0], name: at.name.clone() };
@@ -76,11 +77,17 @@ impl Edit<'_, '_> {
         } else {
             let mut inode = inode;
             // If this save is broken off, the name goes back to the one before it, and not to what the log has.
-            if let Some((hold, last)) = inode.hold.as_mut().zip(self.unsealed_save(left[0])) {
-                (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
+            if let Some(hold) = &mut inode.hold {
+                if let Some(last) = self.unsealed_save(left[0]) {
+                    (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
+                }
+                // A journal that came back would undo the transaction that its removal had committed.
+                if self.are_on_their_way_out(&left) && Companion::of(&at.name).is_none() {
+                    hold.writing.fate = Fate::SetAside;
+                }
             }
             let slots = self.recall(&dir, &left);
-            self.replace(&dir, &at.name, &slots, inode, basis);
+            self.replace(&dir, &at.name, &slots, inode, basis.map(|basis| basis.seen));
         }
         self.keep_new(ino, !body.is_directory());
         Ok(ino)
@@ -105,12 +112,13 @@ impl Edit<'_, '_> {
         &mut self,
         [from, to]: [&At; 2],
         mode: RenameMode,
-        basis: Option<Seen>,
+        basis: Option<Basis>,
         just_closed: bool,
     ) -> Result<Ino, CallError> {
         let (from_dir, source) = self.resolve(from)?;
         let source = source.ok_or(CallError::NotFound)?;
         let (to_dir, target) = self.resolve(to)?;
+        let read = basis.map(|basis| basis.seen);
         match (mode, &target) {
             (RenameMode::NoReplace, Some(_)) => return Err(CallError::Exists),
             (RenameMode::Exchange, None) => return Err(CallError::NotFound),
@@ -125,7 +133,7 @@ impl Edit<'_, '_> {
                 return Ok(source.ino());
             }
             (RenameMode::Exchange, Some(target)) => {
-                self.exchange([(&from_dir, &source), (&to_dir, target)], basis, just_closed)?;
+                self.exchange([(&from_dir, &source), (&to_dir, target)], read, just_closed)?;
                 return Ok(source.ino());
             }
             _ => self.tree.view().check_move(&source, &from_dir, &to_dir)?,
@@ -138,7 +146,7 @@ impl Edit<'_, '_> {
         let is_file = !source.is_directory();
         let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
         let mut left = self.vacancies(&to_dir, &to.name, is_file);
-        let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, basis);
+        let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, read);
         let moving = self.vacate(&from_dir, &source);
         // What has been replaced since it left that name is no longer the file that did.
         left.retain(|&(slot, vacancy)| {
@@ -146,11 +154,13 @@ impl Edit<'_, '_> {
             !moving.contains(&slot) || now.as_ref().is_some_and(|now| now.ino == vacancies[vacancy].face.ino)
         });
         // A rename is durable when it returns, and so then is the file that it names.
-        moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(|hold| hold.saved = true));
+        moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(Hold::call_saved));
+        let inode = self.inode(&moving);
+        self.keep_removed_version(&to_dir, &to.name, &inode, basis);
         let replaced = if let Some(target) = target {
             // However old its file, an editor may not remove a version that it has not seen.
-            let (slots, inode) = (self.slots_of(&target), self.inode(&moving));
-            if is_save || is_file && self.stale_basis(&slots, &inode, basis).is_some() {
+            let slots = self.slots_of(&target);
+            if is_save || is_file && self.stale_basis(&slots, &inode, read).is_some() {
                 Some(self.slots_to_save(&to_dir, &target))
             } else {
                 self.keep_other_sides(&to_dir, &target);
@@ -172,7 +182,7 @@ impl Edit<'_, '_> {
         if let Some(replaced) = replaced {
             let inode = self.inode_for_reuse(&moving, to_dir.members[0]);
             self.take(&moving);
-            self.replace(&to_dir, &to.name, &replaced, inode, basis);
+            self.replace(&to_dir, &to.name, &replaced, inode, read);
         } else {
             self.move_to(&moving, &to_dir, &to.name);
         }

@@ -60,7 +60,7 @@ impl Edit<'_, '_> {
     }
 
     /// Whether the files that have `left` a name were deleted, or given a backup's name.
-    fn are_on_their_way_out(&mut self, left: &[Left]) -> bool {
+    pub fn are_on_their_way_out(&mut self, left: &[Left]) -> bool {
         left.iter().all(|&(slot, vacancy)| {
             let Slot { now, vacancies, .. } = self.slot(slot);
             now.as_ref().is_none_or(|now| is_backup_of(&vacancies[vacancy].face.place.name, &now.place.name))
@@ -89,7 +89,8 @@ impl Edit<'_, '_> {
             self.slot(slot).vacancies[vacancy].uid = None;
         }
         for slot in &slots {
-            let vacancy = Vacancy { uid: Some(self.by.uid), face: self.face(*slot).clone() };
+            let (face, whole) = (self.face(*slot).clone(), self.slot(*slot).public());
+            let vacancy = Vacancy { uid: Some(self.by.uid), face, whole };
             self.record(*slot).makers.retain(|maker| maker.ino != vacancy.face.ino);
             let slot = self.slot(*slot);
             if slot.before != Before::New && !vacancy.face.is_directory() {
@@ -125,12 +126,11 @@ impl Edit<'_, '_> {
             .collect()
     }
 
-    /// A file that has been renamed aside, as it was under its name, if that is a whole save which the log lacks.
+    /// The last whole version of a file that has left its name, if the log lacks that.
     pub fn unsealed_save(&mut self, (slot, vacancy): Left) -> Option<Face> {
         let slot = self.slot(slot);
-        let face = &slot.vacancies[vacancy].face;
-        let is_whole = slot.hold.is_none() && slot.now.as_ref().is_some_and(|now| now.body == face.body);
-        (is_whole && slot.shown_before().is_some_and(|before| before.body != face.body)).then(|| face.clone())
+        let whole = slot.vacancies[vacancy].whole.clone();
+        whole.filter(|whole| slot.shown_before().is_none_or(|before| before.body != whole.body))
     }
 
     /// Brings a file back to the name that it left, to be replaced there. If it was only renamed, a backup stays.

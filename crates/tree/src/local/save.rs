@@ -45,7 +45,7 @@ impl Edit<'_, '_> {
 
     fn note_save(&mut self, ino: Ino, manner: Manner, foreign: Option<(Seen, u64)>) {
         let mut saves = LastSaves { latest: Some(manner), ..self.tree.view().last_saves(ino) };
-        saves.appended_to = foreign.or(saves.appended_to).filter(|_| manner == Manner::Append);
+        saves.changed_from = foreign.or(saves.changed_from).filter(|_| manner != Manner::Rewrite);
         match manner {
             Manner::Rewrite => saves.rewritten_at = Some(self.tree.now),
             Manner::Patch | Manner::Update => saves.patched_at = Some(self.tree.now),
@@ -76,7 +76,7 @@ impl Edit<'_, '_> {
         let slots = self.slots_of(file);
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
-        let stale = self.stale_basis(&slots, &inode, save.basis);
+        let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
         if save.keeps_present {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
@@ -99,7 +99,7 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
-        let last = save.last_shown.as_deref();
+        let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
         let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {
@@ -108,7 +108,7 @@ impl Edit<'_, '_> {
         };
         let known =
             |seen: Option<Seen>| seen.zip(view.branch_of(seen?).filter(|it| !it.head.body.is_directory()));
-        let remembered = known(save.basis).filter(|it| self.source == Source::Basis && is_this_file(it));
+        let remembered = known(read).filter(|it| self.source == Source::Basis && is_this_file(it));
         let Some((basis, branch)) = remembered.or_else(|| known(handles)) else {
             return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);
         };
@@ -140,7 +140,7 @@ impl Edit<'_, '_> {
             let is_equal_copy =
                 file.is_copy() && file.faces.iter().all(|it| it.body == inode.body && it.seen != basis);
             // If what the process read has been forgotten, that was older than the version that its handle has.
-            let forgotten = save.basis.filter(|read| read.object == basis.object && *read != basis);
+            let forgotten = read.filter(|read| read.object == basis.object && *read != basis);
             let basis = forgotten.filter(|_| self.source == Source::Basis).unwrap_or(basis);
             let stale = (is_equal_copy || !self.has_seen(&slots, basis, &inode)).then_some(basis);
             self.save_over(file, inode, stale, self.may_reclaim(file, save));

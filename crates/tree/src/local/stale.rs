@@ -4,10 +4,10 @@ use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
-use crate::Manner;
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
 use crate::view::{Directory, Thing};
+use crate::{Basis, Manner};
 
 impl Edit<'_, '_> {
     /// Makes `inode` the next version of the file in `slots`, which is called `name` from now on, unless that
@@ -63,45 +63,81 @@ impl Edit<'_, '_> {
 
     /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
     pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
-        let file = self.faces_in(slots);
+        let file = Vec::from_iter(slots.iter().map(|slot| (*slot, self.face(*slot).clone())));
         basis.filter(|_| self.is_unseen(&file, inode, basis))
+    }
+
+    /// Call it before `inode` takes `name`. A save that is slow comes after its own first step has been sealed as a delete.
+    /// If that took away a version which the caller had not seen, this brings it back as a conflict copy.
+    pub fn keep_removed_version(
+        &mut self,
+        dir: &Directory,
+        name: &Name,
+        inode: &Inode,
+        basis: Option<Basis>,
+    ) {
+        let Some(Basis { seen, removed: Some(removed), .. }) = basis else { return };
+        let Some(face) = self.deleted_here(removed).filter(|face| self.wants(face, dir, name)) else {
+            return;
+        };
+        if !inode.body.is_directory() && self.is_new_to_caller(std::slice::from_ref(&face), true, inode, seen)
+        {
+            let copy_name = self.tree.view().free_copy_name(dir, &face, &[]);
+            let (ino, Face { place, body, mtime, attrs, .. }) = (self.tree.header.next_ino(), face);
+            let slot = self.add(place, Inode { ino, body, mtime, attrs, hold: None }, None);
+            self.pin(&[slot], &copy_name);
+        }
+    }
+
+    /// The last version of the branch that `seen` is on, if this site has deleted it and still has its bytes.
+    /// Bytes that were deleted before their directory was opened up are not to be shown there.
+    fn deleted_here(&self, seen: Seen) -> Option<Face> {
+        let view = self.tree.view();
+        let record = view.record(seen.object);
+        let object = record.object.as_ref()?;
+        let index = view.find(object, seen)?.branch;
+        let branch = &object.branches[index];
+        let (head, ino) = record.landed_versions().find(|(here, _)| here.version.id == branch.head.id)?;
+        let is_shown_as_before = view.fallen_barriers(&branch.head, branch.place.parent).is_empty();
+        (branch.deletion()?.by.site == self.by.site && is_shown_as_before)
+            .then(|| Face::new(seen.object, object, &head, ino))
     }
 
     /// Like [`Self::stale_basis`], for a file whose slots need not show these faces any more.
     pub fn is_unseen(&mut self, file: &[(SlotRef, Face)], inode: &Inode, basis: Option<Seen>) -> bool {
-        let site = self.by.site;
-        // Whoever appends to a version has not seen it by that.
-        let is_unread = |(appended_to, serial): (Seen, u64)| {
-            basis.is_some_and(|read| {
-                read != appended_to && (read.version.origin.site != site || read.version.serial <= serial)
-            })
-        };
-        let foreign = file.iter().all(|&(_, Face { author, seen, ino, .. })| {
-            let view = self.tree.view();
-            author.site != site
-                || basis != Some(seen) && view.has_returned(seen)
-                || view.last_saves(ino).appended_to.is_some_and(is_unread)
-        });
         // A version that is still a draft may be half-written, and its writers share its inode.
-        let sealed = file
+        let is_sealed = file
             .iter()
             .all(|(slot, face)| self.slot(*slot).shown_before().map(|before| before.seen) == Some(face.seen));
-        basis.is_some_and(|basis| {
-            (foreign || sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
-        })
+        let faces = Vec::from_iter(file.iter().map(|(_, face)| face.clone()));
+        basis.is_some_and(|basis| self.is_new_to_caller(&faces, is_sealed, inode, basis))
     }
 
-    fn faces_in(&mut self, slots: &[SlotRef]) -> Vec<(SlotRef, Face)> {
-        slots.iter().map(|slot| (*slot, self.face(*slot).clone())).collect()
+    fn is_new_to_caller(&self, file: &[Face], is_sealed: bool, inode: &Inode, basis: Seen) -> bool {
+        let site = self.by.site;
+        // A version that has been patched or appended to is still in the file, and nobody has seen it by that.
+        let is_unread = |(changed_from, serial): (Seen, u64)| {
+            basis != changed_from && (basis.version.origin.site != site || basis.version.serial <= serial)
+        };
+        let foreign = file.iter().all(|&Face { author, seen, ino, .. }| {
+            let view = self.tree.view();
+            author.site != site
+                || basis != seen && view.has_returned(seen)
+                || view.last_saves(ino).changed_from.is_some_and(is_unread)
+        });
+        (foreign || is_sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
     }
 
     /// Whether `basis` is on another side of a conflict than `file`. Within a site the last
     /// save wins, but only among saves of one file, and a name can pass from one side to the other.
-    fn is_rival(&self, file: &[(SlotRef, Face)], basis: Seen) -> bool {
-        let versions: Vec<Seen> = file.iter().map(|(_, face)| face.seen).collect();
-        let (place, view) = (&file[0].1.place, self.tree.view());
-        let Some(object) = view.object(basis.object) else { return false };
-        let Some(read) = view.find(&object, basis) else { return false };
+    fn is_rival(&self, file: &[Face], basis: Seen) -> bool {
+        let versions: Vec<Seen> = file.iter().map(|face| face.seen).collect();
+        let (place, view) = (&file[0].place, self.tree.view());
+        // A version that has been forgotten may have been on any side. But this site's own may also be unknown because it
+        // never left its draft, and that was on no other side of a file that has only one.
+        let is_foreign = basis.version.origin.site != self.by.site;
+        let Some(object) = view.object(basis.object) else { return is_foreign };
+        let Some(read) = view.find(&object, basis) else { return is_foreign || object.has_forked() };
         let same_object = || versions.iter().filter(|seen| seen.object == basis.object);
         let is_same_object = same_object().next().is_some();
         let mut versions = same_object().filter_map(|seen| view.find(&object, *seen));
@@ -113,7 +149,7 @@ impl Edit<'_, '_> {
             |it: OldVersion| it.branch == read.branch || object.descends(it.position(), read.position());
         // The name also passes when another site deletes or moves what had it. Another file that this site
         // has saved since is no side of a conflict.
-        let is_before = |lamport| file.iter().all(|(_, face)| face.saved_at <= lamport);
+        let is_before = |lamport| file.iter().all(|face| face.saved_at <= lamport);
         let has_passed =
             |by: Stamp, lamport| by.site != self.by.site && (is_same_object || is_before(lamport));
         !versions.any(is_same_side)
@@ -127,8 +163,8 @@ impl Edit<'_, '_> {
 
     /// Whether replacing the file in `slots` with `inode` loses nothing that is new to the caller.
     pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
-        let file = self.faces_in(slots);
-        let body = &file[0].1.body;
+        let file = Vec::from_iter(slots.iter().map(|slot| self.face(*slot).clone()));
+        let body = &file[0].body;
         self.loses_nothing(&file, basis, inode) && (inode.body == *body || self.may_be_made_from(body))
     }
 
@@ -140,14 +176,14 @@ impl Edit<'_, '_> {
         }
     }
 
-    fn loses_nothing(&self, file: &[(SlotRef, Face)], basis: Seen, inode: &Inode) -> bool {
+    fn loses_nothing(&self, file: &[Face], basis: Seen, inode: &Inode) -> bool {
         let view = self.tree.view();
         let read = view.object(basis.object).and_then(|object| view.find(&object, basis));
-        let body = &file[0].1.body;
+        let body = &file[0].body;
         // An open file's content is not final, so that it matches says nothing.
         (inode.hold.is_none() && inode.body == *body)
             || read.is_some_and(|read| read.version.body == *body)
-            || file.iter().any(|(_, face)| face.seen == basis)
+            || file.iter().any(|face| face.seen == basis)
     }
 
     /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.

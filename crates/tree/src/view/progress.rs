@@ -214,7 +214,8 @@ impl View<'_> {
     pub(super) fn needs(&self, id: ObjectId, record: &Record) -> Vec<(Content, Need)> {
         let mut needs = Vec::new();
         for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
-            let vacated = slot.vacancies.iter().map(|vacancy| vacancy.face.clone());
+            let vacated =
+                slot.vacancies.iter().flat_map(|left| left.whole.iter().chain([&left.face])).cloned();
             let faces = [slot.now.clone(), slot.public(), slot.shown_before().cloned()].into_iter().flatten();
             needs.extend(faces.chain(vacated).map(|face| (face.body, Need::Shown)));
         }
