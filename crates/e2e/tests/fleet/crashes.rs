@@ -46,6 +46,15 @@ impl Step {
         }
     }
 
+    /// The name that it frees, if it may be the first step of a save.
+    fn makes_way_at(&self) -> Option<&String> {
+        match self {
+            Self::Remove(name) => Some(name),
+            Self::Rename(name, to) if to == "bak" => Some(name),
+            _ => None,
+        }
+    }
+
     fn apply(&self, files: &mut Files) {
         match self {
             Self::Write { name, bytes, append: true, .. } => {
@@ -67,6 +76,8 @@ struct User {
     dir: PathBuf,
     dice: ChaCha8Rng,
     acknowledged: Files,
+    /// What it has deleted or renamed to the backup's name, for as long as the name stays free.
+    replaced: Files,
     steps_acknowledged: usize,
     /// The step that the kill cut short.
     unanswered: Option<Step>,
@@ -100,18 +111,24 @@ impl User {
                     self.unanswered = Some(step);
                     return;
                 }
+                if let Some(name) = step.makes_way_at() {
+                    self.replaced.insert(name.clone(), self.acknowledged[name].clone());
+                }
                 step.apply(&mut self.acknowledged);
+                self.replaced.retain(|name, _| !self.acknowledged.contains_key(name));
                 self.steps_acknowledged += 1;
             }
         }
     }
 
     /// The unanswered step happened wholly or not at all, except that a new file may be there empty.
+    /// If it was making a file anew, the save that it was a part of may be undone instead.
     fn check(&mut self) {
-        let mut allowed = vec![self.acknowledged.clone(); 3];
+        let mut allowed = vec![self.acknowledged.clone(); 4];
         if let Some(step) = self.unanswered.take() {
             step.apply(&mut allowed[1]);
             if let Step::Write { name, .. } = step {
+                allowed[3].extend(self.replaced.remove_entry(&name));
                 allowed[2].entry(name).or_default();
             }
         }
@@ -130,6 +147,7 @@ impl User {
             sizes(&allowed[0]),
             sizes(&allowed[1]),
         );
+        self.replaced.retain(|name, _| !found.contains_key(name));
         self.acknowledged = found;
     }
 }
@@ -147,6 +165,7 @@ fn kill_repeatedly(seed: u64) -> usize {
             dir,
             dice,
             acknowledged: Files::new(),
+            replaced: Files::new(),
             steps_acknowledged: 0,
             unanswered: None,
         });
@@ -173,6 +192,8 @@ fn kill_repeatedly(seed: u64) -> usize {
         }
         lab.start(victim).unwrap();
         users.iter_mut().for_each(User::check);
+        // A removal that has outlived a kill of its node stands for good.
+        users.iter_mut().filter(|user| user.site == victim).for_each(|user| user.replaced.clear());
     }
 
     converge(&lab);
