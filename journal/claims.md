@@ -62,7 +62,7 @@ such save, only AutoCAD's backups. Every failure came from a save that pinned, s
 | It was followed by `touch` or `chmod`, as Samba's saves are | Any call that leaves the name filled takes its pins back, if no name changes by that |
 
 After that 3,000 seeds passed, and one in the next few thousand did not. A commit changed a copy's tag between the two renames of a save, so taking the pin back
-would have renamed the copy, and it stayed. A version was then shown twice. We left that: it needs merged forks too, and loses nothing.
+would have renamed the copy, and it stayed. A version was then shown twice. It needs merged forks too, and loses nothing, so it was [fixed only later](bugs/commit-between-renames-shows-version-twice.md).
 
 Thinking about merged forks showed another fault. A save on *k* of them writes to each, and *n* sites that save the same bytes at once leave *nk*,
 again merged: a script run at three sites would make 3, 9, 27 forks of its output. A true join of versions would end that, but needs a second parent

@@ -244,6 +244,10 @@ pub(crate) fn refresh_arrivals(id: ObjectId, record: &mut Record) {
     let sealed = record.sealed_faces(id);
     for Slot { before, now, vacancies, .. } in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
         let Before::Shown(before) = before else { continue };
+        // A pin is taken back only if the copy's name stays the same, and a commit may change what that is derived from.
+        if now.as_ref().is_some_and(|now| now.pinned_from.as_ref() == Some(&before.place.name)) {
+            continue;
+        }
         let Some(sealed) =
             sealed.iter().find(|face| (face.seen, &face.place) == (before.seen, &before.place))
         else {

@@ -183,6 +183,19 @@ fn a_version_goes_only_by_the_hand_of_somebody_who_had_read_it() {
     play_all(RESOLVING..RESOLVING + 200);
 }
 
+/// A site has taken the drawing from its name, which pins a copy, when a commit changes that copy's tag.
+/// If the pin stayed, it would part the copy from a fork that another site saves as one file with it.
+#[test]
+fn a_commit_between_the_steps_of_a_save_shows_no_version_twice() {
+    use Program::*;
+    use Turn::*;
+    let meet = |a, b| Other(Step::Meet(a, b));
+    let pinned = [SaveCommon(3), meet(3, 1), SaveCommon(0), Save(1, Emacs, 9)];
+    for (program, calls) in [(Install, 1), (Word, 2), (AutoCad, 3), (Emacs, 1)] {
+        play(&[&pinned[..], &[Save(1, program, calls), meet(1, 0), Save(0, Word, 9)]].concat()).unwrap();
+    }
+}
+
 fn play_all(seeds: Range<u64>) {
     for seed in seeds {
         let mut turns = draw(seed);
