@@ -4,7 +4,8 @@ Status: fixed
 **How it showed.** An independent review, while trying variants of [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md). docs/semantics.md says that the last whole version keeps the name.
 **Cause.** `leave_unfinished` (`tree/src/local/hold.rs`) drops a new file that was never saved, even if it refills a name, so the delete stands alone.
 **Fix.** A file that refills the name of one which was deleted, or renamed to a backup's name, is half of a rewrite from the start (`Fate::SetAside`), so the last whole version comes back.
-A rotated log and a database's journal do not. Nor does a file that was deleted within 0.25 s of being first created, which the log never had.
+A rotated log, a database's journal and a temporary file that became a version of another do not. Nor does a file that was deleted within 0.25 s of being first created, which the log never had.
 **Test.** `tests/defects/admitted/crash-after-delete-and-create-leaves-no-file.sh` failed before, and passes. `stalls::a_save_by_delete_and_create_that_gets_no_further_leaves_the_last_whole_version`
-and `stalls::a_crash_brings_back_neither_a_rotated_log_nor_a_journal` are in the simulator.
-**Cost.** If the node was only paused, its save then comes as a conflict copy, since the old version has the name again.
+and `stalls::a_crash_brings_back_no_rotated_log_journal_or_temporary_file` are in the simulator.
+**Cost.** The delete had returned, and the crash undoes it: a delete and a create of one name within 2 s are one save, as they already were when a full disk or a stop broke it off. Two tests
+demanded the opposite, and were changed. If the node was only paused, its save then comes as a conflict copy, since the old version has the name again.

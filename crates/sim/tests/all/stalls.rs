@@ -206,13 +206,16 @@ fn that_is_never_half_of_a_rewrite() {
 }
 
 #[test]
-fn a_crash_brings_back_neither_a_rotated_log_nor_a_journal() {
-    let mut desk = Desk::with(&["log", "db-journal"]);
+fn a_crash_brings_back_no_rotated_log_journal_or_temporary_file() {
+    let mut desk = Desk::with(&["log", "db-journal", "plan"]);
     desk.rename("log", "log.1", false);
+    desk.create("tmp");
+    desk.work_on(500);
+    desk.rename("tmp", "plan", true);
     desk.call(Call::Unlink(at("db-journal")));
-    ["log", "db-journal"].iter().for_each(|name| _ = desk.begin(name));
+    ["log", "db-journal", "tmp"].iter().for_each(|name| _ = desk.begin(name));
     desk.execute(Command::NodeGone(desk.stopwatch.node));
-    for name in ["log", "db-journal"] {
+    for name in ["log", "db-journal", "tmp"] {
         assert!(View::new(&desk.site.rows).lookup(Ino::ROOT, &at(name).name).is_err(), "{name}");
     }
 }

@@ -82,7 +82,7 @@ impl Edit<'_, '_> {
                     (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
                 }
                 // A journal that came back would undo the transaction that its removal had committed.
-                if self.are_on_their_way_out(&left) && Companion::of(&at.name).is_none() {
+                if self.were_to_be_replaced(&left) && Companion::of(&at.name).is_none() {
                     hold.writing.fate = Fate::SetAside;
                 }
             }

@@ -60,11 +60,18 @@ impl Edit<'_, '_> {
     }
 
     /// Whether the files that have `left` a name were deleted, or given a backup's name.
-    pub fn are_on_their_way_out(&mut self, left: &[Left]) -> bool {
+    fn are_on_their_way_out(&mut self, left: &[Left]) -> bool {
         left.iter().all(|&(slot, vacancy)| {
             let Slot { now, vacancies, .. } = self.slot(slot);
             now.as_ref().is_none_or(|now| is_backup_of(&vacancies[vacancy].face.place.name, &now.place.name))
         })
+    }
+
+    /// Likewise, but not if it was a temporary file, and has gone on as a version of another.
+    pub fn were_to_be_replaced(&mut self, left: &[Left]) -> bool {
+        let (slot, vacancy) = left[0];
+        let (ino, is_gone) = (self.slot(slot).vacancies[vacancy].face.ino, self.slot(slot).now.is_none());
+        self.are_on_their_way_out(left) && (!is_gone || self.tree.view().was_unlinked(ino))
     }
 
     /// Notes that the file `ino` has just been written or closed, and whether it has just been `created` too.
