@@ -209,3 +209,26 @@ fn play_all(seeds: Range<u64>) {
         panic!("seed {seed}: {failure}\n{turns:?}");
     }
 }
+
+#[test]
+fn a_version_that_two_sites_chose_is_not_replaced_by_an_editor_of_the_other_side() {
+    let copy_from = |story: &Story, site, whose: &str| {
+        let conflicts = story.0.view(site).conflicts();
+        let mut copies = conflicts.iter().filter_map(|it| Some(it.copy_path.as_ref()?[0].to_string()));
+        copies.find(|name| name.contains(whose)).expect("it has such a copy")
+    };
+    let keep_copy = |story: Story, site, whose| {
+        let copy = copy_from(&story, site, whose);
+        story.at(site, &[Act::Resolve(copy, 1)])
+    };
+    let story = Story::after(&[write(DRAWING, "v0")]).at(BERGEN, &[write(DRAWING, "office")]);
+    let story = story.at(LUNDE, &[write(DRAWING, "chosen")]).settle();
+    // Terne chooses the copy over a version that Skarv has replaced meanwhile, and Skarv then chooses it too.
+    let story = story.at(SKARV, &[write(DRAWING, "loaded")]).meet(SKARV, BERGEN);
+    let story = keep_copy(story, TERNE, "Lunde").meet(TERNE, BERGEN);
+    assert_eq!(text_of(&story, TERNE).as_deref(), Some("loaded"));
+    let story = keep_copy(story.begin(TERNE, &[Act::Load(DRAWING.into())]), SKARV, "Lunde").settle();
+    let story = story.shows(TERNE, &["f.dwg=chosen"]).at(TERNE, &[write(DRAWING, "stale")]).settle();
+    let shown = story.0.shown(BERGEN).listing();
+    assert!(shown.iter().any(|line| line.ends_with("=chosen")), "{shown:?}");
+}

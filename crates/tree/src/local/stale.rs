@@ -119,7 +119,8 @@ impl Edit<'_, '_> {
         let is_unread = |(changed_from, serial): (Seen, u64)| {
             basis != changed_from && (basis.version.origin.site != site || basis.version.serial <= serial)
         };
-        let foreign = file.iter().all(|&Face { author, seen, ino, .. }| {
+        // Another site's version is no less so for having merged with an equal one from here.
+        let foreign = file.iter().any(|&Face { author, seen, ino, .. }| {
             let view = self.tree.view();
             author.site != site
                 || basis != seen && view.has_returned(seen)
