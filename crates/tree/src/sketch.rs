@@ -80,6 +80,8 @@ pub(crate) struct Vacancy {
     pub face: Face,
     /// Its last whole version then, if it had one. That is `face`, unless a program was still writing it.
     pub whole: Option<Face>,
+    /// It was deleted from there or given a backup's name, and no node has died since. So a crash may bring it back.
+    pub makes_way: bool,
 }
 
 impl Sketch {

@@ -221,6 +221,20 @@ fn a_crash_brings_back_no_rotated_log_journal_or_temporary_file() {
 }
 
 #[test]
+fn nor_a_file_that_was_deleted_under_another_name_or_before_an_earlier_crash() {
+    let mut desk = Desk::with(&["plan", "sheet"]);
+    desk.call(Call::Unlink(at("plan")));
+    desk.execute(Command::NodeGone(desk.stopwatch.node));
+    desk.rename("sheet", "cover", false);
+    desk.call(Call::Unlink(at("cover")));
+    ["plan", "sheet"].iter().for_each(|name| _ = desk.begin(name));
+    desk.execute(Command::NodeGone(desk.stopwatch.node));
+    for name in ["plan", "sheet"] {
+        assert!(View::new(&desk.site.rows).lookup(Ino::ROOT, &at(name).name).is_err(), "{name}");
+    }
+}
+
+#[test]
 fn an_editor_whose_last_reading_may_be_forgotten_replaces_no_copy() {
     for (may_be_outdated, files) in [(false, 2), (true, 3)] {
         let mut desk = Desk::with(&["plan"]);

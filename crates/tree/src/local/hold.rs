@@ -6,7 +6,7 @@ use super::Journal;
 use super::edit::{Edit, SlotRef};
 use crate::face::{DRAFT, Face};
 use crate::sketch::Hold;
-use crate::{Companion, Fate, Ino, Tree};
+use crate::{Companion, DraftId, Fate, Ino, Tree};
 
 impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
@@ -14,6 +14,7 @@ impl Tree<'_> {
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
         self.forget_stopwatch(node);
         for id in self.view().sealable_drafts() {
+            self.let_removals_stand(id);
             self.recovering =
                 self.view().draft(id).filter(|draft| draft.is_in_doubt).map(|draft| draft.changed);
             let Some(mut edit) = Edit::of_draft(self, id) else { continue };
@@ -30,6 +31,16 @@ impl Tree<'_> {
             edit.finish(journal);
         }
         self.recovering = None;
+    }
+
+    /// What has outlived one crash is not undone by the next. The draft itself does not change by that.
+    fn let_removals_stand(&mut self, id: DraftId) {
+        for object in self.view().draft(id).into_iter().flat_map(|draft| draft.objects) {
+            let mut record = self.view().record(object);
+            let slots = record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots);
+            slots.flat_map(|slot| &mut slot.vacancies).for_each(|left| left.makes_way = false);
+            self.store(object, record);
+        }
     }
 }
 

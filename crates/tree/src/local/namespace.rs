@@ -98,7 +98,7 @@ impl Edit<'_, '_> {
         let thing = thing.ok_or(CallError::NotFound)?;
         self.unlink(&thing, as_directory)?;
         self.keep_other_sides(&dir, &thing);
-        let slots = self.vacate(&dir, &thing);
+        let slots = self.vacate(&dir, &thing, true);
         // A journal that is used again and again would never be seen to go at other sites.
         if self.tree.view().is_companion_in_use(&thing.leader().place) {
             slots.iter().for_each(|slot| _ = self.slot(*slot).vacancies.pop());
@@ -147,7 +147,7 @@ impl Edit<'_, '_> {
         let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
         let mut left = self.vacancies(&to_dir, &to.name, is_file);
         let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, read);
-        let moving = self.vacate(&from_dir, &source);
+        let moving = self.vacate(&from_dir, &source, is_backup_of(&from.name, &to.name));
         // What has been replaced since it left that name is no longer the file that did.
         left.retain(|&(slot, vacancy)| {
             let Slot { now, vacancies, .. } = self.slot(slot);
@@ -164,7 +164,7 @@ impl Edit<'_, '_> {
                 Some(self.slots_to_save(&to_dir, &target))
             } else {
                 self.keep_other_sides(&to_dir, &target);
-                self.vacate(&to_dir, &target);
+                self.vacate(&to_dir, &target, false);
                 self.take(&slots);
                 None
             }

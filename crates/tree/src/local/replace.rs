@@ -67,11 +67,10 @@ impl Edit<'_, '_> {
         })
     }
 
-    /// Likewise, but not if it was a temporary file, and has gone on as a version of another.
+    /// Whether they left as the first step of a save, and not by a move whose end has since been removed.
     pub fn were_to_be_replaced(&mut self, left: &[Left]) -> bool {
         let (slot, vacancy) = left[0];
-        let (ino, is_gone) = (self.slot(slot).vacancies[vacancy].face.ino, self.slot(slot).now.is_none());
-        self.are_on_their_way_out(left) && (!is_gone || self.tree.view().was_unlinked(ino))
+        self.slot(slot).vacancies[vacancy].makes_way && self.are_on_their_way_out(left)
     }
 
     /// Notes that the file `ino` has just been written or closed, and whether it has just been `created` too.
@@ -90,14 +89,14 @@ impl Edit<'_, '_> {
 
     /// The slots of a thing that is leaving its name. A file remembers that, in case this is the start of a
     /// save by replacement, and those that left the name earlier can then no longer come back to it.
-    pub fn vacate(&mut self, dir: &Directory, thing: &Thing) -> Vec<SlotRef> {
+    pub fn vacate(&mut self, dir: &Directory, thing: &Thing, makes_way: bool) -> Vec<SlotRef> {
         let (slots, name) = (self.slots_to_move(dir, thing), &thing.name);
         for (slot, vacancy) in self.vacancies(dir, name, !thing.is_directory()) {
             self.slot(slot).vacancies[vacancy].uid = None;
         }
         for slot in &slots {
             let (face, whole) = (self.face(*slot).clone(), self.slot(*slot).public());
-            let vacancy = Vacancy { uid: Some(self.by.uid), face, whole };
+            let vacancy = Vacancy { uid: Some(self.by.uid), face, whole, makes_way };
             self.record(*slot).makers.retain(|maker| maker.ino != vacancy.face.ino);
             let slot = self.slot(*slot);
             if slot.before != Before::New && !vacancy.face.is_directory() {
