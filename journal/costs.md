@@ -44,5 +44,6 @@ The local run took 30% more processor time. Probably most of that is because the
 - On a site of several nodes, rewriting a private file in place takes [two more rounds of the site log](bugs/opening-a-folder-outruns-silent-node.md). The formats have changed.
 
 **Saves and what they were made from.** Calls carry more of their basis, and drafts more of a vacated name, which raised the data format and the version of records by one. On a site of several nodes
-a write first catches up with the site, for at most 1 s, and writes of two nodes to the same bytes can leave a conflict copy. So can a restart under an editor that is in a conflict.
+a write first catches up with the site, for at most 1 s, and writes of two nodes to the same bytes can leave a conflict copy. So can a restart under an editor that is in a conflict,
+and a stale save over what a colleague has made of another site's version.
 A delete or a rename of a file that has just been saved waits for its release. None of this was measured.

@@ -13,3 +13,6 @@ or none descended from what the editor had read. Here one was its own site's, an
 of that run, which cannot show what the nodes held, so the match is by its story.
 
 **Cost.** A conflict copy where there was none.
+
+**Review.** The fix holds for a quick save in each of five ways. A slow save, or a colleague's patch of the merged file, still lost the version:
+see [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md).

@@ -203,8 +203,6 @@ pub struct LastSaves {
     pub rewritten_at: Option<Time>,
     /// When it was last patched.
     pub patched_at: Option<Time>,
-    /// Another site's version, if this one has only patched that or appended to it, and the last serial from before it began to.
-    pub changed_from: Option<(Seen, u64)>,
 }
 
 /// What is known of content that is held.

@@ -3,7 +3,7 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{Body, Content, ObjectId, Passage, Place, Time, VersionId};
+use hawser_model::{Body, Content, ObjectId, Passage, Place, Seen, Time, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::choice::Choice;
@@ -31,6 +31,8 @@ pub(crate) struct Record {
     pub last_saves: Vec<(Ino, LastSaves)>,
     /// For those of its versions that this site has [moved or kept](crate::choice).
     pub choices: Vec<Choice>,
+    /// The last version from another site that this one has carried on, which an editor here may not have seen.
+    pub adopted: Option<Adopted>,
     /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
     pub ctime: Time,
@@ -44,6 +46,15 @@ pub(crate) struct Maker {
     pub uid: u32,
     /// By the drafts' clock, a little after it was last written or closed.
     pub new_until_ms: u64,
+}
+
+/// Another site's version, whose work goes on in one of this site's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Adopted {
+    /// As programs were shown it.
+    pub seen: Seen,
+    /// This site's last serial until then.
+    pub serial: u64,
 }
 
 /// A version whose bytes are here.

@@ -247,6 +247,7 @@ impl<'t, 'a> Edit<'t, 'a> {
 
     /// Makes `inode` the next version of each of `slots`.
     pub fn put(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) {
+        self.adopt(slots);
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
         let public = |hold: &Option<Hold>| hold.as_ref().map(|hold| hold.public.clone());
         let publishes_nothing = in_place && public(&inode.hold) == public(&self.inode(slots).hold);

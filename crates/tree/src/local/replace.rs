@@ -94,6 +94,10 @@ impl Edit<'_, '_> {
         for (slot, vacancy) in self.vacancies(dir, name, !thing.is_directory()) {
             self.slot(slot).vacancies[vacancy].uid = None;
         }
+        // Of merged files, the caller's node knows only the one that it was shown.
+        if slots.len() > 1 && !thing.is_directory() {
+            self.adopt(&slots);
+        }
         for slot in &slots {
             let (face, whole) = (self.face(*slot).clone(), self.slot(*slot).public());
             let vacancy = Vacancy { uid: Some(self.by.uid), face, whole, makes_way };

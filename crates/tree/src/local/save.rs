@@ -30,22 +30,18 @@ impl Edit<'_, '_> {
         if let Some(base) = save.built_on.filter(|_| save.manner != Manner::Rewrite) {
             self.source = Source::Patched(base);
         }
-        let file = self.tree.view().thing(save.ino);
-        let foreign = file.iter().map(Thing::leader).find(|face| face.author.site != self.by.site);
-        let foreign = foreign.map(|face| (face.seen, self.tree.header.serial));
-        let ino = match file {
+        let ino = match self.tree.view().thing(save.ino) {
             Ok(file) => self.save_shown(&file, save)?,
             Err(_) => self.save_unshown(save)?,
         };
         if save.manner != Manner::Append || save.built_on != Some(save.content) {
-            self.note_save(ino, save.manner, foreign);
+            self.note_save(ino, save.manner);
         }
         Ok(ino)
     }
 
-    fn note_save(&mut self, ino: Ino, manner: Manner, foreign: Option<(Seen, u64)>) {
+    fn note_save(&mut self, ino: Ino, manner: Manner) {
         let mut saves = LastSaves { latest: Some(manner), ..self.tree.view().last_saves(ino) };
-        saves.changed_from = foreign.or(saves.changed_from).filter(|_| manner != Manner::Rewrite);
         match manner {
             Manner::Rewrite => saves.rewritten_at = Some(self.tree.now),
             Manner::Patch | Manner::Update => saves.patched_at = Some(self.tree.now),

@@ -6,6 +6,7 @@ use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
+use crate::record::Adopted;
 use crate::view::{Directory, Thing};
 use crate::{Basis, Manner};
 
@@ -67,6 +68,16 @@ impl Edit<'_, '_> {
         basis.filter(|_| self.is_unseen(&file, inode, basis))
     }
 
+    /// Call it before the file in `slots` passes for this site's own. An editor that loaded it before another site's
+    /// version came has not seen that version's work, whatever is saved on top of it here.
+    pub fn adopt(&mut self, slots: &[SlotRef]) {
+        let site = self.by.site;
+        if slots.iter().any(|slot| self.face(*slot).author.site != site) {
+            let adopted = Adopted { seen: self.face(slots[0]).seen, serial: self.tree.header.serial };
+            slots.iter().for_each(|slot| self.record(*slot).adopted = Some(adopted));
+        }
+    }
+
     /// Call it before `inode` takes `name`. A save that is slow comes after its own first step has been sealed as a delete.
     /// If that took away a version which the caller had not seen, this brings it back as a conflict copy.
     pub fn keep_removed_version(
@@ -95,8 +106,11 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let record = view.record(seen.object);
         let object = record.object.as_ref()?;
-        let index = view.find(object, seen)?.branch;
-        let branch = &object.branches[index];
+        let branch = match view.find(object, seen) {
+            Some(found) => &object.branches[found.branch],
+            // A version that was deleted as a draft took the one before it along.
+            None => object.branches.iter().max_by_key(|branch| Some(branch.deletion()?.lamport))?,
+        };
         let (head, ino) = record.landed_versions().find(|(here, _)| here.version.id == branch.head.id)?;
         let is_shown_as_before = view.fallen_barriers(&branch.head, branch.place.parent).is_empty();
         (branch.deletion()?.by.site == self.by.site && is_shown_as_before)
@@ -114,19 +128,31 @@ impl Edit<'_, '_> {
     }
 
     fn is_new_to_caller(&self, file: &[Face], is_sealed: bool, inode: &Inode, basis: Seen) -> bool {
-        let site = self.by.site;
-        // A version that has been patched or appended to is still in the file, and nobody has seen it by that.
-        let is_unread = |(changed_from, serial): (Seen, u64)| {
-            basis != changed_from && (basis.version.origin.site != site || basis.version.serial <= serial)
+        let (site, view) = (self.by.site, self.tree.view());
+        let is_unread = |Adopted { seen, serial }| {
+            basis != seen && (basis.version.origin.site != site || basis.version.serial <= serial)
         };
         // Another site's version is no less so for having merged with an equal one from here.
-        let foreign = file.iter().any(|&Face { author, seen, ino, .. }| {
-            let view = self.tree.view();
+        let foreign = file.iter().any(|face @ &Face { author, seen, .. }| {
             author.site != site
                 || basis != seen && view.has_returned(seen)
-                || view.last_saves(ino).changed_from.is_some_and(is_unread)
+                || view.record(seen.object).adopted.is_some_and(is_unread) && !self.is_half_rewritten(face)
         });
         (foreign || is_sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
+    }
+
+    /// Programs that rewrite one open file share its inode, and it is not whole until the last has let go.
+    fn is_half_rewritten(&self, face: &Face) -> bool {
+        let view = self.tree.view();
+        // If it has left its name and this call has recalled it, it has neither its hold nor its number any more.
+        let slots = view.record(face.seen.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+        let (ino, is_held) = match slots.flat_map(|slot| slot.vacancies).rfind(|it| it.face.seen == face.seen)
+        {
+            Some(left) => (left.face.ino, left.whole != Some(left.face)),
+            None => (face.ino, false),
+        };
+        (is_held || view.writing(face.ino).is_some())
+            && view.last_saves(ino).latest.is_none_or(|it| it == Manner::Rewrite)
     }
 
     /// Whether `basis` is on another side of a conflict than `file`. Within a site the last
