@@ -47,3 +47,4 @@ The local run took 30% more processor time. Probably most of that is because the
 a write first catches up with the site, for at most 1 s, and writes of two nodes to the same bytes can leave a conflict copy. So can a restart under an editor that is in a conflict,
 and a stale save over what a colleague has made of another site's version.
 A delete or a rename of a file that has just been saved waits for its release. None of this was measured.
+- The close of a written file reads one file in `/proc`. A program that closes a duplicate in the middle of a rewrite, and then pauses for 20 s, [shows other sites that state](bugs/open-file-withholds-its-save.md).

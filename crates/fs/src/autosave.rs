@@ -11,10 +11,9 @@ use tokio::task::JoinSet;
 
 use crate::file::{OpenFile, State};
 use crate::file_system::Shared;
-use crate::handles::Handle;
 use crate::lost_locks::Program;
 use crate::progress::{Change, SAVE_AFTER};
-use crate::save::{Occasion, Turn};
+use crate::save::Occasion;
 use crate::{Errno, FileSystem, Result};
 
 /// A file has this attribute if it went to other sites while it was still growing, and has not been
@@ -63,6 +62,7 @@ impl FileSystem {
         if self.is_wal_in_use(file).await {
             return self.share_commits(file, now).await;
         }
+        self.overlook_leftovers(file, now).await;
         let needs_saving = |state: &State| {
             let is_old = state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
             is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now)
@@ -94,19 +94,7 @@ impl FileSystem {
         }
     }
 
-    /// A handle that wrote is being released, so the file is as finished as it will be.
-    pub(crate) async fn finish(&self, handle: &Handle, _: &Turn<'_>) {
-        let mut state = handle.file.state.lock().await;
-        if state.progress.forget(handle.id)
-            && state.progress.change() != Change::Grown
-            && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR)
-        {
-            drop(state);
-            self.mark_unfinished(handle.uid, &handle.file, false).await;
-        }
-    }
-
-    async fn mark_unfinished(&self, uid: u32, file: &OpenFile, is_unfinished: bool) {
+    pub(crate) async fn mark_unfinished(&self, uid: u32, file: &OpenFile, is_unfinished: bool) {
         let change = AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: is_unfinished.then(Vec::new) };
         // It can fail only if the file is gone, or has all the attributes that it may have.
         let _ = self.set_attrs(Program::node(uid), file.ino, vec![change], None).await;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Family};
-use hawser_tree::{Basis, Companion, Ino};
+use hawser_tree::{Basis, Companion, Fate, Ino};
 use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
@@ -31,7 +31,7 @@ use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
 pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
 
 /// How long a close waits to learn which descriptors a process has.
-const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
+pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 /// One open of a file or directory, however many descriptors share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -574,7 +574,8 @@ impl FileSystem {
         // A process that only appends has not seen what is before its own lines.
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
         unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
-        state.progress.note(handle.id, change);
+        let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
+        state.progress.note(handle.id, change, is_by_opener);
         state.refused_close.take_if(|_| source != Source::Mapping);
         if empties {
             state.progress.note_fresh_start(handle.id);
@@ -678,9 +679,14 @@ impl FileSystem {
     /// One descriptor of the handle is closed, by the process that locks as `owner`. Saves the file
     /// if it was written through this handle, but keeps it from other sites until the release.
     pub async fn close(&self, handle: HandleId, owner: u64) -> Result<()> {
+        self.close_by(None, handle, owner).await
+    }
+
+    /// Like [`Self::close`], for a `thread` that waits for the answer. If it [means](crate::duplicates) the close, no release is needed.
+    pub(crate) async fn close_by(&self, thread: Option<u32>, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
         self.close_document(&handle);
-        let saved = self.save_writes_of(&handle).await;
+        let saved = self.save_writes_of(&handle, thread).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
             let saved = saved.and(self.hand_over_database(&handle.file).await);
@@ -701,7 +707,8 @@ impl FileSystem {
         let _releasing = file.releasing.read().await;
         let refusal =
             if handle.may_have_written() { file.state.lock().await.refusal_of(handle.id) } else { None };
-        let saved = if let Some(error) = refusal { Err(error) } else { self.save_writes_of(&handle).await };
+        let saved =
+            if let Some(error) = refusal { Err(error) } else { self.save_writes_of(&handle, None).await };
         if let Err(error) = saved {
             tracing::warn!(
                 ino = file.ino.0,
@@ -729,7 +736,7 @@ impl FileSystem {
     }
 
     /// A reader's close neither saves nor waits for a save.
-    async fn save_writes_of(&self, handle: &Handle) -> Result<()> {
+    async fn save_writes_of(&self, handle: &Handle, closer: Option<u32>) -> Result<()> {
         if !handle.may_have_written() {
             return Ok(());
         }
@@ -745,6 +752,7 @@ impl FileSystem {
         // A shell begins `command > file` by emptying the file, duplicating the descriptor and closing the first.
         let is_output_to_come =
             state.is_emptied() && self.is_still_open_in_opener(handle).await != Some(false);
+        let is_meant = self.means_close(handle, &mut state, closer).await;
         if state.unsaved.as_ref().is_some_and(|unsaved| handle.may_have_staged(unsaved)) {
             state.progress.note_close(Instant::now());
             drop(state);
@@ -754,7 +762,7 @@ impl FileSystem {
                 return Err(error);
             }
         } else if state.holders.contains(&handle.id)
-            && state.progress.told.is_unasked
+            && (state.progress.told.is_unasked || is_meant && state.progress.told.fate == Fate::SetAside)
             && state.database.is_none()
             && !is_output_to_come
         {
@@ -762,6 +770,11 @@ impl FileSystem {
             state.progress.closed_at = Some(Instant::now());
             drop(state);
             self.show_instead(&handle.file, &turn, None, true).await?;
+        } else {
+            drop(state);
+        }
+        if is_meant {
+            handle.file.state.lock().await.progress.note_meant_close(handle.id, Instant::now());
         }
         Ok(())
     }
@@ -800,7 +813,7 @@ impl Handle {
     }
 
     /// The kernel writes a mapping back through any handle that could have made it.
-    fn may_have_staged(&self, unsaved: &Unsaved) -> bool {
+    pub fn may_have_staged(&self, unsaved: &Unsaved) -> bool {
         unsaved.writers.contains_key(&self.id) || unsaved.is_mapped && self.access.read && self.access.write
     }
 

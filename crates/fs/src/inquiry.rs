@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::appends::WriteCall;
 use crate::file_system::Shared;
 use crate::gate::Device;
-use crate::process::{family_has_open, has_open, mapped_for_writing};
+use crate::process::{family_has_open, has_open, is_closing, is_output_or_mapped, mapped_for_writing};
 use crate::respelling::is_respelling;
 
 /// Each is named after the function that answers it.
@@ -20,6 +20,8 @@ pub(crate) enum Inquiry {
     MappedForWriting { pid: u32, device: Device },
     HasOpen { pid: u32, device: Device, inode: u64 },
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
+    IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
+    IsClosing { thread: u32 },
 }
 
 impl Inquiry {
@@ -31,6 +33,10 @@ impl Inquiry {
             Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
             Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),
             Self::FamilyHasOpen { pid, device, inode } => codec::encode(&family_has_open(pid, device, inode)),
+            Self::IsOutputOrMapped { device, inode, could_be_mapped } => {
+                codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
+            }
+            Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
         }
     }
 }

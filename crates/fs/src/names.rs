@@ -112,7 +112,7 @@ impl FileSystem {
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
         // It has taken the place of a file that has just been removed or renamed.
         if !access.append && state.item.seen.version != state.item.seen.object.0 {
-            state.progress.note(handle.id, Change::Rewritten);
+            state.progress.note(handle.id, Change::Rewritten, true);
         }
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");

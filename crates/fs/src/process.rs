@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use crate::recent::Recent;
+use crate::system_call::SystemCall;
 
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
@@ -80,6 +81,11 @@ impl Process {
         self.pid
     }
 
+    /// Unlike [`Threads::process_of`], this does not wait for a thread that is in `exec`.
+    pub fn has_thread(self, thread: u32) -> bool {
+        thread == self.pid || Path::new(&format!("/proc/{}/task/{thread}", self.pid)).exists()
+    }
+
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
     /// that is in `exec`, while that process waits for us to close its files.
     pub fn may_be_running(self) -> bool {
@@ -123,17 +129,33 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
         Ok(descriptors) => descriptors,
         Err(error) => return (error.kind() == std::io::ErrorKind::NotFound).then_some(false),
     };
-    for descriptor in descriptors.flatten() {
-        // With these flags the kernel asks no file system, and so not this one.
-        match statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO) {
-            Ok(file) if ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode) => {
-                return Some(true);
-            }
-            Err(Errno::ACCESS) => return None,
-            _ => {}
-        }
+    let mut leads = descriptors.flatten().map(|descriptor| leads_to(descriptor.path(), device, inode));
+    leads.find(|leads| *leads != Some(false)).unwrap_or(Some(false))
+}
+
+/// Whether any process that is not hidden has that inode on `device` as its standard output or error, or mapped for writing.
+/// This can wait for a process in `exec`, or for a call on the mount.
+pub(crate) fn is_output_or_mapped(device: (u32, u32), inode: u64, could_be_mapped: bool) -> Option<bool> {
+    let entries = std::fs::read_dir("/proc").ok()?.flatten();
+    let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
+    Some(pids.any(|pid| {
+        [1, 2].iter().any(|output| leads_to(format!("/proc/{pid}/fd/{output}"), device, inode) == Some(true))
+            || could_be_mapped && mapped_for_writing(pid, device).is_some_and(|it| it.contains(&inode))
+    }))
+}
+
+fn leads_to(descriptor: impl AsRef<Path>, device: (u32, u32), inode: u64) -> Option<bool> {
+    // With these flags the kernel asks no file system, and so not this one.
+    match statx(CWD, descriptor.as_ref(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO) {
+        Ok(file) => Some(((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode)),
+        Err(error) => (error != Errno::ACCESS).then_some(false),
     }
-    Some(false)
+}
+
+/// Whether `thread` is in a call to `close`, which is not for its standard output or error. A shell moves descriptors about
+/// with `dup2`, and an `exit` closes them too, but neither says anything about the file.
+pub(crate) fn is_closing(thread: u32) -> Option<bool> {
+    SystemCall::of(thread).map(|call| call.number == libc::SYS_close && call.arguments[0] as u32 > 2)
 }
 
 /// A thread's supplementary groups, unless it is hidden.

@@ -45,6 +45,22 @@ impl Change {
     }
 }
 
+/// Whether a handle's last write has been followed by a close that was [meant](crate::duplicates).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Closing {
+    #[default]
+    Unknown,
+    /// Its opener made that write, and has yet to close it.
+    Awaited,
+    /// The close is under way, or has failed.
+    Saving,
+    Meant(Instant),
+    /// It is still open after that close, but seems to be out of use.
+    Leftover(Instant),
+    /// A close by its opener has said nothing, so only its release will show that it is finished.
+    Never,
+}
+
 /// A handle that has written.
 #[derive(Clone, Copy)]
 struct Writer {
@@ -54,11 +70,12 @@ struct Writer {
     began_afresh: bool,
     /// A write that failed and has not been made good since: where it began, unless any write will do, and why.
     refused: Option<(Option<u64>, Errno)>,
+    closing: Closing,
 }
 
 impl Writer {
     fn new(began: Instant) -> Self {
-        Self { began, change: Change::Nothing, began_afresh: false, refused: None }
+        Self { began, change: Change::Nothing, began_afresh: false, refused: None, closing: Closing::Unknown }
     }
 }
 
@@ -81,10 +98,15 @@ impl Progress {
         Self { writers, kept_since, closed_at, first_closed_at, outlives_closes, told }
     }
 
-    pub fn note(&mut self, writer: HandleId, change: Change) {
+    pub fn note(&mut self, writer: HandleId, change: Change, is_by_opener: bool) {
         let now = Instant::now();
         let writer = self.writers.entry(writer).or_insert(Writer::new(now));
         writer.change = change.max(writer.change);
+        writer.closing = match writer.closing {
+            Closing::Unknown | Closing::Awaited if is_by_opener => Closing::Awaited,
+            Closing::Unknown | Closing::Awaited => Closing::Unknown,
+            _ => Closing::Never,
+        };
         self.kept_since.get_or_insert(now);
     }
 
@@ -140,6 +162,35 @@ impl Progress {
         self.outlives_closes |= *self.first_closed_at.get_or_insert(now) + LAST_CLOSE_WITHIN <= now;
     }
 
+    pub fn closing(&self, writer: HandleId) -> Closing {
+        self.writers.get(&writer).map(|writer| writer.closing).unwrap_or_default()
+    }
+
+    pub fn set_closing(&mut self, writer: HandleId, closing: Closing) {
+        self.writers.entry(writer).and_modify(|writer| writer.closing = closing);
+        // This close is likely to be the last, whatever earlier ones were.
+        if closing == Closing::Saving && self.writers.len() == 1 {
+            (self.first_closed_at, self.outlives_closes) = (None, false);
+        }
+    }
+
+    /// A close that was meant has succeeded. That says nothing if a write has come meanwhile.
+    pub fn note_meant_close(&mut self, writer: HandleId, now: Instant) {
+        if self.closing(writer) == Closing::Saving {
+            self.set_closing(writer, Closing::Meant(now));
+        }
+    }
+
+    /// The handles that have stayed open after a meant close for so long that it is time to ask why.
+    pub fn outlived_meant_closes(&self, now: Instant) -> Vec<(HandleId, Closing)> {
+        let is_due = |closing| match closing {
+            Closing::Meant(at) => at + LAST_CLOSE_WITHIN <= now,
+            Closing::Leftover(at) => at + SAVE_AFTER <= now,
+            _ => false,
+        };
+        self.writers.iter().map(|(id, writer)| (*id, writer.closing)).filter(|it| is_due(it.1)).collect()
+    }
+
     /// Returns whether it had written.
     pub fn forget(&mut self, writer: HandleId) -> bool {
         let had_written = self.writers.remove(&writer).is_some();
@@ -159,9 +210,12 @@ impl Progress {
         self.writers.values().map(|writer| writer.change).max().unwrap_or_default()
     }
 
-    /// Whether the file is still open so long after a close that this cannot have been the last.
+    /// Whether the file is still open so long after a close that this cannot have been the last, nor as good as the last.
     pub fn has_outlived_close(&self, now: Instant) -> bool {
-        self.closed_at.is_some_and(|at| at + LAST_CLOSE_WITHIN <= now)
+        let is_meant = |writer: &Writer| matches!(writer.closing, Closing::Meant(_) | Closing::Leftover(_));
+        let is_whole = self.writers.values().any(is_meant)
+            && self.writers.values().all(|writer| is_meant(writer) || writer.change == Change::Nothing);
+        self.closed_at.is_some_and(|at| at + LAST_CLOSE_WITHIN <= now) && !is_whole
     }
 
     /// Whether it is time for other sites to see the file as it is.

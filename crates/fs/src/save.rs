@@ -10,6 +10,7 @@ use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
 use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Save, Writing};
 use tokio::sync::MutexGuard;
 
+use crate::autosave::UNFINISHED_XATTR;
 use crate::database::Role;
 use crate::editors::NameKey;
 use crate::error::Cause;
@@ -393,11 +394,27 @@ impl FileSystem {
             state.progress.began_afresh(handle.id) && state.progress.change() == Change::Rewritten;
         let is_broken_off = has_failed
             && (state.progress.told.fate == Fate::SetAside || has_emptied && state.database.is_none());
+        self.stop_holding(handle, state, turn, is_broken_off).await;
+    }
+
+    /// What `handle` has written is as finished as it will be.
+    pub(crate) async fn stop_holding(
+        &self,
+        handle: &Handle,
+        mut state: MutexGuard<'_, State>,
+        _: &Turn<'_>,
+        is_broken_off: bool,
+    ) {
         let was_last = state.holders == [handle.id];
         state.holders.retain(|holder| *holder != handle.id);
+        let is_finished = state.progress.forget(handle.id)
+            && state.progress.change() != Change::Grown
+            && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
         let ino = state.item.ino;
         drop(state);
-        self.finish(handle, turn).await;
+        if is_finished {
+            self.mark_unfinished(handle.uid, &handle.file, false).await;
+        }
         if was_last && is_broken_off {
             drop(self.0.site.call(handle.uid, Call::Break { ino, node: self.0.site.node() }).await);
         } else if was_last {

@@ -531,8 +531,8 @@ impl fuser::Filesystem for Adapter {
         if fh == GATES_HANDLE {
             return reply.ok();
         }
-        let fs = self.fs.clone();
-        let work = async move { fs.close(HandleId(fh.0), owner.0).await };
+        let (fs, thread) = (self.fs.clone(), req.pid());
+        let work = async move { fs.close_by(Some(thread), HandleId(fh.0), owner.0).await };
         self.run(req, Irrevocable, work, reply, done)
     }
 

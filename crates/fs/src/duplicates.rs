@@ -1,0 +1,70 @@
+//! A close after which the file stays open, through a duplicate of its descriptor.
+//!
+//! Most such closes are no program's word that the file is whole: each child of `script > file` makes one, and so does
+//! the shell as it redirects. One is *meant* if the process that opened the file wrote to it last, and its first close is a
+//! call to `close`. While no write follows, and the file is not locked, mapped or anybody's output, the duplicate is only a
+//! leftover: the save keeps its name after a crash, and `hawser wait` waits for it. Other sites get it once that has lasted for
+//! [`SAVE_AFTER`](crate::progress::SAVE_AFTER), since the program may only be pausing.
+
+use std::time::{Duration, Instant};
+
+use crate::file::{OpenFile, State};
+use crate::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
+use crate::inquiry::Inquiry;
+use crate::progress::Closing;
+use crate::{FileSystem, HandleId};
+
+/// How long a look at all processes may take. Only the autosave of that one file waits for it.
+const USERS_KNOWN_WITHIN: Duration = Duration::from_secs(5);
+
+impl FileSystem {
+    /// Notes a close for which `thread` is waiting, and returns whether it is meant.
+    pub(crate) async fn means_close(&self, handle: &Handle, state: &mut State, thread: Option<u32>) -> bool {
+        let Some(thread) = thread.filter(|_| state.progress.closing(handle.id) == Closing::Awaited) else {
+            return false;
+        };
+        if !handle.process.is_some_and(|opener| opener.has_thread(thread)) {
+            return false;
+        }
+        let is_meant = state.size() > 0
+            && state.database.is_none()
+            && self.ask(Inquiry::IsClosing { thread }, DESCRIPTORS_KNOWN_WITHIN).await == Some(true);
+        state.progress.set_closing(handle.id, if is_meant { Closing::Saving } else { Closing::Never });
+        is_meant
+    }
+
+    /// Looks for leftovers of `file`, and in time does what their release would.
+    pub(crate) async fn overlook_leftovers(&self, file: &OpenFile, now: Instant) {
+        let outlived = file.state.lock().await.progress.outlived_meant_closes(now);
+        for (handle, closing) in outlived {
+            self.overlook_if_leftover(handle, closing).await;
+        }
+    }
+
+    async fn overlook_if_leftover(&self, handle: HandleId, closing: Closing) {
+        let (Ok(handle), Some(&device)) = (self.0.handles.get(handle), self.0.device.get()) else { return };
+        let (file, could_be_mapped) = (&handle.file, handle.could_be_mapped());
+        let inquiry = Inquiry::IsOutputOrMapped { device, inode: file.ino.0, could_be_mapped };
+        let is_in_use = self.ask(inquiry, USERS_KNOWN_WITHIN).await;
+        let turn = file.turn_to_save().await;
+        let mut state = file.state.lock().await;
+        if state.progress.closing(handle.id) != closing {
+            return;
+        }
+        let is_leftover = is_in_use == Some(false)
+            && !state.unsaved.as_ref().is_some_and(|unsaved| handle.may_have_staged(unsaved))
+            && file.lock_owners.lock().is_empty()
+            && state.database.is_none()
+            && !self.role_of(&state.item).stays_here;
+        match closing {
+            _ if !is_leftover => state.progress.set_closing(handle.id, Closing::Never),
+            Closing::Meant(at) => state.progress.set_closing(handle.id, Closing::Leftover(at)),
+            _ => self.stop_holding(&handle, state, &turn, false).await,
+        }
+    }
+
+    async fn ask(&self, inquiry: Inquiry, limit: Duration) -> Option<bool> {
+        let shared = self.0.clone();
+        tokio::time::timeout(limit, hawser_site::blocking(move || shared.inquire(inquiry))).await.ok()?
+    }
+}
