@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{SiteId, codec};
 use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
-use hawser_replica::{EFFORT, Exchange, Impasse, Log, Message, Refusal};
+use hawser_replica::{Command, EFFORT, Exchange, Impasse, Log, Message, Refusal};
 use hawser_site::{Site, Sort};
 use hawser_tree::CallError;
 use parking_lot::Mutex;
@@ -105,7 +105,8 @@ impl Trader {
         };
         let duties = async {
             loop {
-                let Some(duty) = self.with(|exchange, now, log| exchange.duty(now, log, EFFORT)) else {
+                let duty = self.with(|exchange, now, log| exchange.duty(now, log, EFFORT));
+                let Some(duty) = duty.filter(|duty| !self.is_premature(duty)) else {
                     tokio::time::sleep(TICK).await;
                     continue;
                 };
@@ -119,6 +120,12 @@ impl Trader {
             () = stir => {}
             () = duties => {}
         }
+    }
+
+    /// An heir says by its rows that it holds every committed file, and those may claim bytes that went with a node.
+    fn is_premature(&self, duty: &Command) -> bool {
+        let is_heir = |view: hawser_tree::View| view.regime().heir == Some(view.site());
+        matches!(duty, Command::Tend) && is_heir(self.site.view().tree()) && self.site.may_have_lost_bytes()
     }
 
     /// Trades entries with `peer` until the link ends. The previous call for it must have been dropped.
