@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_model::{NodeId, SiteId, codec};
+use hawser_model::{NodeId, SiteId, Tenure, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -41,6 +41,9 @@ pub(crate) enum Refusal {
     Starting,
     #[error("the node is not its site's gateway")]
     NotGateway,
+    /// With the tenure of the primary that the answering site knows.
+    #[error("this site has been retired")]
+    Retired(Tenure),
 }
 
 /// Shakes hands with a node of `site`, and nobody else.

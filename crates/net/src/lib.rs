@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 
-use hawser_model::{NodeId, SiteId};
+use hawser_model::{NodeId, SiteId, Tenure};
 use hawser_trust::Identity;
 use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -57,6 +57,7 @@ struct Shared {
     gateway: Mutex<Weak<link::Keeper>>,
     visits: Arc<link::Visits>,
     distrusted: Mutex<std::collections::HashMap<SiteId, u32>>,
+    retired: Mutex<std::collections::HashMap<SiteId, Tenure>>,
 }
 
 impl Net {
@@ -81,6 +82,7 @@ impl Net {
             gateway: Mutex::default(),
             visits: Arc::default(),
             distrusted: Mutex::default(),
+            retired: Mutex::default(),
         });
         shared.spawn(listen::accept_all(shared.clone(), listener));
         Ok(Self { _running: shared.stopped.clone().drop_guard().into(), shared })

@@ -127,7 +127,8 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
         }
         (Purpose::Hail, Some(peer)) if peer.site != me.site => {
             shared.visits.note(peer);
-            return greeting::answer(&mut stream, Ok(())).await;
+            let retired = shared.retired.lock().get(&peer.site).copied().map(Refusal::Retired);
+            return greeting::answer(&mut stream, retired.map_or(Ok(()), Err)).await;
         }
         (Purpose::Join, _) => {
             let doorman = shared.doorman.lock().clone();

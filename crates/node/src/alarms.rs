@@ -58,6 +58,8 @@ pub enum AlarmKind {
     NoAuthority,
     /// The fleet has gone on with other nodes as this site.
     Superseded,
+    /// This site has been taken out of the fleet.
+    Retired,
     /// Another site shows another tree after the same commits.
     TreesDiffer,
     /// Another node of this site shows another tree after the same entries of the site log.
@@ -81,6 +83,11 @@ impl Node {
         let mut alarms = Vec::new();
         if !report.usable {
             alarms.push(AlarmKind::NoMajority.because("this node cannot reach a majority of its site"));
+        }
+        if self.site.is_retired() {
+            let message = "this site has been retired, so it takes no changes. Get what it never sent out with \
+                           `hawser site rescue`";
+            alarms.push(AlarmKind::Retired.because(message));
         }
         alarms.extend(damage_alarms(caller, view, self.site.damage()));
         if let count @ 1.. = self.site.poison().len() {

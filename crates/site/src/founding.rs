@@ -1,11 +1,12 @@
-//! Whether this set of nodes is still the one that the fleet takes for the site.
+//! Whether this set of nodes is still the one that the fleet takes for the site, and the site still a member.
 
-use hawser_model::Founding;
+use hawser_model::{Founding, Tenure};
 use hawser_replica::Command;
 use hawser_tree::Call;
+use hawser_tree::storage::{Table, load};
 
 use crate::Site;
-use crate::order::Order;
+use crate::order::{Order, Row};
 
 impl Site {
     /// Whether the fleet, or the site's other nodes, have gone on without these. They then take no changes and hold no links.
@@ -25,6 +26,19 @@ impl Site {
             let _ = self.0.log.applied().wait_for(|applied| *applied >= position).await;
         }
         (known > self.0.log.founding()).then_some(known)
+    }
+
+    /// Whether this site has been told that it is retired. It then takes no changes. A later primary may
+    /// know nothing of that, so the word lapses when this site hears of one, or becomes it.
+    pub fn is_retired(&self) -> bool {
+        let rows = self.view();
+        let told: Option<Tenure> = load(&rows, Table::Host, Row::Retired.key()).flatten();
+        told.is_some_and(|told| hawser_replica::is_started(&rows) && told >= rows.tree().regime().tenure)
+    }
+
+    /// Records that word, with the tenure that its sender knew of, or takes it back.
+    pub async fn note_retirement(&self, told: Option<Tenure>) {
+        self.submit(Order::Retired(told)).await;
     }
 }
 

@@ -190,7 +190,7 @@ impl Site {
     }
 
     async fn submit_and_show(&self, order: Order, cargo: Cargo) -> Answer {
-        if order.changes_the_tree() && self.is_superseded().await {
+        if order.changes_the_tree() && (self.is_retired() || self.is_superseded().await) {
             return Answer::Replica(Err(CallError::Superseded.into()));
         }
         let term = || self.0.log.group().borrow().term;

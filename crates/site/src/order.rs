@@ -1,6 +1,6 @@
 //! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
 
-use hawser_model::{Content, NodeId, Place, Time};
+use hawser_model::{Content, NodeId, Place, Tenure, Time};
 use hawser_replica::{Command, Executed, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
@@ -46,6 +46,8 @@ pub(crate) enum Order {
     Voters(voters::Step),
     /// These nodes, with a vote or without, have all that the site shows, or it has said what it lacks.
     Holders(Vec<(NodeId, bool)>),
+    /// Another site, which knew of this tenure, has said that this one is retired. `None` takes that back.
+    Retired(Option<Tenure>),
     /// The site has skipped this step. A node that has executed it must not go on.
     ConfirmPoison(StepId),
     /// An administrator has seen the steps that were skipped.
@@ -162,6 +164,8 @@ pub(crate) enum Row {
     Holders = 11,
     /// The nonce of the latest era that began cold.
     ColdStart = 20,
+    /// See [`Order::Retired`].
+    Retired = 21,
 }
 
 impl Row {
@@ -297,6 +301,10 @@ impl Executor<'_> {
             }
             Order::Holders(ref nodes) => {
                 self.txn.put(Table::Host, Row::Holders.key(), nodes);
+                Answer::Done
+            }
+            Order::Retired(tenure) => {
+                self.txn.put(Table::Host, Row::Retired.key(), &tenure);
                 Answer::Done
             }
             Order::ConfirmPoison(id) => {

@@ -299,7 +299,7 @@ pub enum CallError {
     #[error("it meets a bug in Hawser, and was skipped; see `hawser poison`")]
     Poison,
     /// `EROFS`: the fleet has gone on with other nodes as this site, so a change here would reach nobody.
-    #[error("this site has been superseded, and takes no changes; see `hawser status`")]
+    #[error("this site has been superseded or retired, and takes no changes; see `hawser status`")]
     Superseded,
     /// See [`Save::built_on`].
     #[error("the file was saved by someone else at this site meanwhile")]

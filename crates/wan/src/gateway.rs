@@ -77,6 +77,7 @@ impl Gateway {
                 self.serve_links(),
                 self.watch_fleet(),
                 self.watch_primary(),
+                self.watch_for_retirement(),
                 self.watch_uplink(),
                 doubt::answer(&self.site)
             )
@@ -117,6 +118,25 @@ impl Gateway {
                 self.trader.set_primary_lag(lags);
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// A retired site is sent no entry, not even that of its retirement. So it goes by the word of a site that
+    /// refuses it, for as long as the primary does not show otherwise.
+    async fn watch_for_retirement(&self) {
+        loop {
+            let (word, regime) = (self.links.take_word_of_retirement(), self.site.view().tree().regime());
+            if self.links.is_accepted_by(regime.tenure.site) {
+                if self.site.is_retired() {
+                    self.site.note_retirement(None).await;
+                }
+            } else if word >= Some(regime.tenure) && !self.site.is_retired() {
+                tracing::error!(
+                    "ALARM: this site has been retired, and takes no changes; see `hawser status`"
+                );
+                self.site.note_retirement(word).await;
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
         }
     }
 
@@ -193,6 +213,7 @@ pub(crate) fn distrust(site: &Site, net: &Net) {
     let rows = site.view();
     let retired = rows.tree().retired().into_iter().map(|site| (site, u32::MAX));
     net.distrust(rows.tree().key_generations().into_iter().chain(retired));
+    net.tell_retired(rows.tree().retired(), rows.tree().regime().tenure);
 }
 
 async fn report(site: impl Display, lane: impl Future<Output = Result<(), LinkError>>) {

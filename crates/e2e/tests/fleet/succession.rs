@@ -226,6 +226,30 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
 }
 
 #[test]
+fn a_retired_site_takes_changes_again_when_the_fleet_has_forgotten_its_retirement() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("bergen"), Site { nodes: 3, ..Site::new("skarv") }]));
+    converge(&lab);
+    lab.snapshot_disk("bergen", "before").unwrap();
+    succeeded(run(&lab, "bergen", "site retire skarv --yes"));
+    for node in lab.nodes("skarv") {
+        eventually("the alarm", || {
+            lab.status(&node).is_ok_and(|it| it.raw["alarms"][0]["kind"] == "retired")
+        });
+        let refusal = fs::write(lab.mount(&node).join("survey"), "in vain").unwrap_err();
+        assert_eq!(refusal.kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+    }
+
+    lab.roll_back("bergen", "before").unwrap();
+    lab.start("bergen").unwrap();
+    eventually("a save", || fs::write(lab.mount("skarv").join("survey"), "sent").is_ok());
+    converge(&lab);
+    assert_eq!(fs::read(lab.mount("bergen").join("survey")).unwrap(), b"sent");
+}
+
+#[test]
 fn a_stolen_node_is_shut_out_while_its_neighbours_get_new_keys_whatever_the_clocks_say() {
     if !privileged() {
         return;

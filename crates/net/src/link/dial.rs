@@ -33,6 +33,7 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
     let mut last_attempt: Option<Instant> = None;
     let mut refused_since: Option<Instant> = None;
     let mut last_hail: Option<Instant> = None;
+    let mut short_lives_at_hail = 0;
     let mut last_complaint = String::new();
     loop {
         loop {
@@ -67,6 +68,14 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
             let pause = (refused_for / 3).min(LONGEST_PAUSE_AFTER_HAIL);
             if refused_for >= HAIL_AFTER && last_hail.is_none_or(|at| at.elapsed() >= pause) {
                 last_hail = Some(Instant::now());
+                let _ = keeper.hail(site, &address).await;
+            }
+        } else {
+            // A link that is refused opens, and closes at once. Ask why, ever more rarely.
+            let short_lives = keeper.peers.lock().get(&site).map_or(0, |peer| peer.short_lives);
+            short_lives_at_hail = short_lives_at_hail.min(short_lives);
+            if short_lives > 2 * short_lives_at_hail + 1 {
+                short_lives_at_hail = short_lives;
                 let _ = keeper.hail(site, &address).await;
             }
         }

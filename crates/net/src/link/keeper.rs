@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_model::SiteId;
+use hawser_model::{SiteId, Tenure};
 use hawser_trust::{Identity, Peer};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -56,6 +56,8 @@ pub(crate) struct Keeper {
     cap: Option<NonZeroU64>,
     /// See [`Net::distrust`].
     distrusted: HashMap<SiteId, u32>,
+    /// See [`Links::take_word_of_retirement`].
+    pub(super) retirement: Mutex<Option<Tenure>>,
     visits: Arc<Visits>,
     outgoing: Arc<Mutex<Throttle>>,
     pub(super) peers: Mutex<HashMap<SiteId, PeerState>>,
@@ -128,6 +130,11 @@ impl Net {
         *self.shared.distrusted.lock() = sites.into_iter().collect();
     }
 
+    /// Has this node tell those sites that they are retired, if they ask. `tenure` says how recent its knowledge is.
+    pub fn tell_retired(&self, sites: impl IntoIterator<Item = SiteId>, tenure: Tenure) {
+        *self.shared.retired.lock() = sites.into_iter().map(|site| (site, tenure)).collect();
+    }
+
     /// Makes this node its site's gateway. `cap` bounds the bytes a second, each way, of all links together.
     pub fn open_links(&self, cap: Option<NonZeroU64>) -> Links {
         let (opened, unclaimed) = mpsc::channel(UNCLAIMED_LINKS);
@@ -137,6 +144,7 @@ impl Net {
             udp: self.shared.udp.clone(),
             cap,
             distrusted: self.shared.distrusted.lock().clone(),
+            retirement: Mutex::default(),
             visits: self.shared.visits.clone(),
             outgoing: Arc::new(Throttle::new(cap, Instant::now()).into()),
             peers: Mutex::default(),
@@ -194,6 +202,19 @@ impl Links {
         peers.iter().filter(|(_, peer)| peer.health() < Health::Dead).map(|(site, _)| *site).collect()
     }
 
+    /// Whether `site` has a link which answers, and is too old to have been refused.
+    pub fn is_accepted_by(&self, site: SiteId) -> bool {
+        let peers = self.keeper.peers.lock();
+        let link =
+            peers.get(&site).filter(|peer| peer.health() == Health::Well).and_then(|it| it.link.as_ref());
+        link.is_some_and(|held| held.since.elapsed() > SHORT_LIFE)
+    }
+
+    /// If a site has said since the last call that this one is retired: the latest tenure that any such knew of.
+    pub fn take_word_of_retirement(&self) -> Option<Tenure> {
+        self.keeper.retirement.lock().take()
+    }
+
     /// The sites that have no link because, when they were last reached, neither end needed one.
     pub fn spared(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();
@@ -208,10 +229,13 @@ impl Keeper {
         self.stopped.is_cancelled()
     }
 
+    pub(super) fn trusts(&self, node: &Peer) -> bool {
+        self.distrusted.get(&node.site).is_none_or(|good| node.generation >= *good)
+    }
+
     /// Puts a new link in the place of the old. When two cross, both ends keep the same one.
     pub(crate) fn adopt(self: Arc<Self>, site: SiteId, dialler: SiteId, wire: Wire) -> io::Result<()> {
-        let is_trusted = |node: &Peer| self.distrusted.get(&site).is_none_or(|good| node.generation >= *good);
-        let Some(node) = wire.peer.filter(is_trusted) else {
+        let Some(node) = wire.peer.filter(|node| self.trusts(node)) else {
             return Err(crate::violation(format!(
                 "site {site} has been retired, or these keys of its are revoked"
             )));

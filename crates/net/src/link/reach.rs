@@ -2,6 +2,7 @@
 //!
 //! It finds out by knocking. A site behind a NAT answers no knock, so one that has long been without a link
 //! *hails* the nodes that keep refusing it, and they take note.
+//! So does one whose links keep closing at once: the answer tells it if it has been retired.
 
 use std::collections::HashMap;
 use std::io;
@@ -15,7 +16,7 @@ use tokio::task::JoinSet;
 use super::Keeper;
 use super::dial::{CONNECT_LIMIT, GREETING_LIMIT};
 use super::thrift::knock;
-use crate::greeting::{self, Purpose};
+use crate::greeting::{self, Purpose, Refusal};
 use crate::{Net, socket, within};
 
 /// When each site last got through to this node and had no lasting link for it, and with which keys.
@@ -57,7 +58,16 @@ impl Keeper {
         within(GREETING_LIMIT, async {
             let mut stream = greeting::secure(self.identity.client.clone(), site, tcp).await?;
             greeting::greet(&mut stream, Purpose::Hail).await?;
-            greeting::welcome(&mut stream).await
+            let answer = greeting::welcome(&mut stream).await;
+            if let Err(error) = &answer
+                && let Some(&Refusal::Retired(tenure)) =
+                    error.get_ref().and_then(|cause| cause.downcast_ref())
+                && Peer::of(stream.get_ref().1).is_some_and(|node| self.trusts(&node))
+            {
+                let mut known = self.retirement.lock();
+                *known = (*known).max(Some(tenure));
+            }
+            answer
         })
         .await
     }
