@@ -29,6 +29,7 @@ fn has_cause(evidence: &Evidence, call: &Call, kind: &str) -> bool {
         "no-majority" => ever(evidence, &call.node, start, call.end, |it| it.is_degraded()),
         "forked" => evidence.may_be_forked(start, call.end),
         "older-than-log" => evidence.may_be_adopting(start, call.end),
+        "retired" => evidence.is_retired(call.site(), call.end),
         _ => kind.starts_with("damaged") && evidence.faults().iter().any(damaged_here),
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::evidence::{Evidence, Saved};
 use super::outages::ever;
 use super::{Promise, Verdict};
-use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, SECOND, Seen};
+use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Pattern, SECOND, Seen};
 use crate::layout::{Area, SHARED_DOCUMENTS, is_conflict_copy, is_note, shared_document};
 
 /// By how much one node may lead another in showing a change that has not returned at their site.
@@ -127,7 +127,11 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             && evidence.restored_backups(look.call).any(caught_it)
     };
     let set_aside = saved.is_unfinished() && is_conflict_copy(look.path);
-    let left_empty = save.pattern.empties() && (saved.came_apart() || half_known());
+    // A site may hear of its retirement between making a file and saving it.
+    let was_barred = save.pattern == Pattern::Create
+        && saved.call.failed_with(&[rustix::io::Errno::ROFS])
+        && saved.call.site() == look.call.site();
+    let left_empty = was_barred || save.pattern.empties() && (saved.came_apart() || half_known());
     !evidence.before(look.call.end, saved.call.start)
         && match look.seen {
             Seen::Whole(version) => version == save.version,

@@ -234,6 +234,7 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
         _ if may_hold_lock(call) && call.failed_with(&[Errno::IO]) => {
             unrecorded || during(|it| it.is_stranded())
         }
+        Op::Save(_) if call.failed_with(&[Errno::ROFS]) => evidence.is_retired(call.site(), call.end),
         _ => call.failed_with(&[Errno::NOSPC]) && lacks_room(evidence, call),
     };
     in_a_race || mount_is_dead || node_is_ending || excused

@@ -196,10 +196,6 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
 
     save(&lab, "skarv", "later", 2);
     seal(&lab, "skarv");
-    lab.heal("skarv").unwrap();
-    ["oslo", "bergen"].iter().for_each(|site| await_refusal(&lab, site));
-    assert!(!lab.mount("oslo").join("later").exists());
-
     // A directory's list keeps one user out, its mode keeps out all but the group, and the file is open to all.
     let long = "n".repeat(150);
     sh(
@@ -209,6 +205,10 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
         echo secret > crew/{long}/pay; setfattr -n user.a=b -v c crew/{long}/pay; ln -s {long}/pay crew/link"
         ),
     );
+    lab.heal("skarv").unwrap();
+    ["oslo", "bergen"].iter().for_each(|site| await_refusal(&lab, site));
+    assert!(!lab.mount("oslo").join("later").exists());
+
     let archive = lab.dir().join("rescued.tar").display().to_string();
     succeeded(run(&lab, "skarv", &format!("site rescue {archive}")));
     let import = format!(
