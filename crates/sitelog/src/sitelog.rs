@@ -136,10 +136,8 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
         known.clone_from(&config.seeds);
     }
     let is_alone = known.iter().all(|other| other.id == config.me.id);
-    if let (Found::Unusable(reason), true) = (&found, is_alone)
-        && wal::mend(dir)?
-    {
-        tracing::warn!("the site log was damaged ({reason}), and has been mended; check the disk");
+    if is_alone && !found.is_flawless() && wal::mend(dir)? {
+        tracing::warn!("the site log was damaged, and has been mended; check the disk");
         found = wal::read(dir)?;
     }
     let may_cut = dir.join(MAY_CUT).exists();

@@ -53,6 +53,13 @@ pub(crate) enum Found {
     Unusable(String),
 }
 
+impl Found {
+    /// A last frame that seems torn may be a damaged one, whose body had zeros all along.
+    pub fn is_flawless(&self) -> bool {
+        matches!(self, Self::Sound(_, files) if !files.torn)
+    }
+}
+
 fn path(dir: &Path, segment: u64) -> PathBuf {
     dir.join(format!("{segment:012}.log"))
 }

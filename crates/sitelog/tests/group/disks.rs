@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hawser_sitelog::{OpenError, Role};
+use hawser_sitelog::{Handling, OpenError, Role};
 
 use crate::ledger::Disk;
 use crate::site::{Backup, Site, until};
@@ -218,6 +218,23 @@ fn a_lone_node_mends_one_word_of_an_entry_that_it_needs() {
     let (mut site, _) = lone_node_with_a_damaged_entry(1);
     site.start(1);
     site.check();
+}
+
+#[test]
+fn a_lone_node_does_not_take_a_damaged_last_entry_with_zeros_for_a_torn_one() {
+    let mut site = Site::of(1);
+    let command = bytes::Bytes::from([&b"the last"[..], &[0; 2048]].concat());
+    let sent = command.clone();
+    site.on(1, |client| async move { client.log.submit(sent, Handling::Ordinary).await }).wait().unwrap();
+    site.kill(1);
+    let path = site.dir(1).join(format!("{:012}.log", segments(&site, 1)[0]));
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(command.len()).rposition(|window| window == command).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+    site.start(1);
+    site.write(1).wait();
+    assert!(site.disks[&1].lock().committed.rows.contains(&command));
 }
 
 #[test]
