@@ -40,7 +40,6 @@ The local run took 30% more processor time. Probably most of that is because the
 - A token is void after its whole site has restarted. Each frame of the site log has 16 bytes of parity. Nodes fetch each other's digests once a second.
 - A site of several nodes that restarts as a whole first listens for 2.5 s, as a lone node does. A node that joined after the backup from which the others were restored needs `hawser recover` or `hawser reset`.
 - A move or a choice of one side of a conflict is noted in the file's row, [in case the fleet has forgotten it](bugs/old-backup-keeps-forgotten-file-in-vain.md). The formats have changed.
-<<<<<<< HEAD
 - The removal of a node without a vote walks the tree once more.
 - On a site of several nodes, rewriting a private file in place takes [two more rounds of the site log](bugs/opening-a-folder-outruns-silent-node.md). The formats have changed.
 
@@ -49,6 +48,5 @@ a write first catches up with the site, for at most 1 s, and writes of two nodes
 and a stale save over what a colleague has made of another site's version.
 A delete or a rename of a file that has just been saved waits for its release. None of this was measured.
 - The close of a written file reads one file in `/proc`. A program that closes a duplicate in the middle of a rewrite, and then pauses for 20 s, [shows other sites that state](bugs/open-file-withholds-its-save.md).
-=======
 - A retired site refuses changes once it is told. A handover to a site that has just lost a node waits for a pass over its tree.
->>>>>>> 133cb5f (Tell a retired site so, and have it refuse changes)
+- A node that was restored while its bucket was down needs a restart after the outage. A bucket that cannot be listed counts as down.

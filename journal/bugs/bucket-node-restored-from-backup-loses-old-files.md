@@ -11,5 +11,7 @@ pack over an object that has other records.
 **Test.** `tests/defects/bytes/bucket-node-restored-from-backup-loses-old-files.sh` failed before, and passes now. Also
 `a_disk_from_a_backup_takes_in_the_later_packs_and_overwrites_none`.
 
-**Cost.** The bucket's keys must allow listing. A start waits up to 5 s for a bucket that is silent, and each pack costs one more request. A restored
-node that starts during an outage finds the later packs at its next start; one whose number it has used meanwhile stays in the bucket unread.
+**Cost.** The bucket's keys must allow listing. A start waits up to 5 s for a bucket that is silent, and each pack costs one more request.
+
+**Review.** An independent review read the change, and ran the story with the bucket down at the restored node's start. That lost a file:
+[restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md).

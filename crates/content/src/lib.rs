@@ -23,6 +23,7 @@ mod delta;
 mod edit;
 mod error;
 mod flush;
+mod forgotten;
 mod hint;
 mod index;
 mod list;

@@ -12,7 +12,8 @@ use crate::blob::Node;
 use crate::index::Index;
 use crate::packs::Packs;
 use crate::record::{self, Location, PackId, Position};
-use crate::{BlobId, Error, RemoteOptions, Result, list, remote};
+use crate::remote::Remote;
+use crate::{BlobId, Error, RemoteOptions, Result, forgotten, list};
 
 /// More than the index's journal takes for one entry, or for the frame around a batch.
 const JOURNAL_BYTES_PER_ENTRY: u64 = 128;
@@ -43,7 +44,11 @@ impl Mended {
         let start = if index_dir.exists() { Start::Checkpoint } else { Start::Nothing };
         let opened = Index::open(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
-        let found = remote.as_ref().map(|remote| remote::find_forgotten(remote, &dir.join("packs")));
+        let packs_dir = dir.join("packs");
+        let found = remote.as_ref().and_then(|remote| {
+            let found = forgotten::find(remote, &packs_dir);
+            found.inspect_err(|error| tracing::warn!(%error, "cannot list the bucket")).ok()
+        });
         // Noted before the packs are taken in, so that a crash cannot leave them unindexed.
         let opened = opened.and_then(|(checkpoint, index)| {
             let first = found.iter().flatten().map(|it| Position { pack: it.pack, offset: 0 }).min();
@@ -52,8 +57,12 @@ impl Mended {
             };
             index.insert(&[], Some(first)).and_then(|()| index.persist()).map(|()| (first, index))
         });
-        found.iter().flatten().try_for_each(|forgotten| forgotten.take_in(&dir.join("packs")))?;
-        let packs = Packs::open(dir.join("packs"), pack_bytes, used, remote)?;
+        let knows_all = found.is_some_and(|found| {
+            let taken = forgotten::take_in(&found, &packs_dir, used);
+            taken.inspect_err(|error| tracing::error!(%error, "cannot take in the bucket's packs")).is_ok()
+        });
+        let packs = Packs::open(packs_dir, pack_bytes, used, remote)?;
+        packs.remote.iter().filter(|_| knows_all).for_each(Remote::note_all_known);
         let caught_up = opened
             .map_err(Error::from)
             .and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint, start).map(|()| index));

@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::record::{self, Location, PackId, Position};
+use crate::forgotten;
+use crate::record::PackId;
 
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -27,6 +28,8 @@ const RETRY: Duration = Duration::from_millis(500);
 /// packs went to, and their absence means nothing.
 const MARKER: &str = "in-use";
 const MARKER_TEXT: &[u8] = b"A Hawser node keeps file content here.\n";
+
+const RESTART: &str = "the bucket has content that this disk has forgotten: restart the node to take it in";
 
 /// Named objects in another system. An error means that it cannot say, or cannot do that, just now.
 pub trait Bucket: Debug + Send + Sync {
@@ -67,6 +70,8 @@ pub(crate) struct Remote {
     dir: PathBuf,
     lengths: RwLock<BTreeMap<PackId, u64>>,
     state: Mutex<BucketState>,
+    /// Whether the bucket has [`forgotten`] packs that were not taken in at the start. `None` until it has been listed.
+    has_forgotten: Mutex<Option<bool>>,
 }
 
 /// The pack and length that a file's name stands for, if it is a stub.
@@ -75,59 +80,19 @@ pub(crate) fn parse_stub(name: &str) -> Option<(PackId, u64)> {
     Some((PackId(pack.parse().ok()?), length.parse().ok()?))
 }
 
-fn stub_path(dir: &Path, pack: PackId, length: u64) -> PathBuf {
+pub(crate) fn stub_path(dir: &Path, pack: PackId, length: u64) -> PathBuf {
     dir.join(format!("{:010}.{length}.remote", pack.0))
-}
-
-/// A pack that the bucket has, and of which this disk knows nothing or only the beginning. That is so
-/// when the disk has been put back from a backup, and compaction may have moved old files there since.
-pub(crate) struct Forgotten {
-    pub pack: PackId,
-    length: u64,
-}
-
-/// Finds none while the bucket does not answer. [`Remote::put`] overwrites none, so a later start will.
-pub(crate) fn find_forgotten(options: &RemoteOptions, dir: &Path) -> Vec<Forgotten> {
-    let find = || -> io::Result<_> {
-        let (prefix, mut found) = (format!("{}/", options.prefix), Vec::new());
-        for (key, length) in options.bucket.list(&prefix)? {
-            let name = key.strip_prefix(&prefix).unwrap_or_default();
-            let Some(pack) = name.strip_suffix(".pack").and_then(|it| it.parse().ok()).map(PackId) else {
-                continue;
-            };
-            let is_forgotten = match fs::read(dir.join(name)) {
-                Ok(here) => {
-                    let continues = |there: Vec<u8>| there.starts_with(&here);
-                    length > here.len() as u64 && options.bucket.get(&key, None)?.is_some_and(continues)
-                }
-                Err(error) => {
-                    error.kind() == io::ErrorKind::NotFound && !stub_path(dir, pack, length).exists()
-                }
-            };
-            found.extend(is_forgotten.then_some(Forgotten { pack, length }));
-        }
-        Ok(found)
-    };
-    find().inspect_err(|error| tracing::warn!(%error, "cannot list the bucket")).unwrap_or_default()
-}
-
-impl Forgotten {
-    pub fn take_in(&self, dir: &Path) -> io::Result<()> {
-        tracing::warn!(
-            pack = self.pack.0,
-            "taking in a pack that the bucket has and this disk had forgotten"
-        );
-        File::create(stub_path(dir, self.pack, self.length))?.sync_all()?;
-        match fs::remove_file(dir.join(format!("{:010}.pack", self.pack.0))) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => File::open(dir)?.sync_all(),
-        }
-    }
 }
 
 impl Remote {
     pub fn new(options: RemoteOptions, dir: &Path, lengths: BTreeMap<PackId, u64>) -> Self {
-        Self { options, dir: dir.to_owned(), lengths: RwLock::new(lengths), state: BucketState::Up.into() }
+        let (dir, lengths) = (dir.to_owned(), RwLock::new(lengths));
+        Self { options, dir, lengths, state: BucketState::Up.into(), has_forgotten: Mutex::default() }
+    }
+
+    /// Notes that the start has taken in all [`forgotten`] packs.
+    pub fn note_all_known(&self) {
+        *self.has_forgotten.lock() = Some(false);
     }
 
     pub fn state(&self) -> BucketState {
@@ -171,7 +136,20 @@ impl Remote {
         self.note(self.find_marker())
     }
 
+    /// Until this disk knows all packs, a missing object is no loss, and no number is known to be free.
+    fn check_all_known(&self) -> io::Result<()> {
+        let mut has_forgotten = self.has_forgotten.lock();
+        if has_forgotten.is_none() {
+            *has_forgotten = Some(!forgotten::find(&self.options, &self.dir)?.is_empty());
+            if *has_forgotten == Some(true) {
+                tracing::error!("{RESTART}");
+            }
+        }
+        if *has_forgotten == Some(true) { Err(io::Error::other(RESTART)) } else { Ok(()) }
+    }
+
     fn find_marker(&self) -> io::Result<()> {
+        self.check_all_known()?;
         let (bucket, key) = (&self.options.bucket, format!("{}/{MARKER}", self.options.prefix));
         match bucket.get(&key, Some(0..1))? {
             Some(_) => Ok(()),
@@ -186,14 +164,8 @@ impl Remote {
     pub fn put(&self, pack: PackId, bytes: &[u8]) -> io::Result<()> {
         let (bucket, key) = (&self.options.bucket, self.key(pack));
         // What an earlier try garbled may be replaced, but no record that these bytes lack.
-        let is_another = |there: Vec<u8>| {
-            let mut records = record::scan(there.into(), Position { pack, offset: 0 });
-            records.any(|(Location { at, .. }, blob)| {
-                let here = bytes.get(at.offset as usize..).unwrap_or_default();
-                !here.starts_with(&record::header(&blob, at))
-            })
-        };
-        if self.note(self.find_marker().and_then(|()| bucket.get(&key, None)))?.is_some_and(is_another) {
+        let there = self.note(self.find_marker().and_then(|()| bucket.get(&key, None)))?;
+        if there.is_some_and(|there| forgotten::has_more(pack, there, bytes)) {
             return Err(io::Error::other(format!(
                 "the bucket has other content as {key}, so that pack stays here"
             )));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_content::{Bucket, BucketState, Cutter, Effort, Purpose, RemoteOptions};
+use hawser_content::{Bucket, BucketState, Cutter, Effort, Error, Purpose, RemoteOptions};
 use parking_lot::Mutex;
 
 use super::*;
@@ -182,4 +182,45 @@ fn a_disk_from_a_backup_takes_in_the_later_packs_and_overwrites_none() {
     }
     fs::remove_dir_all(backup.path().join("index")).unwrap();
     assert_reads(&open_on(backup.path(), &bucket), later, &noise(1, 3 * MIB));
+}
+
+#[test]
+fn a_disk_from_a_backup_that_starts_in_an_outage_loses_neither_old_files_nor_new() {
+    let (dir, backup, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    let [old, _] =
+        [(1, MIB / 8), (2, MIB / 2)].map(|(seed, bytes)| store.save(&noise(seed, bytes)).unwrap().content);
+    store.offload().unwrap();
+    drop(store);
+    let copy = std::process::Command::new("cp").arg("-aT").args([dir.path(), backup.path()]).status();
+    assert!(copy.unwrap().success());
+    let store = open_on(dir.path(), &bucket);
+    let roots = |keep: &mut dyn FnMut(Content)| {
+        keep(old);
+        Ok(())
+    };
+    let mut waste = store.sweep(Effort::Thorough, roots).unwrap();
+    assert!(store.compact(&mut waste).unwrap().is_some());
+    store.offload().unwrap();
+    drop(store);
+
+    *bucket.fault.lock() = Some(Fault::DoesNotList);
+    let store = open_on(backup.path(), &bucket);
+    let new = store.save(&noise(3, MIB)).unwrap().content;
+    store.sync().unwrap();
+    *bucket.fault.lock() = None;
+    let early = store.without_waiting().get(old.into()).map(drop);
+    drop(store);
+
+    for _ in 0..2 {
+        let store = open_on(backup.path(), &bucket);
+        assert_reads(&store, old, &noise(1, MIB / 8));
+        assert_reads(&store, new, &noise(3, MIB));
+        store.offload().unwrap();
+        assert_eq!(pack_bytes(backup.path()), 0);
+    }
+    assert!(
+        matches!(early, Err(Error::BucketDown)),
+        "until it is taken in, it must not pass for lost: {early:?}"
+    );
 }
