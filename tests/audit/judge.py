@@ -390,6 +390,8 @@ class Judge:
             self.expect(22, not endings, f"{log.node} logged {endings[:2]}")
             restored = any(finale.kind in ("old-site", "busy-backup") for finale in self.of["finale"])
             alarms = [line for line in log.lines[:log.before_finales if restored else None] if "ALARM" in line and self.takeover == math.inf]
+            if any(finale.kind == "retire" and str(log.node).startswith(f"{finale.site}-") for finale in self.of["finale"]):
+                alarms = [line for line in alarms if "this site has been retired" not in line]
             self.expect(16, not alarms, f"{log.node} logged {alarms[:1]}")
 
     def secrets(self):

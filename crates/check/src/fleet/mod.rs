@@ -21,7 +21,7 @@ use hawser_lab::{Lab, Link, Options, Site, Topology};
 
 use self::injector::Injector;
 use crate::client::Role;
-use crate::history::{Clock, FaultKind, History, Recorder};
+use crate::history::{Clock, Fault, FaultKind, History, Recorder};
 use crate::layout::{Fleet, SitePlan, site_of};
 use crate::promises::ever_forks;
 
@@ -85,6 +85,10 @@ impl Run {
             let node = path.file_stem().unwrap_or_default().to_string_lossy();
             if history.as_ref().is_some_and(|history| is_superseded(history, &node)) {
                 log = log.replace("ALARM: the fleet has gone on with other nodes as this site", "");
+            }
+            let retires_it = |fault: &Fault| fault.kind == FaultKind::Retire && fault.hits(site_of(&node));
+            if history.as_ref().is_some_and(|history| history.faults().iter().any(retires_it)) {
+                log = log.replace("ALARM: this site has been retired", "");
             }
             if let Some(outcry) = first_outcry(&log, may_fork) {
                 return worked.and(Err(anyhow!("{}: {outcry}", path.display())));
