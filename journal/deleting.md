@@ -11,7 +11,7 @@ reports it missing, with what it goes by. Add to it before adding another.
 | `Store::compact` | A pack | As many bytes were copied and synced as were live, or the index has nothing left there | The pack stays, and its unread blobs raise the damage alarm. |
 | `Packs::offload` | A pack's file | The bucket gave the same bytes back, and the stub is synced | The file stays, and the bucket's alarm is raised. |
 | `Remote::put` | An object, by overwriting | It has no sound record that the new one lacks | Both stay. The node's log says so. |
-| `Forgotten::take_in` | A pack's file | The bucket's object begins with all of its bytes | It stays. |
+| `forgotten::take_in` | A pack's file | The bucket's object has all of its sound records, or they have been copied to a new pack and synced | It stays, and the bucket counts as down. |
 | `rebuild` | The index | The packs are the truth. A record that cannot be read is entered as damaged, if its header or a list beside it names it. | The store fails until it can be made. |
 | `site`: `thin_history`, `reclaim_everything` | The bytes of history, on one node | That disk's own free space. The sites' clocks decide only what goes first. | A disk that cannot be measured is not tight. One that is only tight gives up nothing after a failed sweep. |
 | `make_room` | Likewise | Bytes have been written that do not fit, and that history could make fit | Nothing is given up. |
