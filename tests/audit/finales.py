@@ -186,4 +186,14 @@ class Finales:
             put(self.fleet.mount(self.node(site)) / "after-retiring", b"must reach nobody")
         time.sleep(6)
         self.got["flaws"] += ["a retired site's save arrived"] * bool(self.hash_at(self.node(self.primary), "after-retiring"))
+        deadline = now() + 60
+        while (confirms := self.can_save(self.node(site))) and now() < deadline:
+            time.sleep(1)
+        self.got["flaws"] += ["a retired site still confirms saves"] * confirms
         self.lab("kill", site)
+
+    def can_save(self, node):
+        with suppress(OSError):
+            put(self.fleet.mount(node) / "after-retiring", b"must be refused")
+            return True
+        return False
