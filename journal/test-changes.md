@@ -20,8 +20,10 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The audit's judge lets a failed save by delete and create have deleted one version | **Refused at first:** it excused the loss of any later version too. The delete is now recorded by itself, and excuses only what it could see. |
 | `scripts/run-tests` syncs the build before the first test | Accepted. No limit, workload or fault changes; the build's own writes were never part of the test. |
 | `import-opens-what-precedes-its-directory.sh` begins with a run that was broken off | Stricter |
-| The audit excuses only what the delete of a failed save could see (6175fcd) | **Refused at first:** the excuse is narrower, but a delete that failed no longer failed its save, and nothing judged it. P6 now judges the delete itself. |
+| The audit excuses only what the delete of a failed save could see (6175fcd) | **Refused at first:** the excuse is narrower, but a delete that failed no longer failed its save, and nothing judged it. P6 now judges the delete itself, which a second reader found stricter. |
 | The simulator demands that a forgotten file outlives its move (8ea58c8) | Stricter. The story demanded the bug, and still compares the whole listing. The reference's rule changed with the tree's, and the comparison is still exact. |
 | The simulator lets a vacancy expire when drafts are reviewed (1b7e550) | Accepted. That command seals, as the two that it is listed with do. |
 | `restore-since-goes-by-arrival.sh` also rebuilds and resets sites (7c47e56) | Stricter |
 | The audit's runs of upkeep, of sick nodes, of editors and of rarer calls | Accepted. They add kinds of run. The one excuse that they add, for alarms after a restore, begins only after the old runs have ended. |
+| A retired site refuses saves once it has been told (ed82079) | Accepted, as the cost of a fix: the checker demanded that it confirm them. `EROFS`, the alarm and an empty new file pass only at a site that has been retired. The fleet test demands the same of the rescue. |
+| The alarm in a retired site's log (1a8bc4c) | Accepted. One text, at that site alone. The audit now also demands the refusal. |
