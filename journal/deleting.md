@@ -12,7 +12,7 @@ reports it missing, with what it goes by. Add to it before adding another.
 | `Packs::offload` | A pack's file | The bucket gave the same bytes back, and the stub is synced | The file stays, and the bucket's alarm is raised. |
 | `Remote::put` | An object, by overwriting | It has no sound record that the new one lacks | Both stay. The node's log says so. |
 | `forgotten::take_in` | A pack's file | The bucket's object has all of its sound records, or they have been copied to a new pack and synced | It stays, and the bucket counts as down. |
-| `rebuild` | The index | The packs are the truth. A record that cannot be read is entered as damaged, if its header or a list beside it names it. | The store fails until it can be made. |
+| `rebuild` | The index | The packs are the truth. A record that cannot be read is entered as damaged, if its header or a list beside it names it. | The store fails until it can be made. A bad sector is passed over, here and at any start; its pack is kept, and scanned again at each start. |
 | `site`: `thin_history`, `reclaim_everything` | The bytes of history, on one node | That disk's own free space. The sites' clocks decide only what goes first. | A disk that cannot be measured is not tight. One that is only tight gives up nothing after a failed sweep. |
 | `make_room` | Likewise | Bytes have been written that do not fit, and that history could make fit | Nothing is given up. |
 | `Site::remove_node` | A node's copies | A majority of the rest holds everything (`voters.rs`). If the node is down, no file is on it alone, or the administrator says `--lose-files`. | It waits, or is refused with each node's reason. |

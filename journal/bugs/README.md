@@ -9,15 +9,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that has no lease shows an old version
 
-## Open, and not reached (5)
+## Open, and not reached (4)
 
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
-- [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site goes on confirming saves that reach nobody
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaces a version that it never saw, if its connection has ended meanwhile
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (256)
+## Fixed (260)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -27,6 +26,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
+- [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
@@ -175,6 +175,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
 - [recover-refuses-stuck-site](recover-refuses-stuck-site.md): `recover` refused a site that was stuck
 - [recover-without-the-bytes-holds-up-the-fleet](recover-without-the-bytes-holds-up-the-fleet.md): A site recovered without a save's bytes held up the fleet
+- [recovered-heir-takes-office-without-the-bytes](recovered-heir-takes-office-without-the-bytes.md): A recovered site became the primary without the bytes of committed files
 - [recovered-site-holds-up-every-wait](recovered-site-holds-up-every-wait.md): A save whose bytes died with a server held up `wait` ashore
 - [recovered-site-never-fetches-missing-files](recovered-site-never-fetches-missing-files.md): After a recovery, `wait` returned while files could not be read
 - [redirect-publishes-empty-file](redirect-publishes-empty-file.md): A crash or a backup in the middle of `command > file` published an empty file
@@ -210,11 +211,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
 - [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
+- [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
 - [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
 - [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
 - [restored-site-moves-drawing-to-its-backup](restored-site-moves-drawing-to-its-backup.md): A site that is restored from the middle of a save moves the committed drawing to its backup's name
+- [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves

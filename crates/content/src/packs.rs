@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Seek, SeekFrom};
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -18,11 +18,14 @@ use crate::remote::{self, Remote};
 use crate::{Blob, BlobId, BucketState, Error, RemoteOptions};
 
 const MAX_OPEN_FILES: usize = 128;
+const SECTOR_BYTES: u64 = 4096;
 
 pub struct Packs {
     dir: PathBuf,
     pack_bytes: u32,
     existing: RwLock<BTreeSet<PackId>>,
+    /// See [`Self::is_unread`].
+    unread: RwLock<BTreeSet<PackId>>,
     /// Has some of those that exist.
     pub remote: Option<Remote>,
     /// Held while a pack is moved to the bucket, or deleted.
@@ -76,10 +79,13 @@ impl Packs {
         used: PackId,
         remote: Option<RemoteOptions>,
     ) -> crate::Result<Self> {
-        let (mut existing, mut stubs) = (BTreeSet::new(), BTreeMap::new());
+        let (mut existing, mut unread, mut stubs) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for entry in fs::read_dir(&dir)? {
             let name = entry?.file_name().into_string().unwrap_or_default();
-            existing.extend(name.strip_suffix(".pack").and_then(|number| number.parse().ok()).map(PackId));
+            let number =
+                |suffix| name.strip_suffix(suffix).and_then(|number| number.parse().ok()).map(PackId);
+            existing.extend(number(".pack"));
+            unread.extend(number(".unread"));
             stubs.extend(remote::parse_stub(&name));
         }
         // After a crash a pack may have its stub already. It is moved once more.
@@ -96,6 +102,7 @@ impl Packs {
             dir,
             pack_bytes,
             existing: RwLock::new(existing),
+            unread: RwLock::new(unread),
             open: Cache::new(MAX_OPEN_FILES),
             tail: Mutex::new(Tail {
                 file: None,
@@ -270,20 +277,51 @@ impl Packs {
     }
 
     /// The sound records from `from` to the end of its pack, as the disk has them and not the kernel's cache.
-    pub fn scan(&self, from: Position) -> io::Result<impl Iterator<Item = (Location, Blob)> + use<>> {
-        let mut bytes = Vec::new();
-        match File::open(self.path(from.pack)) {
-            Ok(mut file) => {
+    /// Also whether the disk gave all that it was asked for.
+    pub fn scan(&self, from: Position) -> io::Result<(impl Iterator<Item = (Location, Blob)> + use<>, bool)> {
+        let (bytes, is_whole) = match File::open(self.path(from.pack)) {
+            Ok(file) => {
                 hawser_reserve::forget_cache(&file)?;
-                file.seek(SeekFrom::Start(from.offset.into()))?;
-                file.read_to_end(&mut bytes)?;
+                read_around_bad_sectors(&file, from.offset.into())?
             }
             Err(error) => {
-                bytes = self.remote_of(from.pack).ok_or(error)?.get(from.pack, None).unwrap_or_default();
+                let mut bytes =
+                    self.remote_of(from.pack).ok_or(error)?.get(from.pack, None).unwrap_or_default();
                 bytes.drain(..bytes.len().min(from.offset as usize));
+                (bytes, true)
             }
+        };
+        Ok((record::scan(bytes.into(), from), is_whole))
+    }
+
+    fn unread_mark(&self, pack: PackId) -> PathBuf {
+        self.path(pack).with_extension("unread")
+    }
+
+    /// Whether the index may lack records of `pack` because of a read error. It is then kept, and each start scans it.
+    pub fn is_unread(&self, pack: PackId) -> bool {
+        self.unread.read().contains(&pack)
+    }
+
+    /// Makes those the packs that [are unread](Self::is_unread). New ones are marked durably, then `persist`
+    /// must make the index durable, and only then are the others let go.
+    pub fn set_unread(
+        &self,
+        unread: BTreeSet<PackId>,
+        persist: impl FnOnce() -> crate::Result<()>,
+    ) -> crate::Result<()> {
+        let mut known = self.unread.write();
+        for &pack in unread.difference(&known) {
+            File::create(self.unread_mark(pack))?;
+            File::open(&self.dir)?.sync_all()?;
         }
-        Ok(record::scan(bytes.into(), from))
+        known.extend(&unread);
+        persist()?;
+        for pack in known.extract_if(.., |pack| !unread.contains(pack)) {
+            // A mark that stays costs only another scan.
+            fs::remove_file(self.unread_mark(pack)).ok();
+        }
+        Ok(())
     }
 
     pub fn is_remote(&self, pack: PackId) -> bool {
@@ -388,6 +426,25 @@ fn write_all_at(file: &File, mut parts: &mut [IoSlice], mut offset: u64) -> io::
         offset += count as u64;
     }
     Ok(())
+}
+
+/// The file from `offset` on, leaving a gap for each sector that cannot be read, and whether there was none such.
+fn read_around_bad_sectors(file: &File, mut offset: u64) -> io::Result<(Vec<u8>, bool)> {
+    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(offset) as usize];
+    if file.read_exact_at(&mut bytes, offset).is_ok() {
+        return Ok((bytes, true));
+    }
+    let (mut rest, mut is_whole) = (&mut bytes[..], true);
+    while !rest.is_empty() {
+        let length = rest.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
+        let (sector, later) = rest.split_at_mut(length);
+        match file.read_exact_at(sector, offset) {
+            Err(error) if is_lost_data(&error) => is_whole = false,
+            other => other?,
+        }
+        (rest, offset) = (later, offset + length as u64);
+    }
+    Ok((bytes, is_whole))
 }
 
 /// A missing or short file, or a bad sector: another copy of the blob is the cure for each.

@@ -197,7 +197,7 @@ impl Store {
 
         let least_waste_percent = if effort == Effort::Thorough { 1 } else { 50 };
         let mut waste = Waste { blobs: removed, packs: Vec::new() };
-        for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack) {
+        for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack && !packs.is_unread(pack)) {
             let length = packs.length(pack)?;
             let swept_bytes = if pack == end.pack { end.offset.into() } else { length };
             let dead_bytes = swept_bytes.saturating_sub(live_bytes.get(&pack).copied().unwrap_or(0));
@@ -262,14 +262,14 @@ impl Store {
         // Before the scan flushes it through another descriptor, which might not hear of a failure.
         self.sync()?;
         let (length, mut copied) = (packs.length(pack)?, 0);
-        for (location, blob) in packs.scan(Position { pack, offset: 0 })? {
+        for (location, blob) in packs.scan(Position { pack, offset: 0 })?.0 {
             if self.locate(blob.id)? == Some(location) {
                 copied += u64::from(record::length(&blob));
                 packs.append(&[blob], ballast)?;
             }
         }
         self.sync_index()?;
-        if copied != next.live_bytes && self.note_damage_left_in(pack)? {
+        if copied != next.live_bytes && self.note_damage_left_in(pack)? || packs.is_unread(pack) {
             return Ok(Some(0));
         }
         self.0.index.write(packs, 0, |index| index.persist())?;

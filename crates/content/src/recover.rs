@@ -1,6 +1,6 @@
 //! Bringing the index up to date with the packs: after a crash, or from nothing after damage.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -183,12 +183,22 @@ enum Start {
 ///
 /// From nothing, a stretch that cannot be read is taken to hold the blob that its header names, and the missing
 /// chunks of any list that has a record beside it. They then count as damaged, and the rest of the file stays.
+///
+/// A read error may pass. So the packs whose records were left out for one are kept, and scanned again the next time.
 fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) -> Result<()> {
     let end = packs.end();
     let (mut lists, mut gaps) = (Vec::<(BlobId, Location)>::new(), HashMap::new());
-    for pack in packs.list().into_iter().filter(|&pack| pack >= checkpoint.pack) {
-        let from = Position { pack, offset: 0 }.max(checkpoint);
-        let records = Vec::from_iter(packs.scan(from)?.map(|(location, blob)| (blob.id, location)));
+    let (mut unread, mut is_scanning_again) = (BTreeSet::new(), false);
+    for pack in packs.list().into_iter().filter(|&pack| pack >= checkpoint.pack || packs.is_unread(pack)) {
+        let beginning = Position { pack, offset: 0 };
+        let from = if packs.is_unread(pack) { beginning } else { beginning.max(checkpoint) };
+        is_scanning_again |= packs.is_unread(pack);
+        let (records, is_whole) = packs.scan(from)?;
+        let records = Vec::from_iter(records.map(|(location, blob)| (blob.id, location)));
+        if !is_whole {
+            tracing::warn!(pack = pack.0, "part of a pack cannot be read; check the disk");
+            unread.insert(pack);
+        }
         if start == Start::Nothing {
             gaps.extend(beside_gaps(from, &records, packs.length(pack)?));
         }
@@ -225,16 +235,27 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
     // Compaction moves records, so the order of the packs does not put children first.
     lists.sort_by_key(|(_, location)| location.level);
     for (id, location) in lists {
-        let Some(children) = children(location)? else { continue };
+        let Some(children) = children(location)? else {
+            unread.insert(location.at.pack);
+            continue;
+        };
         let mut whole = true;
         for child in children {
             whole &= index.get(child)?.is_some();
         }
         if whole {
             index.insert(&[(id, location)], None)?;
+        } else if !unread.is_empty() {
+            unread.insert(location.at.pack);
         }
     }
-    Ok(index.insert(&[], Some(end))?)
+    packs.set_unread(unread, || {
+        index.insert(&[], Some(end))?;
+        if is_scanning_again {
+            index.persist()?;
+        }
+        Ok(())
+    })
 }
 
 /// Those of a pack's `records` that lie next to a stretch with no sound record, each with that stretch.

@@ -15,7 +15,8 @@ const PAGE_BYTES: usize = 4096;
 
 /// Has later reads come from the disk. What never reached it is then missing.
 pub fn forget_cache(file: &File) -> io::Result<()> {
-    file.sync_data()?;
+    // The first may report a failure from before the file was opened, if nobody has been told of it.
+    file.sync_data().or_else(|_| file.sync_data())?;
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
