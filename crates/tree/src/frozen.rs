@@ -163,10 +163,11 @@ impl Tree<'_> {
         frozen.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_moved_over(&mut changed);
         self.freeze_files_backed_up(&mut changed);
-        self.freeze_files_renamed_over_frozen(&mut changed);
-        changed.retain(|id, was| {
-            !(self.view().awaits_successor(*id, was) && self.freeze(*id, was, Cause::Forgotten(*id)))
-        });
+        let is_kept = |id: &ObjectId, was: &mut Vec<Face>| {
+            self.view().awaits_successor(*id, was) && self.freeze(*id, was, Cause::Forgotten(*id))
+        };
+        let forgotten = Vec::from_iter(changed.extract_if(.., is_kept).map(|(id, _)| id));
+        self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
         changed
     }
 
@@ -232,9 +233,14 @@ impl Tree<'_> {
     }
 
     /// One that is frozen for this may in turn hide bytes that came to it from a third.
-    fn freeze_files_renamed_over_frozen(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+    /// Of those that show a `forgotten` version, only the ones that this command has changed can be looked at.
+    fn freeze_files_renamed_over_frozen(
+        &mut self,
+        changed: &mut BTreeMap<ObjectId, Vec<Face>>,
+        forgotten: &[ObjectId],
+    ) {
         while self.header.totals.frozen > 0 && !changed.is_empty() {
-            let (hidden, waiting) = (self.view().bodies_behind_frozen(), changed.len());
+            let (hidden, waiting) = (self.view().bodies_behind_frozen(forgotten), changed.len());
             changed.retain(|id, was| {
                 let is_gone =
                     |body: &Body| self.view().record(*id).faces(*id).iter().all(|is| is.body != *body);
@@ -461,9 +467,10 @@ impl View<'_> {
     }
 
     /// The bodies that frozen files would show, and do not. An empty file is nobody's work.
-    fn bodies_behind_frozen(&self) -> HashMap<Body, Cause> {
+    fn bodies_behind_frozen(&self, forgotten: &[ObjectId]) -> HashMap<Body, Cause> {
         let mut hidden = HashMap::new();
-        for (cause, objects) in self.frozen_by_cause() {
+        let forgotten = forgotten.iter().map(|id| (Cause::Incoming(*id), BTreeSet::from([*id])));
+        for (cause, objects) in forgotten.chain(self.frozen_by_cause()) {
             for id in objects {
                 let record = self.record(id);
                 let Some(shown) = &record.frozen else { continue };
