@@ -4,7 +4,7 @@ use hawser_model::{
     FleetChange, Genesis, Member, NodeId, ObjectId, Op, Origin, Seen, SiteName, Tenure, Time,
 };
 use hawser_tree::storage::{Changes, Remembered, Rows};
-use hawser_tree::{Call, CallError, DraftId, Event, Ino, Item, Plan, Shipment, Stopwatch, Tree};
+use hawser_tree::{Call, CallError, DraftId, Event, Forgotten, Ino, Item, Plan, Shipment, Stopwatch, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::ingest::may_admit;
@@ -119,6 +119,8 @@ pub enum Command {
     Tend,
     /// A peer has proof of a later primary than this site knows of.
     Recognise(Claim),
+    /// A site to which this one delivers its entries has forgotten these versions, which were moved or kept here.
+    SaveForgotten(Vec<Forgotten>),
 }
 
 /// What a command returns.
@@ -331,6 +333,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Reclaim { effort, elapsed_ms } => reclaim::step(tree, writer, (*effort).max(1), *elapsed_ms),
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
+        Command::SaveForgotten(versions) => tree.save_forgotten(versions, writer),
         Command::Tend => writer.tend(tree),
         Command::Recognise(claim) if claim.is_signed(tree.view().genesis()) => writer.recognise(tree, *claim),
         Command::Recognise(_) => return Err(FleetError::NoAuthority.into()),

@@ -3,13 +3,16 @@
 //! A move or a `Keep` undoes a delete that its author had not seen. But a site that is restored from an old backup
 //! shows files of which nothing is left to bring back, and whatever gave way to such a file is deleted all the same.
 //! Only this site has the bytes, so it saves them again as a new file, in the command that would drop them.
+//! Superseded nodes take nothing in, so they are told what is [`Forgotten`] as they deliver their entries.
 
-use hawser_model::{Action, Barriers, Entry, EntryId, ObjectId, VersionId};
+use std::collections::HashSet;
+
+use hawser_model::{Action, Barriers, Entry, EntryId, ObjectId, Op, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
 use crate::record::Record;
-use crate::{Journal, Rescued, Tree};
+use crate::{Journal, Rescued, Tree, View};
 
 /// The latest entry of this site's that moved or kept a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +27,35 @@ pub(crate) struct Choice {
 pub struct Forsaken {
     face: Face,
     choice: Choice,
+}
+
+/// A version that another site has chosen, and that this one no longer knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten {
+    seen: Seen,
+    /// The first version of each branch that the file still has. The choice applies to the one that it was on.
+    living: Vec<VersionId>,
+}
+
+fn is_choice(op: &&Op) -> bool {
+    matches!(op.action, Action::Keep | Action::Move { pin: false, .. })
+}
+
+impl View<'_> {
+    /// What `ops`, which have yet to be applied, would choose in vain.
+    pub fn forgotten_among(&self, ops: &[&Op]) -> Vec<Forgotten> {
+        let made: HashSet<Seen> = ops.iter().filter_map(|op| op.made()).collect();
+        let chosen = ops.iter().copied().filter(is_choice).map(|op| op.seen);
+        let forgotten = |seen: Seen| {
+            let branches = self.object(seen.object).into_iter().flat_map(|object| object.branches);
+            let living = branches.filter(|branch| branch.removal().is_none());
+            Forgotten {
+                seen,
+                living: living.map(|it| it.fork.map_or(seen.object.0, |(first, _)| first)).collect(),
+            }
+        };
+        chosen.filter(|seen| !made.contains(seen) && self.branch_of(*seen).is_none()).map(forgotten).collect()
+    }
 }
 
 impl Forsaken {
@@ -53,8 +85,7 @@ impl Record {
 impl Tree<'_> {
     /// Call it for each entry that this site makes, before that is applied.
     pub fn note_choices(&mut self, entry: &Entry) {
-        let is_choice = |action: &Action| matches!(action, Action::Keep | Action::Move { pin: false, .. });
-        for seen in entry.ops.iter().filter(|op| is_choice(&op.action)).map(|op| op.seen) {
+        for seen in entry.ops.iter().filter(is_choice).map(|op| op.seen) {
             let mut record = self.view().record(seen.object);
             let faces = record.faces(seen.object);
             let Some(face) = faces.iter().find(|face| face.seen == seen && !face.is_directory()) else {
@@ -78,6 +109,18 @@ impl Tree<'_> {
         files.sort_by_key(|it| it.face.seen);
         files.dedup_by_key(|it| it.face.seen);
         files
+    }
+
+    /// Saves again those of `versions` that were chosen here and are still shown. A second time it does nothing.
+    pub fn save_forgotten(&mut self, versions: &[Forgotten], journal: &mut dyn Journal) {
+        for Forgotten { seen, living } in versions {
+            let record = self.view().record(seen.object);
+            let choice = record.choices.iter().find(|choice| choice.version == seen.version).cloned();
+            let face = record.sealed_faces(seen.object).into_iter().find(|face| face.seen == *seen);
+            if let Some((face, choice)) = face.filter(|face| !living.contains(&face.line)).zip(choice) {
+                self.save_forsaken(vec![Forsaken { face, choice }], journal);
+            }
+        }
     }
 
     /// Logs each of `files` as a new one, where it was shown.

@@ -46,7 +46,7 @@ pub use call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save,
     Writing,
 };
-pub use choice::Forsaken;
+pub use choice::{Forgotten, Forsaken};
 pub use companion::Companion;
 pub use conflict_name::attributed_name;
 pub use depth::MAX_DEPTH;

@@ -13,8 +13,9 @@ use std::time::Duration;
 use hawser_content::{Assembly, Blob, BlobId, Pin, Purpose};
 use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
-use hawser_replica::{Batch, Keys, Leftovers, Vector};
+use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
 use hawser_site::{BytesError, Site};
+use hawser_tree::Forgotten;
 use hawser_trust::Peer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,8 @@ enum Ask {
     /// Whether the sender has each of these.
     Holds(Vec<(Seen, Content)>),
     Blobs(Vec<BlobId>),
+    /// The batch moves or keeps these in vain. The answer comes once the sender has saved them again.
+    SaveForgotten(Vec<Forgotten>),
     /// All is durable at its site, or why it gives up.
     End(Result<(), String>),
 }
@@ -161,6 +164,10 @@ impl Wan {
                     let blobs = block_in_place(|| blobs.collect::<Result<Vec<_>, _>>());
                     codec::encode(&blobs.map_err(io::Error::other)?)
                 }
+                Ask::SaveForgotten(versions) => {
+                    site.execute(Command::SaveForgotten(versions)).await.map_err(io::Error::other)?;
+                    codec::encode(&())
+                }
                 Ask::End(outcome) => return outcome.map(|()| leftovers).map_err(io::Error::other),
             };
             receiver.send(&answer).await?;
@@ -201,7 +208,12 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
     }
     send(sender, &Ask::Begin(held)).await?;
     while let Some(batch) = ask::<Option<Batch>>(sender, Ask::Entries).await? {
-        let files = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops).filter_map(file_made));
+        let ops = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops));
+        // First, since a batch that has been taken in is never sent again.
+        for versions in block_in_place(|| site.view().tree().forgotten_among(&ops)).chunks(FILES_AT_ONCE) {
+            ask::<()>(sender, Ask::SaveForgotten(versions.to_vec())).await?;
+        }
+        let files = Vec::from_iter(ops.into_iter().filter_map(file_made));
         let (versions, _pins) = fetch(site, sender, &files).await?;
         site.ingest(&[batch]).await.map_err(io::Error::other)?;
         site.land(&versions).await.map_err(io::Error::other)?;
