@@ -22,6 +22,8 @@ fn nothing_that_was_done_after_a_backup_is_undone_by_its_drafts() {
         (vec![rm("a")], vec![write("a", "new")]),
         (vec![write("f", "new")], vec![rm("f"), write("g", "other")]),
         (vec![write("f", "new")], vec![mv("f", "a")]),
+        (vec![write("f", "new")], vec![write("f", "newer")]),
+        (open("f", "half"), vec![Act::Close("whole".into()), Act::Release]),
         (open("a", "half"), vec![Act::Close("whole".into()), Act::Release]),
         (open("f", "half"), vec![Act::Release, mv("f", "g")]),
     ];
