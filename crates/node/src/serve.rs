@@ -233,6 +233,8 @@ impl Node {
         }
         // Programs must not take its tree for the site's. It stays only to deliver their saves.
         tracing::error!("ALARM: this node has run apart from its site's other nodes; see `hawser status`");
+        // The file system goes on clearing up the databases that were open.
+        let _fs = mounted.file_system().clone();
         detach(mount.take()).await;
         self.site.ready().await;
         let _ = self.site.execute(Command::NodeGone(self.identity.node)).await;

@@ -47,7 +47,9 @@ impl Order {
     pub(crate) fn changes_the_tree(&self) -> bool {
         match self.command() {
             Some(Command::Call { call, .. }) => !matches!(call, Call::Release { .. } | Call::Break { .. }),
-            command => matches!(command, Some(Command::Import { .. } | Command::CarryOut { .. })),
+            // A database's log must not be delivered: it would be copied into the fleet's version.
+            Some(Command::CarryOut { plan, .. }) => !plan.clears_up,
+            command => matches!(command, Some(Command::Import { .. })),
         }
     }
 }
