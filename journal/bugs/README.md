@@ -190,6 +190,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
+- [rename-moves-anothers-directory](rename-moves-anothers-directory.md): A rename could give another user's directory a new parent
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand

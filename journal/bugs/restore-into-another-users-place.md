@@ -13,5 +13,5 @@ lists, or with those that the caller's own restore would give it. Otherwise it c
 `--version`.
 
 **Cost.** A directory that was made again by hand with other rights is no longer refilled. The report has a new field, `renamed`.
-**Review.** An independent review found two relatives. A file is left out in silence if another user's under its name once had the same bytes. And see
+**Review.** An independent review found two relatives. A file is left out in silence if another user's under its name once had the same bytes; `has_held` now compares owners too. And see
 [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md).

@@ -8,4 +8,4 @@ Status: fixed
 **Cost.** Only root is exempt: the node cannot see that another user has `CAP_FOWNER`.
 **Review.** Run, 40 races each between two nodes: `unlink`, `rmdir`, the source of a rename, an exchange, a directory over a directory, and `O_CREAT` with truncation or
 append. None touched the other user's file. Outside a sticky directory, 2 of 40 races moved another user's directory to a new parent without the right to write it, which
-Linux asks for. That gives no access, and is not mended.
+Linux asks for. That has [been fixed](rename-moves-anothers-directory.md) since.

@@ -59,6 +59,16 @@ struct Holder {
 impl FileSystem {
     /// Makes a call for a program, unless that has lost a lock.
     pub(crate) async fn call_for(&self, by: Program, call: Call) -> Result<Result<Option<Item>, CallError>> {
+        self.call_checked(by, call, None).await
+    }
+
+    /// The same. For a rename, `checked` may have the directories that the kernel takes it to be about.
+    pub(crate) async fn call_checked(
+        &self,
+        by: Program,
+        call: Call,
+        checked: Option<Vec<Ino>>,
+    ) -> Result<Result<Option<Item>, CallError>> {
         let leaves = match &call {
             Call::Unlink(at) | Call::Rename { from: at, .. } => Some(at),
             _ => None,
@@ -69,7 +79,12 @@ impl FileSystem {
         if let Call::Create { at, .. } = &call {
             self.forget_lost_name(by, at);
         }
-        self.call_unless(|| self.is_stopped([by], None), by.uid, call, Cargo::default()).await
+        let is_stopped = || self.is_stopped([by], None);
+        let Some(checked) = checked else {
+            return self.call_unless(is_stopped, by.uid, call, Cargo::default()).await;
+        };
+        self.fenced(is_stopped, |fence| self.0.site.move_fenced(fence, by.uid, call.clone(), checked.clone()))
+            .await
     }
 
     /// Makes a call unless `is_stopped`, which is asked again if more has been lost than it could know of.
@@ -80,13 +95,22 @@ impl FileSystem {
         call: Call,
         cargo: Cargo,
     ) -> Result<Result<Option<Item>, CallError>> {
+        self.fenced(is_stopped, |fence| self.0.site.call_fenced(fence, uid, call.clone(), cargo.clone()))
+            .await
+    }
+
+    async fn fenced<T, F: Future<Output = Option<T>>>(
+        &self,
+        is_stopped: impl Fn() -> bool,
+        call: impl Fn(Fence) -> F,
+    ) -> Result<T> {
         loop {
             self.0.site.ready().await;
             let fence: Fence = self.0.site.fence();
             if is_stopped() {
                 return Err(lock_is_lost());
             }
-            if let Some(result) = self.0.site.call_fenced(fence, uid, call.clone(), cargo.clone()).await {
+            if let Some(result) = call(fence).await {
                 return Ok(result);
             }
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name};
-use hawser_tree::{At, Call, Companion, Ino, Item, RenameMode};
+use hawser_tree::{At, Call, CallError, Companion, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
 use crate::editors::{Moved, NameKey};
@@ -227,6 +227,18 @@ impl FileSystem {
         to: (Ino, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
+        self.rename_checked(caller, from, to, mode, None).await
+    }
+
+    /// The same, if the kernel has `checked` the caller's rights to these directories, which it found under those names.
+    pub(crate) async fn rename_checked(
+        &self,
+        caller: Caller,
+        from: (Ino, &[u8]),
+        to: (Ino, &[u8]),
+        mode: RenameMode,
+        checked: Option<Vec<Ino>>,
+    ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
         // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
         let is_reversed = mode == RenameMode::Exchange
@@ -252,9 +264,10 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
         let moved = self
-            .call_for(caller.into(), Call::Rename { from, to, mode, basis, just_closed })
+            .call_checked(caller.into(), Call::Rename { from, to, mode, basis, just_closed }, checked)
             .await?
-            .map_err(Cause::errno)?;
+            // The kernel then looks the names up again.
+            .map_err(|error| if error == CallError::Changed { Errno::STALE } else { error.errno() })?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
             let source =

@@ -35,7 +35,7 @@ use hawser_model::{NodeId, codec};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::{Handling, SiteLog, SubmitError};
-use hawser_tree::{Call, CallError, Item};
+use hawser_tree::{Call, CallError, Ino, Item};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -104,6 +104,20 @@ impl Site {
         cargo: Cargo,
     ) -> Option<Result<Option<Item>, CallError>> {
         self.submit_call(Some(fence), uid, call, cargo).await
+    }
+
+    /// Like [`Self::call_fenced`], for a rename. It fails with [`CallError::Changed`] if it would give a new parent to
+    /// another user's directory that is not among those `checked`.
+    pub async fn move_fenced(
+        &self,
+        fence: Fence,
+        uid: u32,
+        call: Call,
+        checked: Vec<Ino>,
+    ) -> Option<Result<Option<Item>, CallError>> {
+        let order = Order::Move(fence, checked, Command::Call { uid, call });
+        let answer = self.submit_and_show(order, Cargo::default()).await;
+        (!matches!(answer, Answer::Refused)).then(|| item_of(answer.into_reply()))
     }
 
     async fn submit_call(

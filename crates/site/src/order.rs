@@ -32,6 +32,8 @@ pub(crate) enum Order {
     Replica(Command),
     /// For the replica, unless the node has lost more than it knew of.
     Fenced(Fence, Command),
+    /// The same for a rename, whose kernel has checked the caller's rights to these directories alone.
+    Move(Fence, Vec<Ino>, Command),
     /// For the replica, unless it would log something: other sites must hear only of what is durable.
     Unsynced(Option<Fence>, Command),
     /// Replaces what one owner holds of a file, unless another's lock is in the way.
@@ -60,7 +62,10 @@ impl Order {
     /// What it asks of the replica.
     pub fn command(&self) -> Option<&Command> {
         match self {
-            Self::Replica(command) | Self::Fenced(_, command) | Self::Unsynced(_, command) => Some(command),
+            Self::Replica(command)
+            | Self::Fenced(_, command)
+            | Self::Move(_, _, command)
+            | Self::Unsynced(_, command) => Some(command),
             _ => None,
         }
     }
@@ -209,6 +214,19 @@ fn breaks_sticky_rule(rows: &dyn Rows, uid: u32, call: &Call) -> bool {
         }
 }
 
+/// Whether a rename would give another user's directory a new parent, though the kernel found something else under
+/// that name, and so has not asked for the right to write it.
+fn moves_unchecked_directory(rows: &dyn Rows, uid: u32, call: &Call, checked: &[Ino]) -> bool {
+    let Call::Rename { from, to, mode, .. } = call else { return false };
+    let is_unchecked = |at: &At| {
+        let found = hawser_tree::View::new(rows).lookup(at.dir, &at.name);
+        found.is_ok_and(|it| it.body.is_directory() && it.attrs.uid != uid && !checked.contains(&it.ino))
+    };
+    uid != 0
+        && from.dir != to.dir
+        && (is_unchecked(from) || *mode == RenameMode::Exchange && is_unchecked(to))
+}
+
 /// What orders have done, beyond changing rows.
 #[derive(Default)]
 pub(crate) struct Effects {
@@ -261,17 +279,23 @@ impl Executor<'_> {
     fn execute(&mut self, index: u64, &Stamped { by, at, stopwatch_ms, ref order, .. }: &Stamped) -> Answer {
         let stopwatch = Stopwatch { node: by, ms: stopwatch_ms };
         match *order {
-            Order::Fenced(fence, _) | Order::Unsynced(Some(fence), _)
+            Order::Fenced(fence, _) | Order::Move(fence, ..) | Order::Unsynced(Some(fence), _)
                 if losses::of(&self.txn, by).fence != fence =>
             {
                 Answer::Refused
             }
+            Order::Move(_, ref checked, Command::Call { uid, ref call })
+                if !self.skips_replica && moves_unchecked_directory(&self.txn, uid, call, checked) =>
+            {
+                Answer::Replica(Err(Refusal::Call(CallError::Changed)))
+            }
             Order::Fenced(_, Command::Call { uid, ref call })
+            | Order::Move(_, _, Command::Call { uid, ref call })
                 if !self.skips_replica && breaks_sticky_rule(&self.txn, uid, call) =>
             {
                 Answer::Replica(Err(Refusal::Call(CallError::Sticky)))
             }
-            Order::Replica(ref command) | Order::Fenced(_, ref command) => {
+            Order::Replica(ref command) | Order::Fenced(_, ref command) | Order::Move(_, _, ref command) => {
                 self.carry_out(index, stopwatch, at, command, true)
             }
             Order::Unsynced(_, ref command) => self.carry_out(index, stopwatch, at, command, false),

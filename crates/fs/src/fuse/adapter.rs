@@ -380,7 +380,9 @@ impl fuser::Filesystem for Adapter {
         let (from, to) = ((parent, bytes(name)), (to, bytes(to_name)));
         let [moved, displaced] = [&from, &to].map(|place| directories.lock().at(place));
         let work = async move {
-            fs.rename(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode).await?;
+            let checked = [moved, displaced.filter(|_| mode == RenameMode::Exchange)];
+            let checked = Some(checked.into_iter().flatten().map(ino).collect());
+            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, checked).await?;
             Ok((from, to))
         };
         self.run(req, Change, work, reply, move |reply, (from, to)| {
