@@ -50,3 +50,4 @@ A delete or a rename of a file that has just been saved waits for its release. N
 - The close of a written file reads one file in `/proc`. A program that closes a duplicate in the middle of a rewrite, and then pauses for 20 s, [shows other sites that state](bugs/open-file-withholds-its-save.md).
 - A retired site refuses changes once it is told. A handover to a site that has just lost a node waits for a pass over its tree.
 - A node that was restored while its bucket was down needs a restart after the outage. A bucket that cannot be listed counts as down.
+- Calls on files whose records have over 64 KiB [go one at a time](bugs/large-forks-stall-site.md).

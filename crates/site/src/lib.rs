@@ -52,6 +52,10 @@ pub use start::{CONTENT_DIR, Config, LOG_DIR, ROWS_DIR, StartError, found, found
 pub use view::View;
 pub use voters::RemoveError;
 
+/// A call takes time in proportion to its file's record, and any user can make one long, with many forks or large attributes.
+/// Beyond this length such calls enter the site log one at a time, so that others never queue behind many of them.
+const LONG_RECORD_BYTES: usize = 64 << 10;
+
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
 pub struct Site(Arc<Shared>);
@@ -67,6 +71,8 @@ struct Shared {
     jury: Arc<poison::Jury>,
     /// Each call that is waiting for the site holds a clone.
     waiting: Arc<()>,
+    /// Held by a call on a [long record](LONG_RECORD_BYTES) while it is in the site log.
+    long_call: tokio::sync::Mutex<()>,
     stopwatch: stopwatch::Stopwatch,
     /// Its reading when a call from this node last took a name from a file.
     vacated_at: watch::Sender<Duration>,
@@ -213,7 +219,10 @@ impl Site {
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
         let vacates = matches!(order.call(), Some(Call::Unlink(_) | Call::Rename { .. }));
+        let is_long = |call| self.view().tree().longest_record_for(call) > LONG_RECORD_BYTES;
+        let turn = if order.call().is_some_and(is_long) { Some(self.0.long_call.lock().await) } else { None };
         let answer = self.submit_as(order, cargo, handling).await;
+        drop(turn);
         if vacates {
             self.0.vacated_at.send_replace(self.stopwatch());
         }

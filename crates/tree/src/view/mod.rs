@@ -23,7 +23,7 @@ use crate::object::{Object, OldVersion};
 use crate::record::Record;
 use crate::storage::{Key, Rows, Table, decode_row, load};
 use crate::tree::member_key;
-use crate::{Ascent, At, CallError, Ino, Totals};
+use crate::{Ascent, At, Call, CallError, Ino, Totals};
 
 /// The tree as this site shows it, in one consistent state.
 pub struct View<'a> {
@@ -259,6 +259,24 @@ impl<'a> View<'a> {
 
     pub(crate) fn owner_of(&self, ino: Ino) -> Option<ObjectId> {
         load(self.rows, Table::Inodes, Key::new().number(ino.0))
+    }
+
+    /// The length of the longest record that `call` is about. It reads and writes each as a whole, with all its forks.
+    pub fn longest_record_for(&self, call: &Call) -> usize {
+        let named = |at: &At| self.lookup(at.dir, &at.name).ok().map(|item| item.seen.object);
+        let objects = match call {
+            Call::Create { at, .. } | Call::Unlink(at) | Call::RemoveDir(at) => [named(at), None],
+            Call::Rename { from, to, .. } => [named(from), named(to)],
+            Call::Save(save) => [self.owner_of(save.ino), save.last_shown.as_ref().map(|it| it.seen.object)],
+            Call::Release { ino, .. }
+            | Call::Break { ino, .. }
+            | Call::SetAttrs { ino, .. }
+            | Call::Dismiss { ino, .. }
+            | Call::Withhold(ino) => [self.owner_of(*ino), None],
+        };
+        let records =
+            objects.into_iter().filter_map(|id| self.rows.get(Table::Objects, Key::of(id?).as_ref()));
+        records.map(|record| record.len()).max().unwrap_or(0)
     }
 
     pub(crate) fn holds_anything(&self, directory: ObjectId) -> bool {
