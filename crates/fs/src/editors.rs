@@ -3,23 +3,32 @@
 //! An editor loads a file and closes it. If it saves an hour later, over a version that has come from
 //! another site since, no handle says that it never saw that version. This table does. The editor
 //! may outlive the node's process, so the table is also kept in [a file](crate::editors_file).
+//!
+//! An editor behind Samba also outlives its connection, and with it the process that acts for it. A new connection
+//! therefore starts from what its user last saw through Samba. It may come to another node, or after a reboot, so that table is
+//! passed on to the neighbours, and kept in the data directory.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::{NameRules, Seen, codec};
 use hawser_tree::{At, Basis, Ino};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use crate::FileSystem;
 use crate::editors_file::{EditorsFile, Opened};
 use crate::process::Process;
 use crate::recent::Recent;
 
 /// Kept for each process apart, so that one which reads the whole tree displaces only its own.
 const NAMES_PER_PROCESS: usize = 1 << 18;
-/// Beyond this many in all, the processes with the most are forgotten.
+/// Beyond this many in all, the readers with the most are forgotten.
 const MAX_NAMES: usize = 1 << 20;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
 const SWEEP_EVERY: usize = 2048;
+/// The most news that waits to be passed on.
+const MAX_NEWS_BYTES: usize = 1 << 20;
 
 /// A name in a directory, hashed: the table is large, and never needs the name back.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -28,6 +37,24 @@ pub(crate) struct NameKey(Ino, u64);
 impl NameKey {
     pub fn new(rules: NameRules, at: &At) -> Self {
         Self(at.dir, BuildHasherDefault::<DefaultHasher>::default().hash_one(rules.key(at.name.as_bytes())))
+    }
+}
+
+/// A process, and the user for whom it is acting.
+#[derive(Clone, Copy)]
+pub(crate) struct Editor {
+    process: Process,
+    uid: u32,
+}
+
+impl Editor {
+    /// `None` if the process is hidden.
+    pub fn new(process: Option<Process>, uid: u32) -> Option<Self> {
+        Some(Self { process: process?, uid })
+    }
+
+    fn samba_user(self) -> Option<u32> {
+        self.process.is_samba().then_some(self.uid)
     }
 }
 
@@ -47,86 +74,136 @@ pub(crate) struct Moved {
 }
 
 pub(crate) struct Editors {
-    processes: HashMap<Process, Recent<NameKey, Sighting>>,
-    until_sweep: usize,
-    file: Option<EditorsFile>,
-    /// How many more records the file takes before it is written afresh.
-    until_rewrite: usize,
+    pub processes: Table<Process>,
+    pub samba_users: Table<u32>,
+    /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
+    news: Vec<u8>,
 }
 
 impl Editors {
     pub fn new() -> Self {
-        Self { processes: HashMap::new(), until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
-    }
-
-    /// Takes over what the node's last process left in the file, and keeps the table there from now on.
-    pub fn keep_in(&mut self, file: Opened) {
-        let (file, records) = EditorsFile::start(file);
-        let mut records = &records[..];
-        while let Ok((process, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
-            // Later records may never have reached the file.
-            let basis = Basis { seen, may_be_outdated: true, removed };
-            self.note(Some(Process::from_parts(process)), NameKey(dir, hash), Sighting { basis, made });
+        Self {
+            processes: Table::new(Process::may_be_running),
+            samba_users: Table::new(|_| true),
+            news: Vec::new(),
         }
-        self.sweep();
-        self.file = Some(file);
-        self.rewrite_file();
     }
 
-    fn rewrite_file(&mut self) {
-        let mut records = Vec::new();
-        for (process, names) in &self.processes {
-            names.iter().for_each(|(name, sighting)| put_record(&mut records, *process, *name, *sighting));
-        }
-        self.until_rewrite = SWEEP_EVERY + self.processes.values().map(Recent::len).sum::<usize>();
-        self.file.iter().for_each(|file| file.replace(std::mem::take(&mut records)));
-    }
-
-    /// What a save by `process` to `name` is based on.
-    pub fn basis(&self, process: Option<Process>, name: NameKey) -> Option<Basis> {
-        self.sighting(process, name).map(|sighting| sighting.basis)
+    /// What a save by `editor` to `name` is based on.
+    pub fn basis(&self, editor: Option<Editor>, name: NameKey) -> Option<Basis> {
+        self.sighting(editor, name).map(|sighting| sighting.basis)
     }
 
     /// The process read or saved `seen`.
-    pub fn saw(&mut self, process: Option<Process>, name: NameKey, seen: Seen) {
-        let made = self.sighting(process, name).is_some_and(|sighting| sighting.made);
-        self.note(process, name, Sighting { basis: seen.into(), made });
+    pub fn saw(&mut self, editor: Option<Editor>, name: NameKey, seen: Seen) {
+        let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
+        self.note(editor, name, Sighting { basis: seen.into(), made });
     }
 
-    pub fn made(&mut self, process: Option<Process>, name: NameKey, seen: Seen) {
-        self.note(process, name, Sighting { basis: seen.into(), made: true });
+    pub fn made(&mut self, editor: Option<Editor>, name: NameKey, seen: Seen) {
+        self.note(editor, name, Sighting { basis: seen.into(), made: true });
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the
     /// backup, and leaves the original's name as it was, for the file that will take it.
     ///
     /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
-    pub fn renamed(&mut self, process: Option<Process>, [from, to]: [NameKey; 2], source: Moved, seen: Seen) {
-        let (at_from, at_to) = (self.sighting(process, from), self.sighting(process, to));
+    pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [NameKey; 2], source: Moved, seen: Seen) {
+        let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
         let comes_back = at_to.is_some_and(|it| it.basis.removed == Some(source.seen));
         let is_known =
             !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
-        self.removed(process, from, source.seen);
+        self.removed(editor, from, source.seen);
         if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
-            self.note(process, to, Sighting { basis: seen.into(), made: false });
+            self.note(editor, to, Sighting { basis: seen.into(), made: false });
         }
     }
 
     /// The process has deleted `removed`, or renamed it away from `name`. That may be the first step of a save.
-    pub fn removed(&mut self, process: Option<Process>, name: NameKey, removed: Seen) {
-        if let Some(mut sighting) = self.sighting(process, name) {
+    pub fn removed(&mut self, editor: Option<Editor>, name: NameKey, removed: Seen) {
+        if let Some(mut sighting) = self.sighting(editor, name) {
             sighting.basis.removed = Some(removed);
-            self.note(process, name, sighting);
+            self.note(editor, name, sighting);
         }
     }
 
-    fn sighting(&self, process: Option<Process>, name: NameKey) -> Option<Sighting> {
-        self.processes.get(&process?)?.get(&name).copied()
+    fn sighting(&self, editor: Option<Editor>, name: NameKey) -> Option<Sighting> {
+        let editor = editor?;
+        self.processes.get(editor.process, name).or_else(|| self.samba_users.get(editor.samba_user()?, name))
     }
 
-    fn note(&mut self, process: Option<Process>, name: NameKey, sighting: Sighting) {
-        let Some(process) = process else { return };
-        let names = self.processes.entry(process).or_insert_with(|| Recent::new(NAMES_PER_PROCESS));
+    fn note(&mut self, editor: Option<Editor>, name: NameKey, sighting: Sighting) {
+        let Some(editor) = editor else { return };
+        self.processes.note(editor.process, name, sighting);
+        if let Some(user) = editor.samba_user()
+            && self.samba_users.note(user, name, sighting)
+            && self.news.len() < MAX_NEWS_BYTES
+        {
+            put_record(&mut self.news, user, name, sighting);
+        }
+    }
+}
+
+impl FileSystem {
+    /// What Samba's users have read or saved on this node since the last call, for [`Self::add_sightings`] on the others.
+    pub fn take_sightings(&self) -> Vec<u8> {
+        std::mem::take(&mut self.0.editors.lock().news)
+    }
+
+    /// Takes in any number of another node's [`Self::take_sightings`], joined.
+    pub fn add_sightings(&self, records: &[u8]) {
+        self.0.editors.lock().samba_users.add(records);
+    }
+}
+
+/// The sightings of one kind of reader.
+pub(crate) struct Table<R> {
+    readers: HashMap<R, Recent<NameKey, Sighting>>,
+    may_return: fn(R) -> bool,
+    until_sweep: usize,
+    file: Option<EditorsFile>,
+    /// How many more records the file takes before it is written afresh.
+    until_rewrite: usize,
+}
+
+impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
+    fn new(may_return: fn(R) -> bool) -> Self {
+        Self { readers: HashMap::new(), may_return, until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
+    }
+
+    /// Takes over what the node's last process left in the file, and keeps the table there from now on.
+    pub fn keep_in(&mut self, file: Opened) {
+        let (file, records) = EditorsFile::start(file);
+        self.add(&records);
+        self.sweep();
+        self.file = Some(file);
+        self.rewrite_file();
+    }
+
+    fn add(&mut self, mut records: &[u8]) {
+        while let Ok((reader, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
+            // Later records may never have come.
+            let basis = Basis { seen, may_be_outdated: true, removed };
+            self.note(reader, NameKey(dir, hash), Sighting { basis, made });
+        }
+    }
+
+    fn rewrite_file(&mut self) {
+        let mut records = Vec::new();
+        for (reader, names) in &self.readers {
+            names.iter().for_each(|(name, sighting)| put_record(&mut records, *reader, *name, *sighting));
+        }
+        self.until_rewrite = SWEEP_EVERY + self.readers.values().map(Recent::len).sum::<usize>();
+        self.file.iter().for_each(|file| file.replace(std::mem::take(&mut records)));
+    }
+
+    fn get(&self, reader: R, name: NameKey) -> Option<Sighting> {
+        self.readers.get(&reader)?.get(&name).copied()
+    }
+
+    /// Returns whether that is news.
+    fn note(&mut self, reader: R, name: NameKey, sighting: Sighting) -> bool {
+        let names = self.readers.entry(reader).or_insert_with(|| Recent::new(NAMES_PER_PROCESS));
         let earlier = names.insert(name, sighting);
         if earlier.is_none() {
             self.until_sweep -= 1;
@@ -134,29 +211,36 @@ impl Editors {
         if self.until_sweep == 0 {
             self.sweep();
         }
-        if let Some(file) = self.file.as_ref().filter(|_| earlier != Some(sighting)) {
+        let is_news = earlier != Some(sighting);
+        if let Some(file) = self.file.as_ref().filter(|_| is_news) {
             let mut record = Vec::new();
-            put_record(&mut record, process, name, sighting);
+            put_record(&mut record, reader, name, sighting);
             file.append(record);
             self.until_rewrite -= 1;
             if self.until_rewrite == 0 {
                 self.rewrite_file();
             }
         }
+        is_news
     }
 
     fn sweep(&mut self) {
         self.until_sweep = SWEEP_EVERY;
-        self.processes.retain(|process, _| process.may_be_running());
-        while self.processes.values().map(Recent::len).sum::<usize>() > MAX_NAMES {
-            let largest = self.processes.iter().max_by_key(|(_, names)| names.len());
-            let largest = *largest.expect("some process has those names").0;
-            self.processes.remove(&largest);
+        self.readers.retain(|reader, _| (self.may_return)(*reader));
+        while self.readers.values().map(Recent::len).sum::<usize>() > MAX_NAMES {
+            let largest = self.readers.iter().max_by_key(|(_, names)| names.len());
+            let largest = *largest.expect("somebody has those names").0;
+            self.readers.remove(&largest);
         }
     }
 }
 
-fn put_record(records: &mut Vec<u8>, process: Process, NameKey(dir, hash): NameKey, sighting: Sighting) {
+fn put_record(
+    records: &mut Vec<u8>,
+    reader: impl Serialize,
+    NameKey(dir, hash): NameKey,
+    sighting: Sighting,
+) {
     let Sighting { basis: Basis { seen, removed, .. }, made } = sighting;
-    codec::put_field(records, &(process.parts(), dir, hash, seen, removed, made));
+    codec::put_field(records, &(reader, dir, hash, seen, removed, made));
 }

@@ -3,6 +3,8 @@
 //! The file belongs to the mount point, and is under `/run` if the node starts as root. It has the id of this boot, the
 //! mount point, a NUL, and then records. It is never synced: the processes that it tells of end with the kernel's cache.
 //! A thread of its own writes it, so that no open waits for a disk, or fails because that is full.
+//!
+//! Samba's clients outlive a reboot, so their users' table has a file of its own in the data directory, with only records.
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
@@ -17,6 +19,7 @@ use std::time::Duration;
 const DIRECTORY: &str = "/run/hawser-editors";
 /// In the data directory, for a node that does not start as root.
 const FALLBACK: &str = "editors";
+const OF_SAMBA: &str = "samba-editors";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -39,21 +42,25 @@ impl Opened {
         let mountpoint = std::path::absolute(mountpoint)?;
         let header = [&boot_id(), mountpoint.as_os_str().as_bytes(), &[0]].concat();
         let name = format!("{:016x}", BuildHasherDefault::<DefaultHasher>::default().hash_one(&mountpoint));
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let _ = DirBuilder::new().mode(0o700).create(DIRECTORY);
         fs::read_dir(DIRECTORY)
             .into_iter()
             .flatten()
             .flatten()
             .for_each(|it| _ = remove_if_unused(&it.path()));
-        let file = options
-            .open(Path::new(DIRECTORY).join(name))
-            .or_else(|_| options.open(data_dir.join(FALLBACK)))?;
+        let file = open(&Path::new(DIRECTORY).join(name)).or_else(|_| open(&data_dir.join(FALLBACK)))?;
         // It says only that the file is in use.
         let _ = file.try_lock_shared();
         Ok(Self { file, header })
     }
+
+    pub fn of_samba(data_dir: &Path) -> io::Result<Self> {
+        Ok(Self { file: open(&data_dir.join(OF_SAMBA))?, header: Vec::new() })
+    }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 fn boot_id() -> Vec<u8> {

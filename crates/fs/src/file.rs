@@ -12,11 +12,11 @@ use tokio::sync::{Mutex, RwLock};
 
 use crate::appends::HalfAppended;
 use crate::database::Index;
+use crate::editors::Editor;
 use crate::lost_locks::{Maker, Program};
 use crate::open_files::{Cached, OpenFiles};
 use crate::overlaps::Overwritten;
 use crate::pages::PageCache;
-use crate::process::Process;
 use crate::progress::{Change, Progress, SAVE_AFTER};
 use crate::stage::Stage;
 use crate::truncation::Truncated;
@@ -106,7 +106,7 @@ pub(crate) struct Unsaved {
     /// A writer opened the file under its real name, and not as a conflict copy.
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
-    pub writers: HashMap<HandleId, Option<Process>>,
+    pub writers: HashMap<HandleId, Option<Editor>>,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,
     /// What its ranges were written over.

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
 use crate::database::Backoff;
-use crate::editors::NameKey;
+use crate::editors::{Editor, NameKey};
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
@@ -213,8 +213,8 @@ impl FileSystem {
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
             let name = NameKey::new(view.genesis().names, &at);
-            let mut editors = self.0.editors.lock();
-            let (reads, basis) = (access.read && !access.truncate, editors.basis(process, name));
+            let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
+            let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
@@ -222,7 +222,7 @@ impl FileSystem {
                 reads && state.size() > 0 && basis.is_some_and(|basis| basis.seen != state.item.seen);
             way.name = Some(name);
             if reads && !way.unread {
-                editors.saw(process, name, state.item.seen);
+                editors.saw(editor, name, state.item.seen);
             } else {
                 way.basis = basis;
             }
@@ -330,7 +330,7 @@ impl FileSystem {
         {
             handle.knows_content.store(true, Ordering::Relaxed);
             let seen = handle.file.state.lock().await.item.seen;
-            self.0.editors.lock().saw(Some(document.0), document.1, seen);
+            self.0.editors.lock().saw(handle.editor(), document.1, seen);
         }
         loop {
             let mut state = handle.file.state.lock().await;
@@ -573,9 +573,9 @@ impl FileSystem {
         }
         // A process that only appends has not seen what is before its own lines.
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
-        unsaved.writers.insert(handle.id, handle.process.filter(|_| !blind));
         let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
         state.progress.note(handle.id, change, is_by_opener);
+        unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
         state.refused_close.take_if(|_| source != Source::Mapping);
         if empties {
             state.progress.note_fresh_start(handle.id);
@@ -797,6 +797,10 @@ impl Handle {
 
     pub fn opener(&self) -> Program {
         Program { uid: self.uid, id: self.process.map_or(0, Process::pid) }
+    }
+
+    fn editor(&self) -> Option<Editor> {
+        Editor::new(self.process, self.uid)
     }
 
     fn writer(&self) -> Program {

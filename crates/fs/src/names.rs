@@ -5,7 +5,7 @@ use hawser_model::{Attrs, Body, Content, Kind, Name};
 use hawser_tree::{At, Call, CallError, Companion, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
-use crate::editors::{Moved, NameKey};
+use crate::editors::{Editor, Moved, NameKey};
 use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
@@ -180,13 +180,14 @@ impl FileSystem {
         site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
         site.admit_rewrite(caller.uid, attrs.xattr_bytes()).await.map_err(Cause::errno)?;
         let name = self.name_key(&at);
-        let basis = self.0.editors.lock().basis(process, name);
+        let editor = Editor::new(process, caller.uid);
+        let basis = self.0.editors.lock().basis(editor, name);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
         let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
         self.remember(before, &item, at);
-        self.0.editors.lock().made(process, name, item.seen);
+        self.0.editors.lock().made(editor, name, item.seen);
         Ok(item)
     }
 
@@ -206,9 +207,9 @@ impl FileSystem {
         let (name, file) = (self.name_key(&at), self.0.site.view().tree().lookup(dir, &at.name));
         // Those hold nobody's work, and are removed unread as a matter of course.
         let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
-        let process = self.0.threads.process_of(caller.thread);
+        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         self.call_for(caller.into(), Call::Unlink(at)).await?.map_err(Cause::errno)?;
-        file.into_iter().for_each(|file| self.0.editors.lock().removed(process, name, file.seen));
+        file.into_iter().for_each(|file| self.0.editors.lock().removed(editor, name, file.seen));
         Ok(())
     }
 
@@ -255,8 +256,8 @@ impl FileSystem {
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
-        let process = self.0.threads.process_of(caller.thread);
-        let basis = self.0.editors.lock().basis(process, to_key);
+        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+        let basis = self.0.editors.lock().basis(editor, to_key);
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;
@@ -272,7 +273,7 @@ impl FileSystem {
             let source = source.as_ref().unwrap_or(&moved);
             let source =
                 Moved { seen: source.seen, is_foreign: source.author != self.0.site.view().tree().site() };
-            self.0.editors.lock().renamed(process, [from_key, to_key], source, moved.seen);
+            self.0.editors.lock().renamed(editor, [from_key, to_key], source, moved.seen);
         }
         Ok(())
     }

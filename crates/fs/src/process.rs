@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Access, AtFlags, CWD, StatxFlags, accessat, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use serde::{Deserialize, Serialize};
 
 use crate::recent::Recent;
 use crate::system_call::SystemCall;
@@ -23,7 +24,7 @@ const LONGEST_LINEAGE: usize = 256;
 const MOST_RELATIVES: usize = 64;
 
 /// One life of one process, whichever of its threads is calling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Process {
     pid: u32,
     started_ticks: u64,
@@ -67,14 +68,6 @@ impl Process {
     /// By its name, which any process may take: this gives it no right that it lacked.
     pub fn is_samba(self) -> bool {
         self.is_samba
-    }
-
-    pub fn parts(self) -> (u32, u64, bool) {
-        (self.pid, self.started_ticks, self.is_samba)
-    }
-
-    pub fn from_parts((pid, started_ticks, is_samba): (u32, u64, bool)) -> Self {
-        Self { pid, started_ticks, is_samba }
     }
 
     pub fn pid(self) -> u32 {

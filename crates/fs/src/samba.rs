@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use hawser_model::{Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
-use crate::editors::NameKey;
+use crate::editors::{Editor, NameKey};
 use crate::error::Cause;
 use crate::handles::Handle;
 use crate::process::Process;
@@ -87,6 +87,11 @@ impl FileSystem {
             |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
         let open = self.0.documents.lock().other_versions((client, name), present.ino);
         open.iter().any(is_displaced)
-            && self.0.editors.lock().basis(Some(client), name).is_none_or(|basis| basis.seen != present.seen)
+            && self
+                .0
+                .editors
+                .lock()
+                .basis(Editor::new(Some(client), caller.uid), name)
+                .is_none_or(|basis| basis.seen != present.seen)
     }
 }

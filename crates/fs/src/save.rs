@@ -374,7 +374,7 @@ impl FileSystem {
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
             let name = NameKey::new(view.genesis().names, &at);
-            writers.into_values().for_each(|process| self.0.editors.lock().saw(process, name, seen));
+            writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen));
         }
     }
 

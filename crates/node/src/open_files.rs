@@ -40,6 +40,10 @@ const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
 /// A node that has said that it is stopping has gone by then.
 const GONE_AFTER: Duration = Duration::from_secs(3);
 
+/// How often the neighbours are told what Samba's users have read, and how much of that is kept for one that is away.
+const SIGHTINGS_EVERY: Duration = Duration::from_millis(200);
+const MAX_UNSENT_BYTES: usize = 4 << 20;
+
 /// The most locks that a report lists.
 const MAX_LOCKS: usize = 100;
 
@@ -51,6 +55,8 @@ enum Question {
     Farewell,
     /// This is about to be opened up, so save what has been written over there. If that fails, the answer is empty.
     SaveRewrites(Ino),
+    /// Samba's users have read these versions here, and may come to you next.
+    Sightings(Vec<u8>),
 }
 
 /// When each neighbour last said farewell.
@@ -85,11 +91,40 @@ impl Node {
                         };
                         Vec::new()
                     }
+                    (Ok(Question::Sightings(records)), _) => {
+                        fs.add_sightings(&records);
+                        Vec::new()
+                    }
                     _ => fs.unsaved().await,
                 };
                 Bytes::from(codec::encode(&unsaved))
             }
         });
+    }
+
+    /// A Windows machine keeps its drawing loaded when its server fails, and then saves it through another.
+    pub(crate) async fn pass_on_sightings(&self) {
+        let mut unsent = HashMap::<NodeId, Vec<u8>>::new();
+        loop {
+            sleep(SIGHTINGS_EVERY).await;
+            let (news, nodes) =
+                (self.fs.get().map_or(Vec::new(), FileSystem::take_sightings), self.site.nodes());
+            unsent.retain(|id, _| nodes.iter().any(|node| node.member.id == *id));
+            for node in nodes.into_iter().filter(|node| node.member.id != self.identity.node) {
+                let records = unsent.entry(node.member.id).or_default();
+                if records.len() < MAX_UNSENT_BYTES {
+                    records.extend(&news);
+                }
+                if records.is_empty() || node.role == Role::Down {
+                    continue;
+                }
+                let to = NodeAddr { id: node.member.id, address: node.member.address };
+                let question = Bytes::from(codec::encode(&Question::Sightings(records.clone())));
+                if let Ok(Ok(_)) = timeout(ANSWER_LIMIT, self.net.call(&to, Service::Mount, question)).await {
+                    *records = Vec::new();
+                }
+            }
+        }
     }
 
     /// When a site's nodes are stopped one after another, the last could save nothing. So it saves while

@@ -255,7 +255,8 @@ impl Node {
                 node.remember_surroundings(&home),
                 node.remember_contacts(&home),
                 node.remember_damage(&home),
-                node.keep_authority(&home)
+                node.keep_authority(&home),
+                node.pass_on_sightings()
             );
         });
         let wan = self.wan.clone();

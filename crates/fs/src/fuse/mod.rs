@@ -117,8 +117,14 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let mounting = spawn_blocking(move || {
         let editors = early.as_ref().and_then(|early| early.editors.lock().take());
         match editors.map_or_else(|| editors_file::Opened::new(&mountpoint, &data_dir), Ok) {
-            Ok(file) => fs.0.editors.lock().keep_in(file),
+            Ok(file) => fs.0.editors.lock().processes.keep_in(file),
             Err(error) => tracing::warn!(%error, "a restart will forget which versions programs have read"),
+        }
+        match editors_file::Opened::of_samba(&data_dir) {
+            Ok(file) => fs.0.editors.lock().samba_users.keep_in(file),
+            Err(error) => {
+                tracing::warn!(%error, "a restart will forget which versions Samba's users have read")
+            }
         }
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         let config = config(&data_dir, early.is_some() || may_allow_others());
