@@ -2,20 +2,20 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (4)
+## Tried, and still open (5)
 
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node takes a blank sector at the end of its log for a write that was cut short
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that is cut off, one `copy_file_range` stops at the file's old end
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that has no lease shows an old version
+- [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (3)
+## Open, and not reached (2)
 
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs still overwrites and tears their appends
 
-## Fixed (267)
+## Fixed (268)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -277,6 +277,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
+- [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
 - [wal-reader-waits-a-minute](wal-reader-waits-a-minute.md): A reader of a database waited for up to a minute while another node had it open

@@ -8,4 +8,4 @@ arguments, a process's mappings, and its descriptors.
 **Fix.** It asks its gate, which stays root (`fs/src/inquiry.rs`). The answers hold nothing of a program's memory.
 **Test.** `tests/defects/saves/service-spoils-appends.sh` failed before and passes now.
 **Cost.** On such a node each of those looks takes a trip to the gate and a new thread there. A node that has been broken into learns which inodes any process has open or mapped.
-**What is left.** [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md).
+**What is left.** [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md).
