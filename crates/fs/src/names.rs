@@ -278,12 +278,14 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Waits for room to write again the attributes of whatever has a name.
+    /// Waits for room to write again the attributes of whatever has a name. A rename or a delete writes them only to
+    /// the rows, which are compressed.
     async fn admit_rewrite_at(&self, caller: Caller, at: &At) -> Result<()> {
         let site = &self.0.site;
-        let attrs_bytes =
-            site.view().tree().lookup(at.dir, &at.name).map_or(0, |item| item.attrs.xattr_bytes());
-        site.admit_rewrite(caller.uid, attrs_bytes).await.map_err(Cause::errno)
+        let Ok(item) = site.view().tree().lookup(at.dir, &at.name) else { return Ok(()) };
+        let compressed = |(name, value): (&Vec<u8>, &Vec<u8>)| name.len() + lz4_flex::compress(value).len();
+        let bytes = item.attrs.xattr_bytes().min(item.attrs.xattrs.iter().map(compressed).sum());
+        site.admit_rewrite(caller.uid, bytes).await.map_err(Cause::errno)
     }
 
     /// The site takes a file that has just been saved for half-written until its release. If it left its name before
