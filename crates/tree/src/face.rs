@@ -43,12 +43,14 @@ pub(crate) struct Face {
 }
 
 /// See [`Face::kept`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Kept {
     /// Its inode number: it merges with no file that is not kept likewise.
     Number,
     /// That, and its name, even against a directory.
     Name,
+    /// That, even against a file that keeps its name likewise: its program has gone, and may have left a log there.
+    BesideLog,
 }
 
 impl Face {
@@ -87,8 +89,8 @@ impl Face {
 
     /// Sorts the faces that want one place, the best entitled first.
     pub fn precedence(&self) -> impl Ord + use<> {
-        let is_kept = self.kept == Some(Kept::Name);
-        (!is_kept, !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
+        let kept = self.kept.filter(|kept| *kept >= Kept::Name);
+        (Reverse(kept), !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
     }
 
     /// Whether the two would get the same name wherever they met a rival: the real one, or a conflict name.

@@ -353,7 +353,7 @@ impl View<'_> {
         at == end
     }
 
-    fn is_contested(&self, face: &Face) -> bool {
+    pub(crate) fn is_contested(&self, face: &Face) -> bool {
         self.tenants_at(&face.place).len() != 1
     }
 

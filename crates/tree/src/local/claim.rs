@@ -130,8 +130,8 @@ impl Edit<'_, '_> {
         rivals.retain(|face| self.wants(face, dir, name) && !own.contains(face));
         for slot in slots.iter().filter(|_| !rivals.is_empty()) {
             let Some(face) = &mut self.slot(*slot).now else { continue };
-            face.kept =
-                rivals.iter().map(|rival| rival.kept).find(|it| *it == Some(Kept::Name)).unwrap_or(face.kept);
+            let kept = rivals.iter().filter_map(|rival| rival.kept).filter(|kept| *kept >= Kept::Name);
+            face.kept = kept.max().or(face.kept);
             (face.claim, face.apart) = (DRAFT, rivals.iter().any(|rival| rival.merges_with(face)));
         }
     }

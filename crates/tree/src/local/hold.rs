@@ -4,7 +4,7 @@ use hawser_model::{Lamport, NodeId};
 
 use super::Journal;
 use super::edit::{Edit, SlotRef};
-use crate::face::{DRAFT, Face};
+use crate::face::{DRAFT, Face, Kept};
 use crate::sketch::Hold;
 use crate::{Companion, DraftId, Fate, Ino, Tree};
 
@@ -86,7 +86,18 @@ impl Edit<'_, '_> {
             Fate::Sealed if hold.saved => {}
             Fate::SetAside => self.set_aside_rewrite(slot, hold, false),
             Fate::Sealed | Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
-            Fate::Sealed | Fate::Dropped | Fate::Kept => self.slot(slot).hold_for_no_node(hold),
+            Fate::Sealed | Fate::Dropped | Fate::Kept => {
+                self.keep_name(slot);
+                self.slot(slot).hold_for_no_node(hold);
+            }
+        }
+    }
+
+    /// A database is about to give up its claim. No rival may come to its name while its log lies beside that.
+    fn keep_name(&mut self, slot: SlotRef) {
+        let (face, view) = (self.face(slot).clone(), self.tree.view());
+        if view.is_contested(&face) && view.thing(face.ino).is_ok_and(|it| it.holds_place) {
+            self.face(slot).kept = Some(Kept::BesideLog);
         }
     }
 
