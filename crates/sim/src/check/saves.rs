@@ -41,8 +41,8 @@ pub struct Ledger {
     overwritten: HashMap<Body, Body>,
     /// Bytes that may be in more files than one, so that overwriting one of them proves nothing.
     spread: HashSet<Body>,
-    /// Bytes that somebody has kept, each with the other side of their conflict, which was deleted for that.
-    chosen: Vec<(Body, Body)>,
+    /// Bytes that somebody has kept at a site, each with the other side of their conflict, which was deleted for that.
+    chosen: Vec<(SiteIndex, Body, Body)>,
     /// Bytes that somebody has overwritten, or has deleted with no other side of a conflict left.
     given_up: HashSet<Body>,
 }
@@ -62,7 +62,7 @@ impl Ledger {
             Call::Rename { from, .. } => body_at(from),
             _ => None,
         };
-        self.record_choice(called);
+        self.record_choice(site, called);
         for victim in called.victims() {
             let old = &victim.item.body;
             let count = |tree: &Tree| tree.nodes().filter(|node| node.item.body == *old).count();
@@ -103,18 +103,18 @@ impl Ledger {
         }
     }
 
-    fn record_choice(&mut self, called: &Called) {
+    fn record_choice(&mut self, site: SiteIndex, called: &Called) {
         let mut victims = called.victims().map(|victim| victim.item.body.clone());
         if let Some(side) = called.other_side() {
             let deleted = victims.next().expect("it has unlinked something");
             // Whoever deletes it now may have seen that it was kept.
-            self.chosen.retain(|(kept, _)| *kept != deleted);
-            self.chosen.extend(is_work(&side.item.body).then(|| (side.item.body.clone(), deleted)));
+            self.chosen.retain(|(_, kept, _)| *kept != deleted);
+            self.chosen.extend(is_work(&side.item.body).then(|| (site, side.item.body.clone(), deleted)));
         }
         self.given_up.extend(victims);
         // An unlink whose name is filled again was the first step of a save, and chose nothing.
         for old in called.predecessors().map(|old| &old.item.body) {
-            self.chosen.retain(|(_, deleted)| deleted != old);
+            self.chosen.retain(|(.., deleted)| deleted != old);
             self.given_up.insert(old.clone());
         }
     }
@@ -142,8 +142,17 @@ impl Ledger {
         for saved in self.saves.iter_mut().filter(|saved| saved.forgotten) {
             saved.replaced |= !sent(&saved.body) || unsure.contains(&saved.body);
         }
-        // Overwrites may have been lost too, and drafts on the old disk may be sealed a second time.
-        self.allow_fallbacks();
+        self.chosen.retain(|(at, ..)| *at != site);
+        let unsent = self.saves.iter().filter(|saved| saved.forgotten && !sent(&saved.body));
+        for body in Vec::from_iter(unsent.map(|saved| saved.body.clone())) {
+            self.allow_fallback_from(&body);
+        }
+    }
+
+    /// A site has been restored with `body` in a draft, which it may seal a second time.
+    /// This is for the known issue `restored-site-repeats-unheard-draft`.
+    pub fn doubt(&mut self, body: Body) {
+        self.spread.insert(body);
     }
 
     /// The fleet has settled, so every site that is `living` has caught up, and has its own saves back.
@@ -156,14 +165,19 @@ impl Ledger {
     /// The only copy of some bytes has gone with a site's disks.
     pub fn lose(&mut self, body: Body) {
         self.saves.iter_mut().filter(|saved| saved.body == body).for_each(|saved| saved.replaced = true);
-        self.given_up.insert(body.clone());
+        self.allow_fallback_from(&body);
         self.heirs.entry(body).or_default().push(None);
     }
 
-    /// From now on, anything saved so far may come back although it was overwritten.
-    pub fn allow_fallbacks(&mut self) {
-        self.spread.extend(self.saves.iter().map(|saved| saved.body.clone()));
-        self.chosen.clear();
+    /// Some bytes may be had no more, so what they had replaced may come back.
+    pub fn allow_fallback_from(&mut self, body: &Body) {
+        self.given_up.insert(body.clone());
+        let (mut due, mut met) = (vec![body], HashSet::new());
+        while let Some(later) = due.pop() {
+            let earlier = self.heirs.iter().filter(|(_, heirs)| heirs.iter().flatten().any(|it| it == later));
+            due.extend(earlier.map(|(old, _)| old).filter(|old| met.insert(*old)));
+        }
+        self.spread.extend(met.into_iter().cloned());
     }
 
     /// A site shows each of its own saves, or something that took its place.
@@ -196,7 +210,7 @@ impl Ledger {
     /// Having seen a save is no excuse for removing it together with somebody who kept it: of those who settle a
     /// conflict by deleting one side, the last still has the other once the fleet has settled.
     pub fn check_chosen(&mut self, tree: &Tree) -> Checked {
-        for (body, _) in std::mem::take(&mut self.chosen) {
+        for (_, body, _) in std::mem::take(&mut self.chosen) {
             let is_left = tree.holds(&body) || self.given_up.contains(&body);
             ensure!(is_left, Promise::NoLostSave, "{} was kept, and all show {tree}", describe(&body));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use hawser_model::Body;
 use hawser_replica::Command;
 
 use super::World;
@@ -64,10 +65,14 @@ impl World {
     }
 
     pub(super) fn discard(&mut self, site: SiteIndex) -> Checked {
-        self.ledger.allow_fallbacks();
+        let held = self.sites[site].bytes.clone();
         let objects = self.view(site).retained(None).map(|(object, _)| object).collect();
         self.order(site, Command::Discard(objects))?;
-        self.reclaim(site)
+        self.reclaim(site)?;
+        for content in held.difference(&self.sites[site].bytes) {
+            self.ledger.allow_fallback_from(&Body::File(*content));
+        }
+        Ok(())
     }
 
     /// A site never waits on the network for a read.

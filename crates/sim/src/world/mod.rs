@@ -257,6 +257,13 @@ impl World {
         site.bytes.extend(newer.iter().filter(|_| keeps_bytes));
         newer.extend(later);
         site.shown = Tree::read(&View::new(&disk.rows))?;
+        let drafted =
+            HashSet::<_>::from_iter(View::new(&disk.rows).drafts().into_iter().flat_map(|it| it.objects));
+        for node in
+            site.shown.nodes().filter(|node| node.members.iter().any(|it| drafted.contains(&it.object)))
+        {
+            self.ledger.doubt(node.item.body.clone());
+        }
         (site.disk, site.restored, self.concurrent) = (disk, true, true);
 
         self.note_forks(index)?;
