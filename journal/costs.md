@@ -52,3 +52,4 @@ A delete or a rename of a file that has just been saved waits for its release. N
 - A node that was restored while its bucket was down needs a restart after the outage. A bucket that cannot be listed counts as down.
 - Calls on files whose records have over 64 KiB [go one at a time](bugs/large-forks-stall-site.md).
 - Nodes tell each other [what Samba's users have read](bugs/samba-reconnect-forgets-stale-editor.md), and keep that in a file. Copying over a newer version than one last read leaves a copy, also on a later day.
+- A delivery from superseded nodes has three more kinds of message, and each call looks for one more row, [about drafts in doubt](bugs/restored-site-copies-draft-that-it-overwrites.md). The formats have changed.

@@ -320,7 +320,7 @@ Seed 5 was run a second time, because its first run was ended by mistake before 
 | 41 | `CommitIsFinal`, `NoFalseAlarm` | After forgetting and two rival takeovers, a handover began. Ten seconds into it the old primary and the heir still had a fork between them, and later a committed version was tentative at a third site. [Since traced, and fixed](bugs/losing-rivals-word-takes-commit-back.md). |
 | 2 | `RestoresWork`, `NoWaiting` | A new file took 2.3 s to save and was deleted 2.5 s later, and `restore` brought back an earlier one. Perhaps the delete joined the save's draft. The whole fleet was slow then: SQLite's commits took 10 to 13 s at a site that had no fault. |
 | 14 | `NoWaiting`, `NoRefusal` | A node's disk filled just as its store was flushing. The store's worker ended on `ENOSPC`, and the node applied nothing for the 18 s until there was room, although it had released some of its reserve. |
-| 40 | `NoNeedlessConflict` | A file that only one site writes has a `same-name` copy, after that site was restored from a busy backup. Not traced. |
+| 40 | `NoNeedlessConflict` | A file that only one site writes has a `same-name` copy, after that site was restored from a busy backup. Its record was not kept. Two ways to get such a copy have since been fixed ([one](bugs/busy-backup-brings-deleted-file-back.md), [two](bugs/restored-site-copies-draft-that-it-overwrites.md)), and the seed has passed in two more runs. [A third remains](bugs/restored-site-repeats-unheard-draft.md). |
 
 A fleet keeps more than four cores busy. Three runs that had to share their cores with a build broke `NoWaiting`.
 

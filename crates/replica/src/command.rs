@@ -303,7 +303,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::ReviewDrafts { has_heard } => {
             // Half-way through an adoption the log is ahead of the objects.
             if !transfer::is_adopting(tree.rows()) {
-                tree.review_drafts(Log::new(tree.rows()).is_sealed(), *has_heard, writer)
+                tree.review_drafts(Log::new(tree.rows()).is_sealed(tree.view().site()), *has_heard, writer)
             }
         }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),

@@ -15,7 +15,7 @@ use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
 use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
 use hawser_site::{BytesError, Site};
-use hawser_tree::Forgotten;
+use hawser_tree::{DraftId, DraftInDoubt, Forgotten};
 use hawser_trust::Peer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,10 @@ pub(crate) const UNDER_WAY: &str = "it is under way";
 enum Ask {
     /// Comes first, with the entries that it holds, and has no answer.
     Begin(Vector),
+    /// For the drafts that may have been sealed in a future which the sender has forgotten.
+    Doubts,
+    /// These of them have not, or their bytes may be needed. The answer comes once they are sealed.
+    Seal(Vec<DraftId>),
     /// For the next batch, if there is one.
     Entries,
     /// Whether the sender has each of these.
@@ -86,14 +90,16 @@ impl Wan {
     /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
     pub(crate) async fn deliver(&self) {
         let (site, mut pause) = (&self.0.site, FIRST_RETRY);
-        // No entries come back to these nodes, so their doubt would never end.
-        site.stop_doubting(|_| true).await;
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
             let attempt = self.deliver_to_any().await;
             match &attempt {
                 Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
-                Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
+                Err(why) => {
+                    tracing::warn!("cannot deliver this site's unsent saves yet: {why}");
+                    // Nobody may ever say which drafts are needed, and a rescue goes by the log.
+                    site.stop_doubting(|_| true).await;
+                }
             }
             pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
             *self.0.delivery.lock() = attempt;
@@ -110,7 +116,10 @@ impl Wan {
         match &*self.0.delivery.lock() {
             Err(why) => Delivered::NotYet(why.clone()),
             Ok((_, sent)) if !sent.are_sent(&rows.log()) => Delivered::NotYet(UNDER_WAY.to_owned()),
-            Ok(_) if !rows.tree().drafts().is_empty() => Delivered::NotYet("files are still open".to_owned()),
+            // The receiver had those that are still in doubt.
+            Ok(_) if rows.tree().drafts().iter().any(|draft| !draft.is_in_doubt) => {
+                Delivered::NotYet("files are still open".to_owned())
+            }
             Ok((site, _)) => Delivered::To(site.clone()),
         }
     }
@@ -147,6 +156,13 @@ impl Wan {
                 Ask::Begin(held) => {
                     leftovers = Leftovers::new(held);
                     continue;
+                }
+                Ask::Doubts => codec::encode(&block_in_place(|| site.view().tree().doubts())),
+                Ask::Seal(drafts) => {
+                    for draft in drafts {
+                        site.execute(Command::SealDraft(draft)).await.map_err(io::Error::other)?;
+                    }
+                    codec::encode(&())
                 }
                 Ask::Entries => {
                     let batch = block_in_place(|| leftovers.next_batch(&site.view().log(), keys));
@@ -207,6 +223,8 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
         return Err(io::Error::other("that node has been superseded too"));
     }
     send(sender, &Ask::Begin(held)).await?;
+    let doubts: Vec<DraftInDoubt> = ask(sender, Ask::Doubts).await?;
+    ask::<()>(sender, Ask::Seal(block_in_place(|| needed(site, peer.site, &doubts)))).await?;
     while let Some(batch) = ask::<Option<Batch>>(sender, Ask::Entries).await? {
         let ops = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops));
         // First, since a batch that has been taken in is never sent again.
@@ -223,6 +241,17 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
         site.land(&versions).await.map_err(io::Error::other)?;
     }
     Ok(())
+}
+
+/// Those of `author`'s drafts that this site cannot do without.
+fn needed(site: &Site, author: SiteId, doubts: &[DraftInDoubt]) -> Vec<DraftId> {
+    let rows = site.view();
+    let (log, view) = (rows.log(), rows.tree());
+    let is_sealed = log.is_sealed(author);
+    // Half-way through an adoption the log is ahead of the objects.
+    let is_needed =
+        |it: &&DraftInDoubt| log.is_adopting() || !is_sealed(it.changed, it.was_open) || view.may_need(it);
+    doubts.iter().filter(is_needed).map(|doubt| doubt.id).collect()
 }
 
 fn file_made(op: &Op) -> Option<(Seen, Content)> {

@@ -199,9 +199,11 @@ impl Exchange {
             Some(Command::Tend)
         } else if self.epoch_is_due(now, log) {
             Some(Command::OpenEpoch { effort })
-        } else if log.view.totals().drafts_in_doubt > 0 {
+        } else if log.view.has_doubts() {
             let has_heard = self.has_heard_of_itself(now, log);
-            log.view.needs_review(log.is_sealed(), has_heard).then_some(Command::ReviewDrafts { has_heard })
+            log.view
+                .needs_review(log.is_sealed(log.view.site()), has_heard)
+                .then_some(Command::ReviewDrafts { has_heard })
         } else {
             None
         }

@@ -164,9 +164,9 @@ impl<'a> Log<'a> {
         self.origins().map(|(origin, row)| EntryId { origin, seq: row.committed }).collect()
     }
 
-    /// Tells whether the entries held say that a change to a draft of this site's has been sealed, given whether it had open files.
-    pub(crate) fn is_sealed(&self) -> impl Fn(Moment, bool) -> bool + use<> {
-        let own = self.origins().filter(|(origin, _)| origin.site == self.view.site());
+    /// Tells whether the entries held say that a change to a draft of `site` has been sealed, given whether it had open files.
+    pub fn is_sealed(&self, site: SiteId) -> impl Fn(Moment, bool) -> bool + use<> {
+        let own = self.origins().filter(|(origin, _)| origin.site == site);
         let said = Vec::from_iter(own.map(|(origin, row)| (origin, row.tip.sealed)));
         move |change, was_open| said.iter().any(|(origin, sealed)| sealed.covers(*origin, change, was_open))
     }

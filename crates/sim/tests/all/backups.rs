@@ -111,3 +111,21 @@ fn a_draft_is_known_although_a_life_in_between_logged_nothing() {
     let story = story.settle().at(SKARV, &[mkdir("d")]).settle();
     story.step(Step::Restore(SKARV)).settle().ends_with(&["d/"], &[]);
 }
+
+#[test]
+fn a_draft_that_is_replaced_or_removed_before_other_sites_are_heard_does_not_come_back() {
+    let afterwards = [
+        (vec![write("f", "newer")], vec!["a=old", "f=newer"]),
+        (vec![write("f", "newer"), write("f", "newest")], vec!["a=old", "f=newest"]),
+        (vec![write("t", "newer"), mv("t", "f")], vec!["a=old", "f=newer"]),
+        (vec![rm("f")], vec!["a=old"]),
+        (vec![mv("f", "g")], vec!["a=old", "g=new"]),
+    ];
+    for (acts, tree) in afterwards {
+        println!("{acts:?}");
+        restored(SKARV, &[write("f", "new")], &[]).at(SKARV, &acts).settle().ends_with(&tree, &[]);
+    }
+    let open = [Act::Open("a".into()), Act::Close("new".into())];
+    let story = restored(SKARV, &open, &[Act::Release]).at(SKARV, &[write("a", "newer")]);
+    story.settle().ends_with(&["a=newer"], &[]);
+}

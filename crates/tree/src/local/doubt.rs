@@ -9,7 +9,7 @@
 //! its place is here. In any other case it is sealed:
 //!
 //! - when the site has all that its peers hold of its own entries, and none covers the draft;
-//! - when a call changes the draft, or depends on it;
+//! - when a call [changes](super::overtaken) the draft, or depends on it;
 //! - when bytes turn out to be lost, since the draft may have the newest that are left.
 //!
 //! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
@@ -18,30 +18,72 @@
 use std::collections::HashSet;
 
 use hawser_model::{Body, Moment, ObjectId, Seen};
+use serde::{Deserialize, Serialize};
 
 use super::{Draft, Journal};
 use crate::object::NoteKind;
 use crate::record::Record;
 use crate::storage::{Table, load};
-use crate::{DraftId, Ino, Tree, View};
+use crate::{DraftId, Ino, Tree, View, Want};
 
 /// The incoming file that was last found to keep drafts from being dropped.
 const AWAITED_KEY: &[u8] = b"doubt";
 
+/// A draft in doubt, for another site to judge. Superseded nodes cannot, since no entries come back to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftInDoubt {
+    /// The draft.
+    pub id: DraftId,
+    /// Its latest change.
+    pub changed: Moment,
+    /// It had open files when it came to be in doubt.
+    pub was_open: bool,
+    /// Its objects, and the directories that they are in.
+    near: Vec<ObjectId>,
+}
+
 impl View<'_> {
+    /// All of this site's.
+    pub fn doubts(&self) -> Vec<DraftInDoubt> {
+        let doubt = |(id, draft): (DraftId, Draft)| DraftInDoubt {
+            id,
+            changed: draft.changed,
+            was_open: draft.was_open,
+            near: self.near(&draft),
+        };
+        self.drafts_in_doubt().into_iter().map(doubt).collect()
+    }
+
+    /// Whether a draft of another site's, though it has been sealed before, may have bytes that this one lacks.
+    pub fn may_need(&self, doubt: &DraftInDoubt) -> bool {
+        let is_its =
+            |want: Want| want.author == doubt.changed.origin.site || doubt.near.contains(&want.seen.object);
+        self.has_lost_any(&doubt.near) || self.wants(None).any(is_its)
+    }
+
     pub(super) fn drafts_in_doubt(&self) -> Vec<(DraftId, Draft)> {
         let mut drafts = if self.header.totals.drafts_in_doubt > 0 { self.all_drafts() } else { Vec::new() };
         drafts.retain(|(_, draft)| draft.is_in_doubt);
         drafts
     }
 
+    /// Whether anything waits for word of what this site did before its cold start.
+    pub fn has_doubts(&self) -> bool {
+        self.header.totals.drafts_in_doubt > 0 || !self.overtaken().is_empty()
+    }
+
     /// Whether [`Tree::review_drafts`] has anything to do.
     pub fn needs_review(&self, is_sealed: impl Fn(Moment, bool) -> bool, has_heard: bool) -> bool {
         let is_held_up = self.awaited_file().is_some_and(self.may_replace_a_draft());
-        self.drafts_in_doubt().iter().any(|(_, draft)| match is_sealed(draft.changed, draft.was_open) {
-            true => !is_held_up && self.may_drop(draft),
-            false => has_heard,
-        })
+        let can_catch_up =
+            has_heard && !is_held_up && self.overtaken().iter().any(|it| self.can_catch_up(it));
+        can_catch_up
+            || self.drafts_in_doubt().iter().any(|(_, draft)| {
+                match is_sealed(draft.changed, draft.was_open) {
+                    true => !is_held_up && self.may_drop(draft),
+                    false => has_heard,
+                }
+            })
     }
 
     /// The last change to the drafts that have `files`, if all of those are in doubt.
@@ -85,11 +127,14 @@ impl View<'_> {
                 .all(|id| !self.is_under_lock(*id) && self.record(*id).incoming().next().is_none())
     }
 
-    /// Whether the fleet has given up a version of one of the draft's files, or a new file beside one.
-    fn is_near_a_loss(&self, draft: &Draft) -> bool {
+    fn near(&self, draft: &Draft) -> Vec<ObjectId> {
         let faces = draft.objects.iter().flat_map(|id| self.record(*id).faces(*id));
-        let objects = faces.map(|face| face.place.parent).chain(draft.objects.iter().copied());
-        let branches = objects.filter_map(|id| self.object(id)).flat_map(|object| object.branches);
+        faces.map(|face| face.place.parent).chain(draft.objects.iter().copied()).collect()
+    }
+
+    /// Whether the fleet has given up a version of one of these files, or a new file in one of these directories.
+    fn has_lost_any(&self, objects: &[ObjectId]) -> bool {
+        let branches = objects.iter().filter_map(|id| self.object(*id)).flat_map(|object| object.branches);
         branches.flat_map(|it| it.notes).any(|it| matches!(it.kind, NoteKind::Lost | NoteKind::LostFile(_)))
     }
 }
@@ -127,13 +172,16 @@ impl Tree<'_> {
         if !covered.is_empty() && !self.awaits_own_files() {
             for (id, draft) in covered {
                 match self.view().may_drop(&draft) {
-                    true if self.view().is_near_a_loss(&draft) => trusted.push((id, draft)),
+                    true if self.view().has_lost_any(&self.view().near(&draft)) => trusted.push((id, draft)),
                     true => self.drop_draft(id),
                     false => {}
                 }
             }
         }
         trusted.into_iter().for_each(|(id, _)| self.trust_draft(id, journal));
+        if has_heard && !self.view().overtaken().is_empty() && !self.awaits_own_files() {
+            self.catch_up_overtaken(journal);
+        }
     }
 
     /// Ends all doubt, by taking every draft for one that has yet to be sealed.

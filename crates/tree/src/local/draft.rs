@@ -149,6 +149,9 @@ impl Edit<'_, '_> {
     /// Shows the changes, as one draft with every draft that they touch. Returns it, and whether it is due.
     pub fn show(&mut self, cause: Cause) -> (DraftId, bool) {
         self.sort_last_saves();
+        if cause == Cause::Call {
+            self.note_overtaken();
+        }
         let joined = self.drafts();
         let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
         let running = drafts.iter().filter_map(|draft| draft.timer).collect();

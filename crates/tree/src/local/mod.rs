@@ -12,6 +12,7 @@ mod hold;
 mod import;
 mod life;
 mod namespace;
+mod overtaken;
 mod plan;
 mod replace;
 mod save;
@@ -21,6 +22,7 @@ mod stall;
 
 use hawser_model::Op;
 
+pub use doubt::DraftInDoubt;
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;

@@ -1,0 +1,126 @@
+//! Files in drafts [in doubt](super::doubt) that a program replaces or removes before other sites have been heard.
+//!
+//! The draft cannot wait any longer, and is sealed with that change in it. If it had been sealed in the forgotten future too,
+//! that version comes back beside the newer one, though the program had seen its bytes. So the site notes those, and does
+//! to the version that comes back what the program did to the draft.
+
+use hawser_model::{Action, Body, Op, Place, Seen};
+use serde::{Deserialize, Serialize};
+
+use super::Journal;
+use super::edit::Edit;
+use crate::face::Face;
+use crate::storage::{Table, load};
+use crate::{Tree, View};
+
+const OVERTAKEN_KEY: &[u8] = b"overtaken";
+
+/// What a draft in doubt had at a place, until a call changed that.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Overtaken {
+    place: Place,
+    body: Body,
+    /// Who made the call.
+    uid: u32,
+    /// The call, or a later one, has put a file there.
+    is_refilled: bool,
+}
+
+impl View<'_> {
+    pub(super) fn overtaken(&self) -> Vec<Overtaken> {
+        load(self.rows, Table::Meta, OVERTAKEN_KEY).unwrap_or_default()
+    }
+
+    /// Whether all that programs have done at its place is in the log.
+    pub(super) fn can_catch_up(&self, Overtaken { place, .. }: &Overtaken) -> bool {
+        let is_vacated =
+            self.directory_of(place.parent).is_some_and(|dir| !self.left_name(&dir, &place.name).is_empty());
+        let is_busy = |id| self.record(id).draft().is_some() || self.is_under_lock(id);
+        !is_vacated && !self.tenants_at(place).iter().any(|tenant| is_busy(tenant.object))
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Call it before the changes of a call are shown.
+    pub(super) fn note_overtaken(&mut self) {
+        let view = self.tree.view();
+        let noted = view.overtaken();
+        if noted.is_empty() && view.totals().drafts_in_doubt == 0 {
+            return;
+        }
+        let is: Vec<Face> = self.records.iter().flat_map(|(id, record)| record.faces(*id)).collect();
+        let mut overtaken = noted.clone();
+        for (id, _) in &self.records {
+            let record = view.record(*id);
+            if !record.draft().and_then(|draft| view.draft(draft)).is_some_and(|draft| draft.is_in_doubt) {
+                continue;
+            }
+            for Face { seen, place, body, .. } in record.faces(*id) {
+                let stays = is.iter().any(|face| (&face.place, &face.body) == (&place, &body));
+                if !stays && body.bytes_apart().is_some() && view.branch_of(seen).is_none() {
+                    overtaken.push(Overtaken { place, body, uid: self.by.uid, is_refilled: false });
+                }
+            }
+        }
+        for file in &mut overtaken {
+            file.is_refilled |= is.iter().any(|face| face.place == file.place);
+        }
+        if overtaken != noted {
+            self.tree.put_overtaken(&overtaken);
+        }
+    }
+}
+
+impl Tree<'_> {
+    /// Call it once all of this site's own files that are going to come back are shown.
+    pub(super) fn catch_up_overtaken(&mut self, journal: &mut dyn Journal) {
+        let (due, later): (Vec<_>, Vec<_>) =
+            self.view().overtaken().into_iter().partition(|file| self.view().can_catch_up(file));
+        self.put_overtaken(&later);
+        due.into_iter().for_each(|file| self.catch_up(file, journal));
+    }
+
+    fn catch_up(
+        &mut self,
+        Overtaken { place, body, uid, is_refilled }: Overtaken,
+        journal: &mut dyn Journal,
+    ) {
+        let view = self.view();
+        let mut objects = Vec::from_iter(view.tenants_at(&place).into_iter().map(|tenant| tenant.object));
+        objects.sort();
+        objects.dedup();
+        let faces = objects.into_iter().flat_map(|id| view.record(id).faces(id));
+        let is_head = |face: &Face| {
+            view.branch_of(face.seen)
+                .is_some_and(|it| it.head.id == face.seen.version && it.removal().is_none())
+        };
+        let (returned, newer): (Vec<Face>, Vec<Face>) = faces
+            .filter(|face| {
+                face.place == place && face.seen.version.origin.site == view.site() && is_head(face)
+            })
+            .partition(|face| view.has_returned(face.seen));
+        let Some(old) = returned.into_iter().find(|face| face.body == body) else { return };
+        match &newer[..] {
+            [] if !is_refilled => {
+                let delete = Op::delete(old.seen, &old.place, &old.keepers);
+                let ops = view.concealment(&old).into_iter().chain(delete).collect();
+                journal.append(self, uid, ops);
+            }
+            // A delete would leave other sites without the name until the newer bytes arrive. Equal files merge.
+            [new] if new.body != body && new.body.bytes_apart().is_some() && new.attrs == old.attrs => {
+                let version = self.header.next_version();
+                let action = Action::Write { version, body: new.body.clone(), mtime: new.mtime };
+                journal.append(self, new.author.uid, vec![Op { seen: old.seen, action }]);
+                self.land_as(Seen { version, ..old.seen }, None);
+            }
+            _ => {}
+        }
+    }
+
+    fn put_overtaken(&mut self, files: &Vec<Overtaken>) {
+        match files.is_empty() {
+            true => self.txn.delete(Table::Meta, OVERTAKEN_KEY),
+            false => self.txn.put(Table::Meta, OVERTAKEN_KEY, files),
+        }
+    }
+}
