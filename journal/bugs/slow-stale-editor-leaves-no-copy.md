@@ -9,3 +9,5 @@ If the delete has been sealed, and the process had not seen that version, it com
 [the same save by delete and create](slow-stale-delete-and-create-leaves-no-copy.md). It does not come back if a full disk has given up its bytes, or its directory has been opened up since.
 **Test.** `tests/defects/saves/slow-stale-editor-leaves-no-copy.sh` failed before, and passes. The simulator's users now pass on what they removed, as a node does.
 **Cost.** A process that deletes a version which it has not read, and at any later time makes a file of that name, brings it back as a copy. The data format and the version of records were raised.
+**Review.** Simulator seed 8200000519 found that replacing a version which was still a draft brought back another side of a conflict, which had been deleted earlier. Nothing comes back now if the
+process had read what it removed, or that removal is not sealed (`a-replaced-draft-revives-no-deleted-copy.ron`).

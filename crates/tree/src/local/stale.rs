@@ -88,6 +88,9 @@ impl Edit<'_, '_> {
         basis: Option<Basis>,
     ) {
         let Some(Basis { seen, removed: Some(removed), .. }) = basis else { return };
+        if removed == seen {
+            return;
+        }
         let Some(face) = self.deleted_here(removed).filter(|face| self.wants(face, dir, name)) else {
             return;
         };
@@ -106,8 +109,11 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let record = view.record(seen.object);
         let object = record.object.as_ref()?;
+        let mut vacancies = record.sketch.iter().flat_map(|it| &it.slots).flat_map(|slot| &slot.vacancies);
         let branch = match view.find(object, seen) {
             Some(found) => &object.branches[found.branch],
+            // Its removal has not been sealed, so whatever is deleted is another side of a conflict.
+            None if vacancies.any(|left| left.face.seen == seen) => return None,
             // A version that was deleted as a draft took the one before it along.
             None => object.branches.iter().max_by_key(|branch| Some(branch.deletion()?.lamport))?,
         };
