@@ -440,10 +440,10 @@ fn a_committed_version_stays_committed_while_it_keeps_a_name_for_an_incoming_for
 }
 
 #[test]
-fn a_draft_that_is_renamed_after_a_restore_keeps_both_names() {
+fn a_draft_that_is_renamed_after_a_restore_has_only_its_new_name() {
     let story = Story::after(&[]).begin(SKARV, &[write("f", "new")]).step(Step::Backup(SKARV)).settle();
     let story = story.step(Step::Restore(SKARV)).at(SKARV, &[mv("f", "g")]);
-    story.settle().ends_with(&["f=new", "g=new"], &[]);
+    story.settle().ends_with(&["g=new"], &[]);
 }
 
 #[test]
