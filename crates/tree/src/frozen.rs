@@ -197,7 +197,7 @@ impl Tree<'_> {
     }
 
     /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
-    /// They take the backup's name, since the program's next save wants theirs.
+    /// They take the backup's name if it is free, since the program's next save wants theirs.
     fn freeze_files_backed_up(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
         let view = self.view();
         let mut gone = HashMap::new();
@@ -221,9 +221,12 @@ impl Tree<'_> {
                     continue;
                 };
                 // What was saved in one directory may have been private there, and is never shown in another.
-                let place = if place.parent == old.place.parent { place.clone() } else { old.place.clone() };
-                let is_free = record.faces(backup).is_empty() && self.view().tenants_at(&place).is_empty();
-                if is_free && changed.remove(&old.seen.object).is_some() {
+                let mut places =
+                    [place, &old.place].into_iter().filter(|place| place.parent == old.place.parent);
+                let free = places.find(|place| self.view().tenants_at(place).is_empty()).cloned();
+                if let Some(place) = free.filter(|_| record.faces(backup).is_empty())
+                    && changed.remove(&old.seen.object).is_some()
+                {
                     let id = old.seen.object;
                     let faces = [self.view().record(id).faces(id), vec![Face { place, ..old }]].concat();
                     self.freeze_as(id, faces, Cause::Incoming(backup));
