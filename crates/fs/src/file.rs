@@ -89,6 +89,8 @@ pub(crate) struct State {
     pub refused_close: Option<(HandleId, Errno)>,
     /// The content that was last found to need no [announcement](crate::opening_up) before it is written over.
     pub public_base: Option<Content>,
+    /// The site has confirmed that announcement. One whose call was interrupted is taken back.
+    pub is_announced: bool,
 }
 
 /// What the next save will consist of.
@@ -172,6 +174,7 @@ impl OpenFile {
             kept_under: None,
             refused_close: None,
             public_base: None,
+            is_announced: false,
         };
         Self {
             ino,

@@ -112,7 +112,7 @@ impl FileSystem {
         if base.size == 0
             || state.public_base == Some(base)
             || !self.has_neighbours()
-            || site.is_locking(file, family, 0)
+            || state.is_announced
             || state.database.is_some()
         {
             return;
@@ -124,17 +124,18 @@ impl FileSystem {
         let lock =
             Lock { file, place: None, family, owner: 0, pid: 0, uid, range: 0..=0, mode: Mode::Shared };
         // Nothing can be in its way.
-        drop(site.try_lock(lock).await);
+        state.is_announced = site.try_lock(lock).await.is_ok();
     }
 
     /// Call it when a handle has gone.
     pub(crate) async fn end_overwrite(&self, file: &OpenFile) {
         // Held to the end, so that the next writer announces itself afterwards.
-        let (site, state) = (&self.0.site, file.state.lock().await);
+        let (site, mut state) = (&self.0.site, file.state.lock().await);
         if site.is_locking(file.ino, Family::Overwrite, 0)
             && state.unsaved.is_none()
             && self.0.handles.those(|it| it.file.ino == file.ino && it.may_have_written()).is_empty()
         {
+            state.is_announced = false;
             site.unlock(file.ino, Family::Overwrite, 0, 0..=0).await;
         }
     }
