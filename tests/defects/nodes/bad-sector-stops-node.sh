@@ -6,7 +6,8 @@
 # Cause: crates/content/src/packs.rs, `scan`, read a pack in one piece.
 . "$(dirname "$0")/../lib.sh"
 
-# While $T/bad exists, no read of a pack gets the sector at 1 MiB.
+# No read gets the sector at 1 MiB of a pack whose name is in $T/bad.
+mkdir "$T/bad"
 cat >"$T/sector.c" <<'C'
 #define _GNU_SOURCE
 #include <errno.h>
@@ -16,10 +17,12 @@ cat >"$T/sector.c" <<'C'
 #include <unistd.h>
 
 static int is_bad(int file, off_t at, size_t length) {
-    char link[64], path[4096] = "";
-    if (at >= (1 << 20) + 4096 || at + length <= 1 << 20 || access(BAD, F_OK)) return 0;
+    char link[4200], path[4096] = "";
+    if (at >= (1 << 20) + 4096 || at + length <= 1 << 20) return 0;
     sprintf(link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".pack") && (errno = EIO);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, ".pack")) return 0;
+    sprintf(link, "%s%s", BAD, strrchr(path, '/'));
+    return !access(link, F_OK) && (errno = EIO);
 }
 ssize_t pread64(int file, void *to, size_t length, off_t at) { return is_bad(file, at, length) ? -1 : syscall(SYS_pread64, file, to, length, at); }
 ssize_t read(int file, void *to, size_t length) { return is_bad(file, lseek(file, 0, SEEK_CUR), length) ? -1 : syscall(SYS_read, file, to, length); }
@@ -36,7 +39,7 @@ for index in old none; do
     must cp -a "$D/content/index" "$T/index"
     must start
     for file in survey chart; do
-        head -c 2M /dev/urandom >"$T/$file"
+        python3 -c 'import random, sys; sys.stdout.buffer.write(random.Random(sys.argv[1]).randbytes(2 << 20))' $file >"$T/$file"
         must dd if="$T/$file" of="$M/$file" bs=1M conv=fsync
     done
     # So that the pack is worth rewriting.
@@ -46,7 +49,7 @@ for index in old none; do
     rm -r "$D/content/index"
     [ $index = none ] || must mv "$T/index" "$D/content/index"
 
-    control || touch "$T/bad"
+    control || touch "$T/bad/$(basename "$(ls -S "$D"/content/packs/*.pack | head -n 1)")"
     start || shows "the node does not start: $(grep ^error "$T/log")"
     timeout 30 cmp "$T/chart" "$M/chart" || shows "a file that is far from the bad sector cannot be read"
     # A sweep has been through once it has given back a later pack.
@@ -64,7 +67,7 @@ for index in old none; do
     must within 120 is_swept
     stop
 
-    rm -f "$T/bad"
+    rm -f "$T"/bad/*
     must start
     timeout 30 cmp "$T/survey" "$M/survey" || shows "the sector can be read again, but its file is lost (index: $index)"
     stop
