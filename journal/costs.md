@@ -53,3 +53,5 @@ A delete or a rename of a file that has just been saved waits for its release. N
 - Calls on files whose records have over 64 KiB [go one at a time](bugs/large-forks-stall-site.md).
 - Nodes tell each other [what Samba's users have read](bugs/samba-reconnect-forgets-stale-editor.md), and keep that in a file. Copying over a newer version than one last read leaves a copy, also on a later day.
 - A delivery from superseded nodes has three more kinds of message, and each call looks for one more row, [about drafts in doubt](bugs/restored-site-copies-draft-that-it-overwrites.md). The formats have changed.
+- A pack with a sector that cannot be read is never reclaimed, and is read at each start.
+- Replacing the fleet's authority restarts every node, each with a token. The identity file and tokens have changed.

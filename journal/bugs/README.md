@@ -11,12 +11,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that cannot learn of its past makes a change a second time
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (2)
+## Open, and not reached (1)
 
-- [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that has held the fleet's authority cannot be revoked
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (270)
+## Fixed (273)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -83,6 +82,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
 - [forged-handshake-test-outlasts-the-greeting-limit](forged-handshake-test-outlasts-the-greeting-limit.md): The test of forged handshakes could take longer than a silent connection may stay open
 - [fork-takes-replacers-owner](fork-takes-replacers-owner.md): A private edit became a conflict copy with another user's owner and mode
+- [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits

@@ -69,6 +69,9 @@ pub(crate) enum Command {
     #[command(subcommand)]
     Site(crate::fleet::Site),
     /// Give a stopped node its site's new keys, after `hawser site revoke`
+    ///
+    /// A site that has held the fleet's authority cannot be revoked. If a node of one is stolen, stop the primary's
+    /// nodes, run this with `--new-authority` on one of them, start that, and re-key every other node of the fleet.
     Rekey(crate::fleet::Rekey),
     /// Read all that this site's nodes store, and repair what is damaged
     ///

@@ -102,8 +102,14 @@ pub(crate) struct Rekey {
     #[command(flatten)]
     node: Own,
     /// What `hawser invite --site NAME` printed at the primary
-    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true)]
-    token: String,
+    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true, required_unless_present = "new_authority")]
+    token: Option<String>,
+    /// On one node of the primary: replace the fleet's authority. Every other node of the fleet then needs a token
+    #[arg(long, conflicts_with = "token")]
+    new_authority: bool,
+    /// Go ahead with that
+    #[arg(long)]
+    yes: bool,
 }
 
 pub(crate) fn primary(command: Primary) -> Result<()> {
@@ -163,12 +169,29 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn rekey(Rekey { node, token }: Rekey) -> Result<()> {
+pub(crate) fn rekey(Rekey { node, token, yes, .. }: Rekey) -> Result<()> {
     crate::privileges::become_owner_of(&node.data)?;
+    let Some(token) = token else { return replace_authority(&node.data, yes) };
     let site = tokio::runtime::Runtime::new()?.block_on(hawser_node::rekey(&node.data, &token))?;
     say!(
         "This node has the new keys of {site}. Start it again; it works only with nodes that have them too."
     );
+    Ok(())
+}
+
+fn replace_authority(data: &Path, yes: bool) -> Result<()> {
+    say!(
+        "The keys of every other node of the fleet will be void at this one, and so will all tokens and bundles."
+    );
+    say!("For each node, run `hawser invite --site NAME` here, and give the token to `hawser rekey` there.");
+    say!(
+        "Begin with this site's. Until then each site works on, but is cut off from those that have new keys."
+    );
+    if !yes {
+        bail!("nothing has been done\nhint: to go ahead, run this again with --yes");
+    }
+    hawser_node::replace_authority(data)?;
+    say!("Done. Back up {} now: an older copy can no longer take over.", data.join("identity").display());
     Ok(())
 }
 

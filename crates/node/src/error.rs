@@ -85,6 +85,11 @@ pub enum Error {
          If another site is the primary now, ask that for a token, and use `hawser join --rebuild`"
     )]
     OnlyPrimaryNode,
+    /// Only the primary can replace the fleet's authority.
+    #[error(
+        "this node does not know its site as the primary\nhint: run this on a node of the primary site that has been running lately"
+    )]
+    NotOfPrimary,
     /// A reset would have to guess whether to found the site.
     #[error(
         "this node does not know whether its site has other nodes, or is the primary, so nothing was changed\nhint: move \

@@ -59,8 +59,8 @@ impl Node {
     /// This node's keys, with the fleet's authority if the log has brought that to its site.
     pub(crate) fn credentials(&self) -> Credentials {
         let rows = self.site.view();
-        let sealed = hawser_replica::is_started(&rows).then(|| rows.tree().sealed_authority());
-        self.identity.credentials.with_authority(sealed.flatten())
+        let sealed = hawser_replica::is_started(&rows).then(|| rows.tree().sealed_authorities());
+        self.identity.credentials.with_authority(sealed.unwrap_or_default())
     }
 
     /// Adds the authority to the identity file once it has come, so that a backup of that file has it.
@@ -159,6 +159,9 @@ impl Planner<'_> {
         let (view, site) = (&self.view, self.ours.site_name());
         if keys.fleet() != self.ours.fleet() {
             return Err("that identity file is from another fleet".to_owned());
+        } else if !keys.shares_authority_with(&self.ours) {
+            return Err("the fleet's authority has been replaced, and that identity file has another than this node\n\
+                        hint: give a backup from the same time as this node's keys".to_owned());
         }
         let (key, sealed) = keys.commit_key(&view.genesis().primary.name).zip(keys.seal_authority(&self.ours)).ok_or(
             "that takes the fleet's authority\nhint: give --authority FILE, with a backup of the file `identity` \
@@ -204,7 +207,7 @@ impl Planner<'_> {
             );
         }
         if self.view.has_authority(*id) {
-            plan += "\nIts disks hold the fleet's authority, which this does not void: erase them.";
+            plan += "\nIts disks hold the fleet's authority, which this does not void: erase them, or see `hawser rekey --help`.";
         }
         (FleetChange::Retire(*id), plan)
     }
@@ -212,7 +215,7 @@ impl Planner<'_> {
     fn revoke(&self, Member { id, name, .. }: &Member) -> Result<Plan, String> {
         if self.view.has_authority(*id) {
             return Err(format!(
-                "{name} has held the fleet's authority, so a thief could make new keys too\nhint: see docs/security.md"
+                "{name} has held the fleet's authority, so a thief could make new keys too\nhint: replace the authority: see `hawser rekey --help`"
             ));
         }
         let plan = format!(

@@ -44,4 +44,4 @@ pub use http::Console;
 pub use report::*;
 pub use restore::Restore;
 pub use serve::{ServeOptions, serve};
-pub use setup::{Addresses, Prepared, init, join, rekey, reset, reset_log, seed};
+pub use setup::{Addresses, Prepared, init, join, rekey, replace_authority, reset, reset_log, seed};

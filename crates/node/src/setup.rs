@@ -99,7 +99,7 @@ pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed:
     let home = Home::open(dir)?;
     let Identity { credentials, genesis, .. } = home.identity()?;
     let key = |view: &hawser_tree::View| {
-        credentials.with_authority(view.sealed_authority()).commit_key(&genesis.primary.name)
+        credentials.with_authority(view.sealed_authorities()).commit_key(&genesis.primary.name)
     };
     let (existed, seed) = (to.exists(), Home::create(to)?);
     let made = hawser_seed::make(dir, to, key, || {
@@ -157,13 +157,23 @@ pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
     // With no address, it takes no node's place and founds nothing.
     let application = Application { token, address: String::new(), rebuild: false };
     let Grant { credentials, .. } = apply(&application).await?;
-    if credentials.site_key() != old.site_key() || credentials.generation() <= old.generation() {
+    if !credentials.may_replace(old) {
         return Err(Error::Refused(format!(
             "the inviting site has no newer keys for this node\nhint: at the primary, run `hawser site revoke \
              {site}` and then `hawser invite --site {site}`"
         )));
     }
     home.set_identity(&Identity { credentials, ..identity }).map(|()| site)
+}
+
+/// Replaces the fleet's authority at the stopped node in `dir`. Every other node then needs [`rekey`].
+pub fn replace_authority(dir: &Path) -> Result<(), Error> {
+    let home = Home::open(dir)?;
+    let identity = home.identity()?;
+    let is_primary =
+        home.surroundings().is_some_and(|known| known.tenure.site == identity.credentials.site());
+    let credentials = identity.credentials.with_new_authority().filter(|_| is_primary);
+    home.set_identity(&Identity { credentials: credentials.ok_or(Error::NotOfPrimary)?, ..identity })
 }
 
 fn open_seed(dir: &Path) -> Result<Seed, Error> {

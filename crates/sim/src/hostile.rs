@@ -110,7 +110,7 @@ impl Replica {
     }
 
     fn exchange_with(&self, peer: &Self) -> Exchange {
-        let authority = View::new(&self.rows).sealed_authority().map(|_| signing_key(PRIMARY));
+        let authority = View::new(&self.rows).sealed_authorities().first().map(|_| signing_key(PRIMARY));
         let mut exchange =
             Exchange::for_log(&Log::new(&self.rows), signing_key(self.site), authority, Duration::ZERO);
         exchange.handle_connected(Duration::ZERO, View::new(&peer.rows).site());

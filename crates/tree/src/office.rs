@@ -31,7 +31,7 @@ pub struct Regime {
 /// The rest, which is seldom read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Office {
-    /// The sites, other than the founder, that have been given the fleet's authority.
+    /// The sites, other than the founder, that have been given the fleet's authority, once for each secret.
     holders: Vec<(SiteId, SealedAuthority)>,
     /// The latest.
     nomination: Option<Nomination>,
@@ -67,7 +67,7 @@ impl Regime {
 
 impl Office {
     fn entrust(&mut self, site: SiteId, sealed: SealedAuthority) {
-        if self.holders.iter().all(|(holder, _)| *holder != site) {
+        if !self.holders.contains(&(site, sealed)) {
             self.holders.push((site, sealed));
         }
     }
@@ -94,9 +94,10 @@ impl View<'_> {
         site == self.genesis().primary.id || self.office().holders.iter().any(|(holder, _)| *holder == site)
     }
 
-    /// The fleet's secret, if the log has brought it to this site.
-    pub fn sealed_authority(&self) -> Option<SealedAuthority> {
-        self.office().holders.into_iter().find(|(site, _)| *site == self.site()).map(|(_, sealed)| sealed)
+    /// Each of the fleet's secrets that the log has brought to this site. It has several if it has been replaced.
+    pub fn sealed_authorities(&self) -> Vec<SealedAuthority> {
+        let ours = self.office().holders.into_iter().filter(|(site, _)| *site == self.site());
+        ours.map(|(_, sealed)| sealed).collect()
     }
 
     /// The handover that is under way.
@@ -107,7 +108,7 @@ impl View<'_> {
     /// For a primary that has an heir: the step that names it again.
     pub fn renomination(&self) -> Option<Succession> {
         let heir = self.regime().heir.filter(|_| self.is_primary())?;
-        let holder = self.office().holders.into_iter().find(|(site, _)| *site == heir)?;
+        let holder = self.office().holders.into_iter().rfind(|(site, _)| *site == heir)?;
         Some(Succession::Nominate { during: self.regime().tenure, heir: Some(holder) })
     }
 

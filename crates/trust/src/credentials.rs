@@ -13,6 +13,7 @@ const SITE_SECRET: &str = "hawser 1 site secret";
 const SITE_AUTHORITY: &str = "hawser 1 site authority";
 const LOG_KEY: &str = "hawser 1 log key";
 const AUTHORITY_PAD: &str = "hawser 1 sealed authority";
+const FIRST_SECRET_PAD: &str = "hawser 1 first fleet secret";
 
 /// All that it takes to act as one site. Whoever holds the primary's can act as any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,15 +27,67 @@ pub struct Credentials {
     /// It names the site and checks its whole history, so it is the same in every generation.
     log_key: Secret,
     fleet_secret: Option<Secret>,
+    /// Present once the fleet's secret has been replaced.
+    renewal: Option<Renewal>,
+}
+
+/// What a fleet keeps of its first secret. Its id and the log keys follow from that, and can never change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Renewal {
+    /// How often the secret has been replaced.
+    count: u32,
+    fleet: FleetId,
+    /// Only the present secret opens it.
+    sealed_first_secret: [u8; 32],
+}
+
+impl Renewal {
+    fn first_secret(renewal: Option<&Self>, present: &Secret) -> Secret {
+        renewal.map_or(present.clone(), |it| present.pad(FIRST_SECRET_PAD, it.sealed_first_secret).into())
+    }
 }
 
 impl Credentials {
     /// Makes a new fleet, and returns the credentials of its primary site.
     pub fn found_fleet(site: SiteName) -> Self {
-        let fleet_secret = Secret::random();
+        Self::as_authority(Secret::random(), None, site, 0)
+    }
+
+    /// The same site of the same fleet, under a new authority. No keys that the old one has made, or can make,
+    /// are accepted by these, or by any that these hand out. `None` unless these have the fleet's secret.
+    pub fn with_new_authority(&self) -> Option<Self> {
+        let (first, secret) = (self.first_secret()?, Secret::random());
+        let sealed_first_secret = secret.pad(FIRST_SECRET_PAD, first.bytes());
+        let renewal = Renewal { count: self.renewals() + 1, fleet: self.fleet(), sealed_first_secret };
+        Some(Self::as_authority(secret, Some(renewal), self.name.clone(), self.generation))
+    }
+
+    fn as_authority(fleet_secret: Secret, renewal: Option<Renewal>, site: SiteName, generation: u32) -> Self {
         let fleet_certificate = certificate::fleet(&fleet_secret.key(FLEET_AUTHORITY));
-        let ordinary = Self::derive(&fleet_secret, fleet_certificate, site, 0);
+        let ordinary = Self::derive(&fleet_secret, fleet_certificate, renewal, site, generation);
         Self { fleet_secret: Some(fleet_secret), ..ordinary }
+    }
+
+    fn first_secret(&self) -> Option<Secret> {
+        Some(Renewal::first_secret(self.renewal.as_ref(), self.fleet_secret.as_ref()?))
+    }
+
+    fn renewals(&self) -> u32 {
+        self.renewal.as_ref().map_or(0, |renewal| renewal.count)
+    }
+
+    /// Whether both trust the same authority, and so can talk to each other.
+    pub fn shares_authority_with(&self, other: &Self) -> bool {
+        self.fleet_certificate == other.fleet_certificate
+    }
+
+    /// Whether these are later keys of the same site. Of two authorities that have replaced the same one, either is.
+    pub fn may_replace(&self, old: &Self) -> bool {
+        self.site_key() == old.site_key()
+            && match self.shares_authority_with(old) {
+                true => self.generation > old.generation,
+                false => self.renewals() >= old.renewals(),
+            }
     }
 
     /// The credentials to hand to a new node of `site`.
@@ -50,15 +103,23 @@ impl Credentials {
         match &self.fleet_secret {
             _ if *site == self.name => Ok(self.clone()),
             Some(secret) => {
-                Ok(Self::derive(secret, self.fleet_certificate.clone(), site.clone(), generation))
+                let (certificate, renewal) = (self.fleet_certificate.clone(), self.renewal.clone());
+                Ok(Self::derive(secret, certificate, renewal, site.clone(), generation))
             }
             None => Err(TrustError::NotPrimary(site.clone())),
         }
     }
 
-    fn derive(fleet_secret: &Secret, fleet_certificate: Vec<u8>, name: SiteName, generation: u32) -> Self {
+    fn derive(
+        fleet_secret: &Secret,
+        fleet_certificate: Vec<u8>,
+        renewal: Option<Renewal>,
+        name: SiteName,
+        generation: u32,
+    ) -> Self {
         let site_secret = fleet_secret.derive(SITE_SECRET, format!("{name}/{generation}").as_bytes());
-        let log_key = fleet_secret.derive(LOG_KEY, name.as_str().as_bytes());
+        let log_key =
+            Renewal::first_secret(renewal.as_ref(), fleet_secret).derive(LOG_KEY, name.as_str().as_bytes());
         let site = SiteKey(log_key.key(LOG_KEY).verifying_key().to_bytes()).site_id();
         let (fleet_key, site_key) = (fleet_secret.key(FLEET_AUTHORITY), site_secret.key(SITE_AUTHORITY));
         let site_certificate = certificate::site(&fleet_key, (site, generation), &site_key);
@@ -70,6 +131,7 @@ impl Credentials {
             site_secret,
             log_key,
             fleet_secret: None,
+            renewal,
         }
     }
 
@@ -78,24 +140,28 @@ impl Credentials {
         self.fleet_secret.is_some()
     }
 
-    /// The fleet's secret, for the holders of `heir` alone to read. A pad hides one message, and this never changes.
+    /// The fleet's secret, for the holders of `heir` alone to read. A pad hides one message, and each secret makes its own site secrets.
     pub fn seal_authority(&self, heir: &Self) -> Option<SealedAuthority> {
         let secret = self.fleet_secret.as_ref()?;
         Some(SealedAuthority(heir.site_secret.pad(AUTHORITY_PAD, secret.bytes())))
     }
 
-    /// These, with the fleet's secret too if `sealed` is that and was sealed for them.
-    pub fn with_authority(&self, sealed: Option<SealedAuthority>) -> Self {
-        let opened = sealed.map(|sealed| Secret::from(self.site_secret.pad(AUTHORITY_PAD, sealed.0)));
+    /// These, with the fleet's secret too if one of `sealed` is that and was sealed for them.
+    pub fn with_authority(&self, sealed: impl IntoIterator<Item = SealedAuthority>) -> Self {
+        let mut opened =
+            sealed.into_iter().map(|sealed| Secret::from(self.site_secret.pad(AUTHORITY_PAD, sealed.0)));
         let is_genuine = |secret: &Secret| {
-            secret.derive(LOG_KEY, self.name.as_str().as_bytes()).key(LOG_KEY) == self.signing_key()
+            Renewal::first_secret(self.renewal.as_ref(), secret)
+                .derive(LOG_KEY, self.name.as_str().as_bytes())
+                .key(LOG_KEY)
+                == self.signing_key()
         };
-        Self { fleet_secret: self.fleet_secret.clone().or_else(|| opened.filter(is_genuine)), ..self.clone() }
+        Self { fleet_secret: self.fleet_secret.clone().or_else(|| opened.find(is_genuine)), ..self.clone() }
     }
 
     /// Signs commits, at whichever site is the primary. It is the log key of the site that founded the fleet.
     pub fn commit_key(&self, founder: &SiteName) -> Option<SigningKey> {
-        Some(self.fleet_secret.as_ref()?.derive(LOG_KEY, founder.as_str().as_bytes()).key(LOG_KEY))
+        Some(self.first_secret()?.derive(LOG_KEY, founder.as_str().as_bytes()).key(LOG_KEY))
     }
 
     /// How often the site's keys had been replaced when these were made.
@@ -103,9 +169,9 @@ impl Credentials {
         self.generation
     }
 
-    /// The fleet, named by the hash of its authority's certificate.
+    /// The fleet, named by the hash of its first authority's certificate.
     pub fn fleet(&self) -> FleetId {
-        fleet_of(&self.fleet_certificate)
+        self.renewal.as_ref().map_or_else(|| fleet_of(&self.fleet_certificate), |renewal| renewal.fleet)
     }
 
     /// The site's id.

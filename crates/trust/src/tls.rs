@@ -248,6 +248,42 @@ mod tests {
     }
 
     #[test]
+    fn a_new_authority_keeps_the_fleet_and_shuts_out_all_that_the_old_one_can_make() {
+        let (stolen, old_skarv) = fleet();
+        let between = stolen.with_new_authority().unwrap();
+        let bergen = between.with_new_authority().unwrap();
+        let skarv = bergen.for_site(old_skarv.site_name()).unwrap();
+        assert_eq!((skarv.fleet(), skarv.site_key()), (stolen.fleet(), old_skarv.site_key()));
+        assert!(
+            skarv.may_replace(&old_skarv) && !old_skarv.may_replace(&skarv) && !skarv.may_replace(&skarv)
+        );
+        assert!(skarv.with_new_authority().is_none());
+
+        let honest = bergen.identity(NodeId(1));
+        assert!(handshake(skarv.identity(NodeId(2)).client, bergen.site(), &honest).is_ok());
+        let own_renewal = stolen.with_new_authority().unwrap().with_new_authority().unwrap();
+        for thief in [&stolen, &between, &own_renewal] {
+            for mut forged in [thief.clone(), thief.for_generation(skarv.site_name(), 9).unwrap()] {
+                forged.fleet_certificate = bergen.fleet_certificate.clone();
+                let impostor = forged.identity(NodeId(2));
+                assert!(handshake(impostor.client.clone(), bergen.site(), &honest).is_err());
+                assert!(handshake(honest.client.clone(), forged.site(), &impostor).is_err());
+                assert_eq!(skarv.check(&forged.signer(NodeId(2)).certificates), None);
+                assert!(
+                    !forged
+                        .for_site(skarv.site_name())
+                        .is_ok_and(|it| it.site_certificate == skarv.site_certificate)
+                );
+            }
+        }
+
+        let sealed = [stolen.seal_authority(&old_skarv).unwrap(), bergen.seal_authority(&skarv).unwrap()];
+        assert!(skarv.with_authority(sealed).commit_key(bergen.site_name()) == Some(stolen.signing_key()));
+        assert!(!skarv.with_authority([sealed[0]]).has_authority());
+        assert!(!old_skarv.with_authority([sealed[1]]).has_authority());
+    }
+
+    #[test]
     fn a_joining_node_trusts_only_the_pinned_fleet_and_is_nobody() {
         let ((bergen, _), (other, _)) = (fleet(), fleet());
         let server = bergen.identity(NodeId(1));

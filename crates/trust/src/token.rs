@@ -10,6 +10,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use hawser_model::{FleetId, SiteId, SiteName, Time, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::fleet_of;
 use crate::{Credentials, TrustError, tls};
 
 const PREFIX: &str = "hawser-";
@@ -30,7 +31,8 @@ pub struct Token {
 #[derive(Clone, Serialize, Deserialize)]
 struct Terms {
     id: TokenId,
-    fleet: FleetId,
+    /// The hash of the present authority's certificate.
+    authority: FleetId,
     inviter: SiteId,
     addresses: Vec<String>,
     site: SiteName,
@@ -92,7 +94,7 @@ impl Token {
 
     /// TLS settings that trust only the fleet which issued this.
     pub fn client(&self) -> Arc<rustls::ClientConfig> {
-        tls::joining(self.terms.fleet)
+        tls::joining(self.terms.authority)
     }
 }
 
@@ -106,10 +108,11 @@ impl Credentials {
         expires: Time,
     ) -> Result<Token, TrustError> {
         self.for_site(&site)?;
-        let (id, fleet, inviter) = (TokenId(rand::random()), self.fleet(), self.site());
+        let (id, authority, inviter) =
+            (TokenId(rand::random()), fleet_of(&self.fleet_certificate), self.site());
         let terms = Terms {
             id,
-            fleet,
+            authority,
             inviter,
             addresses,
             site,

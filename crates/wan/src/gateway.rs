@@ -28,6 +28,8 @@ pub(crate) struct Gateway {
     pub(crate) marks: Arc<Marks>,
     /// See [`Config::primary`].
     first_contact: Route,
+    /// How many sealed authorities the log had brought when the exchange was given its key.
+    authorities: usize,
     /// See [`Config::other_sites`].
     remembered: Vec<(SiteId, Vec<String>)>,
     progress: parking_lot::Mutex<Progress>,
@@ -47,6 +49,7 @@ impl Gateway {
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), key).into(),
             first_contact: config.first_contact(),
+            authorities: view.sealed_authorities().len(),
             remembered: config.other_sites.clone(),
             progress: Default::default(),
             site,
@@ -85,6 +88,14 @@ impl Gateway {
         tokio::select! {
             _ = work => {}
             () = self.trader.outdated() => {}
+            () = self.another_authority() => {}
+        }
+    }
+
+    /// An heir that is named anew may be given the key without any other change.
+    async fn another_authority(&self) {
+        while self.site.view().tree().sealed_authorities().len() == self.authorities {
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 

@@ -70,7 +70,7 @@ impl Config {
 
     /// The key that signs commits, if this site has it.
     fn authority(&self, view: &hawser_tree::View) -> Option<SigningKey> {
-        self.credentials.with_authority(view.sealed_authority()).commit_key(&view.genesis().primary.name)
+        self.credentials.with_authority(view.sealed_authorities()).commit_key(&view.genesis().primary.name)
     }
 }
 

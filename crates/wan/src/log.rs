@@ -123,9 +123,13 @@ impl Trader {
     }
 
     /// An heir says by its rows that it holds every committed file, and those may claim bytes that went with a node.
+    /// Nor may it accept without the key, as when the fleet's authority was replaced before it had heard of the handover.
     fn is_premature(&self, duty: &Command) -> bool {
         let is_heir = |view: hawser_tree::View| view.regime().heir == Some(view.site());
-        matches!(duty, Command::Tend) && is_heir(self.site.view().tree()) && self.site.may_have_lost_bytes()
+        let lacks_key = || self.with(|exchange, _, log| exchange.authority(log).is_none());
+        matches!(duty, Command::Tend)
+            && is_heir(self.site.view().tree())
+            && (self.site.may_have_lost_bytes() || lacks_key())
     }
 
     /// Trades entries with `peer` until the link ends. The previous call for it must have been dropped.

@@ -93,7 +93,7 @@ impl World {
     pub(super) fn reopen(&mut self, index: SiteIndex) {
         let peers: Vec<_> = self.peers(index).collect();
         self.cut_all(index);
-        let authority = self.view(index).sealed_authority().map(|_| signing_key(PRIMARY));
+        let authority = self.view(index).sealed_authorities().first().map(|_| signing_key(PRIMARY));
         self.sites[index].exchange =
             Exchange::for_log(&Log::new(self.rows(index)), signing_key(index), authority, self.elapsed);
         peers.into_iter().for_each(|peer| self.connect(index, peer));
