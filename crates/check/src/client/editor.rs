@@ -16,7 +16,7 @@ use crate::layout::{
 };
 
 const EVERY_PATTERN: &[Pattern] = &[Truncate, Fsync, Redirect, Replace, AutoCad, Word, Excel, Vim];
-/// These have no gap. A document that is saved only so is judged strictly whatever the faults.
+/// These have no gap. A document that is saved only so is judged for needless copies too, whatever the faults.
 const GAPLESS: &[Pattern] = &[Truncate, Fsync, Replace];
 
 /// The documents that one process has loaded. Each method returns the mean pause after it, in ms.

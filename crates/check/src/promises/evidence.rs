@@ -355,8 +355,8 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    /// The first save of a file that came apart with its name vacant. It is then a move or a delete,
-    /// so from then on other sites' edits may follow the old version to a backup's name.
+    /// The first save of a file that came apart with its name vacant. It is then a delete and a new file,
+    /// so the name may be missing, and other sites' edits of the old file come back beside the new one.
     pub fn unravelled(&self, path: &str) -> Option<&'a Call> {
         let apart =
             self.saves_of(path).iter().filter(|saved| saved.came_apart() && saved.save.pattern.vacates());

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
+use super::outages::ever;
 use super::{Promise, Verdict};
-use crate::history::{Call, Op, Version};
+use crate::history::{Call, Op, Pattern, Version};
 use crate::layout::{Area, file_key, is_conflict_copy};
 
 /// Where each version is in the final tree.
@@ -41,8 +42,6 @@ fn check_shared<'a>(
     saves: &[Saved<'a>],
     verdict: &mut Verdict,
 ) {
-    let unravelled = evidence.unravelled(&saves[0].save.path);
-    verdict.count("shared documents judged strictly", usize::from(unravelled.is_none()));
     let paths = |saved: &Saved| places.get(&saved.save.version).map_or(&[][..], Vec::as_slice);
     let under_real_name = |saved: &Saved| paths(saved).iter().filter(|path| path.ends_with(".dwg")).count();
     let children = |saved: &Saved| {
@@ -55,14 +54,17 @@ fn check_shared<'a>(
     };
     // Such a save may replace or delete whatever its site showed, whether its author had read it or not.
     let is_blind = |saved: &Saved| {
-        saved.save.parent.is_none()
-            || unravelled.is_some_and(|apart| !evidence.before(saved.call.end, apart.start))
+        let Saved { call, save } = *saved;
+        // Its first step is a delete. An unseen version comes back only with its last, and if a full disk has left its bytes.
+        let has_only_deleted = save.pattern.vacates()
+            && saved.came_apart()
+            && (!call.acknowledged() || ever(evidence, &call.node, call.start, call.end, |it| it.is_full()));
+        has_only_deleted || save.parent.is_none() && save.pattern != Pattern::Create
     };
 
     for saved in saves.iter().filter(|saved| saved.call.acknowledged()) {
         let version = saved.save.version;
         let survives = under_real_name(saved) > 0
-            || unravelled.is_some() && !paths(saved).is_empty()
             || children(saved).any(took_effect)
             || saves.iter().any(|other| {
                 other.save.version != version && is_blind(other) && evidence.could_see(other.call, saved.call)
@@ -77,6 +79,8 @@ fn check_shared<'a>(
             verdict.accuse(Promise::NoLostSave, claim, &calls);
         }
     }
+    let unravelled = evidence.unravelled(&saves[0].save.path);
+    verdict.count("shared documents judged for needless copies", usize::from(unravelled.is_none()));
     let mut may_be_doubled = evidence.may_be_doubled(&saves[0].save.path, survey.call);
     for saved in saves.iter().filter(|saved| unravelled.is_none() && under_real_name(saved) > 0) {
         let (version, paths) = (saved.save.version, paths(saved));

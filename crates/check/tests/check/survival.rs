@@ -34,6 +34,32 @@ fn a_stale_editor_leaves_the_unseen_version_under_the_real_name() {
 }
 
 #[test]
+fn a_save_that_came_apart_deletes_an_unseen_version_only_if_it_failed() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        story.save(1.0, "shore-1", SHARED, 1, Some(1000), Truncate);
+        let slow = story.save(9.0, "ship-1", SHARED, 2, Some(1000), AutoCad);
+        (slow.end, slow.gap) = (micros(14.0), micros(5.0));
+        slow.outcome = if guilty { Outcome::Done } else { Outcome::Unknown };
+        story.ends_with(SHARED, 2);
+        story.ends_with("shared/0/plan.bak", 1);
+    });
+}
+
+#[test]
+fn a_save_that_came_apart_excuses_no_later_one() {
+    only_if_guilty(NoLostSave, |story, guilty| {
+        let slow = story.save(1.0, "ship-1", SHARED, 1, Some(1000), Word);
+        (slow.end, slow.gap) = (micros(6.0), micros(5.0));
+        story.save(7.0, "shore-1", SHARED, 2, Some(1), Truncate);
+        story.save(9.0, "ship-1", SHARED, 3, Some(1), Truncate);
+        story.ends_with(SHARED, 3);
+        if !guilty {
+            story.ends_with(COPY, 2);
+        }
+    });
+}
+
+#[test]
 fn a_dropped_conflict_copy_is_noticed() {
     let mut story = Story::new();
     edit_at_both_sites(&mut story);
