@@ -405,7 +405,7 @@ impl FileSystem {
 
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
-        self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }).await
+        self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }, &[]).await
     }
 
     /// Like [`Self::edit`], for pages of a mapping. The kernel has kept those for long enough already.
@@ -417,10 +417,10 @@ impl FileSystem {
         handle.wrote_back.store(true, Ordering::Relaxed);
         let Edit::Write { offset, data } = edit else { return Err(Errno::INVAL) };
         let of = handle.file.state.lock().await.pages.twins;
-        let changes = self.0.twins.lock().changes(of, offset, &data);
+        let (changes, was) = self.0.twins.lock().changes(of, offset, &data);
         for change in changes {
-            let edit = Edit::Write { offset: offset + change.start as u64, data: data.slice(change) };
-            if let Err(error) = self.write(&handle, edit, Source::Mapping).await {
+            let edit = Edit::Write { offset: offset + change.start as u64, data: data.slice(change.clone()) };
+            if let Err(error) = self.write(&handle, edit, Source::Mapping, &was[change]).await {
                 let mut state = handle.file.state.lock().await;
                 state.abandoned.insert(id, error);
                 self.fail_mappings(&handle.file, &mut state, error);
@@ -432,9 +432,10 @@ impl FileSystem {
         Ok(())
     }
 
-    async fn write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
+    /// `was` is what a mapping had there before it was stored into, as far as that is known.
+    async fn write(&self, handle: &Handle, edit: Edit, source: Source, was: &[Option<u8>]) -> Result<()> {
         let _writing = self.0.writing.read().await;
-        let written = self.try_write(handle, edit.clone(), source).await;
+        let written = self.try_write(handle, edit.clone(), source, was).await;
         handle.file.state.lock().await.progress.note_outcome(handle.id, &edit, written);
         if written.is_err() {
             // The kernel puts a write in its cache before it asks, and leaves it there when refused.
@@ -444,7 +445,7 @@ impl FileSystem {
         written
     }
 
-    async fn try_write(&self, handle: &Handle, edit: Edit, source: Source) -> Result<()> {
+    async fn try_write(&self, handle: &Handle, edit: Edit, source: Source, was: &[Option<u8>]) -> Result<()> {
         let file = &handle.file;
         if let Edit::Truncate(_) = edit {
             // It cuts all that has been saved by now.
@@ -498,7 +499,9 @@ impl FileSystem {
         if Change::by(&edit, state.base().size) == Change::Rewritten {
             self.announce_overwrite(file.ino, &mut state, handle.uid).await;
         }
+        let is_late = self.store_covers_later_save(&state, &edit, was).await;
         let mut staged = self.stage_from(source, handle, &mut state, &edit);
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.has_late_store |= is_late);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
         drop(state);
         let mut room = self.0.site.search_for_room(unsaved_bytes);
@@ -557,7 +560,11 @@ impl FileSystem {
         unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
         match edit {
             Edit::Write { .. } | Edit::Zero(_) if unsaved.truncated.is_none() => {
-                unsaved.overwritten.insert(&self.0.site, changed.clone(), base)
+                // A call comes after all that has been saved by now. A store may have been made long ago.
+                if source != Source::Mapping {
+                    unsaved.overwritten.remove(changed.clone());
+                }
+                unsaved.overwritten.fill(&self.0.site, changed.clone(), base)
             }
             Edit::Truncate(_) => unsaved.overwritten.remove(changed.clone()),
             _ => {}

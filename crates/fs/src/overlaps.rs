@@ -14,7 +14,7 @@ use hawser_site::{Site, SitePin};
 
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
-use crate::{FileSystem, Result};
+use crate::{Edit, FileSystem, Result};
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
 
@@ -27,18 +27,24 @@ pub(crate) struct Overwritten {
     /// By the range's start: its end, and that content. No two overlap.
     ranges: BTreeMap<u64, (u64, Content)>,
     pins: HashMap<Content, SitePin>,
+    /// A store into a mapping [is known to cover](FileSystem::store_covers_later_save) a later save.
+    pub has_late_store: bool,
 }
 
 impl Overwritten {
-    pub fn insert(&mut self, site: &Site, range: Range<u64>, base: Content) {
-        if range.is_empty() {
-            return;
-        }
+    /// Notes `base` for those parts of `range` that have none.
+    pub fn fill(&mut self, site: &Site, mut range: Range<u64>, base: Content) {
         self.pins.entry(base).or_insert_with(|| site.pin(base));
-        self.remove(range.clone());
-        match self.ranges.range_mut(..range.start).next_back() {
-            Some((_, before)) if *before == (range.start, base) => before.0 = range.end,
-            _ => _ = self.ranges.insert(range.start, (range.end, base)),
+        while !range.is_empty() {
+            let before = self.ranges.range_mut(..range.end).next_back();
+            let (start, end) = before.as_ref().map_or((0, 0), |(start, (end, _))| (**start, *end));
+            let gap = end.max(range.start)..range.end;
+            match before {
+                _ if gap.is_empty() => {}
+                Some((_, before)) if *before == (gap.start, base) => before.0 = gap.end,
+                _ => _ = self.ranges.insert(gap.start, (gap.end, base)),
+            }
+            range.end = start;
         }
     }
 
@@ -68,12 +74,42 @@ impl FileSystem {
         file.state.lock().await.observe(site, &site.view());
     }
 
+    /// Whether a page that is being written back would change a byte which is no longer as it `was` in the mapping.
+    /// The node hears of a store only now, often because another node's save has made the kernel drop the page.
+    pub(crate) async fn store_covers_later_save(
+        &self,
+        state: &State,
+        edit: &Edit,
+        was: &[Option<u8>],
+    ) -> bool {
+        let (Edit::Write { offset, data }, base) = (edit, state.base()) else { return false };
+        if was.iter().all(Option::is_none) || state.database.is_some() || *offset >= base.size {
+            return false;
+        }
+        let len = data.len().min((base.size - offset) as usize);
+        let is = match &state.unsaved {
+            Some(unsaved) => {
+                self.read_staged(base, &unsaved.stage, *offset, len).await.ok().and_then(|it| it.ok())
+            }
+            None => self.0.site.read(base, *offset, len).await.ok(),
+        };
+        // What cannot be read may be anything.
+        let Some(is) = is else { return true };
+        // Bytes that this node's own calls have written since are left out of the write-back.
+        let trusted = state.pages.trusted(*offset..offset + is.len() as u64);
+        let mut places = trusted.into_iter().flatten().map(|at| (at - offset) as usize);
+        places.any(|at| was[at].is_some_and(|was| was != is[at]) && is[at] != data[at])
+    }
+
     /// Whether the stage would change a byte that has been saved since it was staged.
     pub(crate) async fn covers_later_save(&self, state: &State) -> Result<bool> {
         // A database's locks put its writes in order.
         let Some(unsaved) = state.unsaved.as_ref().filter(|_| state.database.is_none()) else {
             return Ok(false);
         };
+        if unsaved.overwritten.has_late_store {
+            return Ok(true);
+        }
         let (site, present) = (&self.0.site, state.base());
         let read = async |content: Content, range: Range<u64>| match content.size.min(range.end) {
             end if end > range.start => site.read(content, range.start, (end - range.start) as usize).await,

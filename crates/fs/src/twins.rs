@@ -50,9 +50,15 @@ impl Twins {
         (first..range.end).step_by(PAGE_BYTES).for_each(|at| _ = self.0.remove(&(file, at)));
     }
 
-    /// The parts of `bytes`, which are being written back, that have changed. Their twins then have those changes too.
-    pub fn changes(&mut self, file: TwinsOf, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
-        let mut all = Vec::new();
+    /// The parts of `bytes`, which are being written back, that have changed, and each byte as it was, if that is known.
+    /// Their twins then have those changes too.
+    pub fn changes(
+        &mut self,
+        file: TwinsOf,
+        offset: u64,
+        bytes: &[u8],
+    ) -> (Vec<Range<usize>>, Vec<Option<u8>>) {
+        let (mut all, mut was) = (Vec::new(), vec![None; bytes.len()]);
         for (page, start) in bytes.chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
             let key = (file, offset + start as u64);
             let Some(mut twin) = self.0.remove(&key) else {
@@ -62,10 +68,11 @@ impl Twins {
             for change in differences(page, &twin) {
                 add(&mut all, start + change.start..start + change.end, 0);
             }
+            was[start..].iter_mut().zip(&twin).for_each(|(was, byte)| *was = Some(*byte));
             twin[..page.len()].copy_from_slice(page);
             self.0.insert(key, twin);
         }
-        all
+        (all, was)
     }
 }
 

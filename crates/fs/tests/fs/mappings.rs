@@ -54,3 +54,25 @@ async fn a_page_that_is_written_back_leaves_what_another_node_has_saved_in_it() 
         assert_eq!(b.text(other).await, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_is_written_back_over_another_nodes_save_leaves_that_as_a_copy() {
+    for (earlier, at, texts) in
+        [(None, 0, &["mm..", "b..."][..]), (Some("e..."), 0, &["mm..", "b..."]), (Some(".e.e"), 2, &["mmb."])]
+    {
+        let (_group, [a, b, _]) = site().await;
+        a.put("f", "....").await;
+        let (mapped, other) = (a.open_name("f", UPDATE).await, b.open_name("f", UPDATE).await);
+        a.read_pages(mapped, 0, 4096).await.unwrap();
+        if let Some(earlier) = earlier {
+            a.write_back(mapped, page(earlier)).await.unwrap();
+        }
+        b.write(other, at, "b").await;
+        b.finish(other).await;
+        // Its node knows of that save by the time that it hears of the store.
+        a.text(mapped).await;
+        a.write_back(mapped, page("mm..")).await.unwrap();
+        a.finish(mapped).await;
+        assert_eq!(b.texts().await, texts);
+    }
+}
