@@ -355,6 +355,16 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// Whether it may be an edit of a file that was deleted and forgotten, which belongs in `Recovered/`: a save of that
+    /// document came apart, the fleet has forgotten since, and this one's site has been restored from a backup.
+    pub fn may_edit_forgotten_file(&self, saved: Saved) -> bool {
+        let Some(apart) = self.unravelled(&saved.save.path) else { return false };
+        let faults = || self.history.faults().iter().filter(|fault| fault.began < saved.call.end);
+        let is_restore = |fault: &&Fault| matches!(fault.kind, FaultKind::OldSite | FaultKind::BusyBackup);
+        faults().filter(is_restore).any(|restore| restore.hits(&saved.call.node))
+            && faults().any(|fault| fault.kind == FaultKind::Forget && apart.start < fault.over)
+    }
+
     /// The first save of a file that came apart with its name vacant. It is then a delete and a new file,
     /// so the name may be missing, and other sites' edits of the old file come back beside the new one.
     pub fn unravelled(&self, path: &str) -> Option<&'a Call> {

@@ -109,12 +109,15 @@ fn version_in(seen: Option<Seen>) -> Option<Version> {
     }
 }
 
-/// `Recovered/` is for a save whose directory the log has never heard of, and only a fuzzer makes one.
+/// `Recovered/` is for a save whose directory the log has never heard of, and only a fuzzer makes one. It is also for edits of forgotten files.
 /// `Quarantine/` is for what fuzzers and tenants move about, and neither makes a [`Op::Save`].
 fn check_recovered(evidence: &Evidence, survey: &Survey, verdict: &mut Verdict) {
     for (path, version) in survey.versions() {
         let calls = Vec::from_iter(evidence.by_version.get(&version).map(|saved| saved.call));
-        if path.starts_with(RECOVERED) || path.starts_with(QUARANTINE) && !calls.is_empty() {
+        let belongs_there =
+            evidence.by_version.get(&version).is_some_and(|it| evidence.may_edit_forgotten_file(*it));
+        if path.starts_with(RECOVERED) && !belongs_there || path.starts_with(QUARANTINE) && !calls.is_empty()
+        {
             verdict.accuse(
                 Promise::ValidTree,
                 format!("a save had a place of its own, yet is at {path}"),

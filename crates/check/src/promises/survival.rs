@@ -6,7 +6,7 @@ use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
 use super::outages::ever;
 use super::{Promise, Verdict};
 use crate::history::{Call, Op, Pattern, Version};
-use crate::layout::{Area, file_key, is_conflict_copy};
+use crate::layout::{Area, RECOVERED, file_key, is_conflict_copy};
 
 /// Where each version is in the final tree.
 type Places<'a> = HashMap<Version, Vec<&'a str>>;
@@ -65,6 +65,8 @@ fn check_shared<'a>(
     for saved in saves.iter().filter(|saved| saved.call.acknowledged()) {
         let version = saved.save.version;
         let survives = under_real_name(saved) > 0
+            || paths(saved).iter().any(|path| path.starts_with(RECOVERED))
+                && evidence.may_edit_forgotten_file(*saved)
             || children(saved).any(took_effect)
             || saves.iter().any(|other| {
                 other.save.version != version && is_blind(other) && evidence.could_see(other.call, saved.call)

@@ -60,6 +60,23 @@ fn a_save_that_came_apart_excuses_no_later_one() {
 }
 
 #[test]
+fn only_an_edit_of_a_forgotten_file_belongs_in_recovered() {
+    for (gap, promises) in [(5.0, &[][..]), (1.0, &[NoLostSave, ValidTree])] {
+        let mut story = Story::new();
+        let slow = story.save(1.0, "shore-1", SHARED, 1, Some(1000), Excel);
+        (slow.end, slow.gap) = (micros(6.0), micros(gap));
+        story.fault(FaultKind::Forget, &[], 7.0, 8.0);
+        story.fault(FaultKind::OldSite, &["tug-1"], 9.0, 10.0);
+        story.save(11.0, "tug-1", SHARED, 2, Some(1000), Truncate);
+        story.save(12.0, "tug-1", "notes/tug-1/3", 3, None, Create);
+        story.ends_with(SHARED, 1);
+        story.ends_with("../Recovered/k3f9", 2);
+        story.ends_with("notes/tug-1/3", 3);
+        story.breaks(promises);
+    }
+}
+
+#[test]
 fn a_dropped_conflict_copy_is_noticed() {
     let mut story = Story::new();
     edit_at_both_sites(&mut story);
