@@ -46,3 +46,10 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | | No comparison if a draft was unmasked | Narrowed: replies and bytes are compared with the model, and the tree with the reference |
 | | A name must stay only for forks of one object | Gap. P10's missing name is judged on real fleets. |
 | 15 | The code under test is asked whether a place was committed, and any site that was ever entrusted counts | Gone. The reference decides, and the present primary must have the bytes. |
+
+## Saves that come apart
+
+Few saves come apart in an ordinary run. So before excuse 6 went, nine seeds were run with a client that was changed for the purpose: nearly half of the saves that vacate a shared document's name
+waited 2 to 4 s with it vacant, and some of those gave up there. Three seeds had cuts, pauses and kills, and six had every kind of fault, at three sites of one node. No version was lost.
+In one seed a restored site edited documents which such saves had deleted and the fleet had forgotten. Those edits were in `Recovered/`, as [conflicts.md](../docs/conflicts.md) says. The checker had called that
+a fault, and now accepts exactly that.
