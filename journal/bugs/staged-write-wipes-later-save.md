@@ -7,5 +7,6 @@ Status: fixed
 Where the stage would change a byte that was saved meanwhile, that version stays as a conflict copy. Neither write gives way, since the one that was saved later may have been made earlier.
 A later save of the very bytes that were there before cannot be told from none. A database's files are left out, since its locks order their writes.
 **Test.** `tests/defects/admitted/staged-write-wipes-later-save.sh` failed before, and passes. `overlaps::*` in `crates/fs/tests` were written with the fix.
+**Review.** A store into a mapping [still did it](mapped-store-wipes-later-save.md).
 **Cost.** A conflict copy within one site, where two nodes write the same bytes with no lock. Such a save reads its ranges of both versions. On a site of several nodes a write first catches up with
 the site, so on a node that is cut off the first write to a file waits for 1 s.

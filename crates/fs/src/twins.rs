@@ -28,8 +28,15 @@ impl TwinsOf {
     }
 }
 
+struct Twin {
+    bytes: Vec<u8>,
+    /// How much of the page was last written back. The kernel stops at what it takes for the file's end, and may then
+    /// put zeros in the rest of its page, although that has bytes which were appended since it last asked for the size.
+    written_bytes: usize,
+}
+
 /// By the page's offset.
-pub(crate) struct Twins(Recent<(TwinsOf, u64), Vec<u8>>);
+pub(crate) struct Twins(Recent<(TwinsOf, u64), Twin>);
 
 impl Twins {
     pub fn new() -> Self {
@@ -41,7 +48,7 @@ impl Twins {
         for (page, at) in bytes.chunks(PAGE_BYTES).zip((offset..).step_by(PAGE_BYTES)) {
             let mut twin = page.to_vec();
             twin.resize(PAGE_BYTES, 0);
-            self.0.insert((file, at), twin);
+            self.0.insert((file, at), Twin { bytes: twin, written_bytes: PAGE_BYTES });
         }
     }
 
@@ -61,16 +68,17 @@ impl Twins {
         let (mut all, mut was) = (Vec::new(), vec![None; bytes.len()]);
         for (page, start) in bytes.chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
             let key = (file, offset + start as u64);
-            let Some(mut twin) = self.0.remove(&key) else {
+            let Some(Twin { bytes: mut twin, written_bytes }) = self.0.remove(&key) else {
                 add(&mut all, start..start + page.len(), 0);
                 continue;
             };
+            (written_bytes..page.len()).filter(|&at| page[at] == 0).for_each(|at| twin[at] = 0);
             for change in differences(page, &twin) {
                 add(&mut all, start + change.start..start + change.end, 0);
             }
             was[start..].iter_mut().zip(&twin).for_each(|(was, byte)| *was = Some(*byte));
             twin[..page.len()].copy_from_slice(page);
-            self.0.insert(key, twin);
+            self.0.insert(key, Twin { bytes: twin, written_bytes: page.len() });
         }
         (all, was)
     }

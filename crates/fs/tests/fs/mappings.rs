@@ -76,3 +76,18 @@ async fn a_store_that_is_written_back_over_another_nodes_save_leaves_that_as_a_c
         assert_eq!(b.texts().await, texts);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zeros_that_the_kernel_puts_beyond_an_old_end_are_no_store() {
+    // Not every kernel does.
+    for rest in ["\0\0\0", "new"] {
+        let (_group, [a, b, _]) = site().await;
+        a.put("f", "...new").await;
+        let mapped = a.open_name("f", UPDATE).await;
+        a.read_pages(mapped, 0, 4096).await.unwrap();
+        a.write_back(mapped, page("m..")).await.unwrap();
+        a.write_back(mapped, page(&format!("mm.{rest}"))).await.unwrap();
+        a.finish(mapped).await;
+        assert_eq!(b.texts().await, ["mm.new"]);
+    }
+}
