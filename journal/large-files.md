@@ -39,3 +39,4 @@ others using the disk, whose own rate moved between 570 and 1,540 MB/s from run 
 - **Memory is not flat**: 201, 275 and 370 MB for 0.3, 3 and 6 GB. While writing it levels off near 175 MB, so the rest comes with reading
   or rewriting. I guessed at freed pages that the allocator keeps, but making it return them at once gave 150 and 268 MB for the first two.
   Every cache on the path has a bound, 72 MiB in all. Cached chunks that keep larger blocks of the heap in use are the next thing to look at.
+  A later build peaked at 238 to 253 MiB for 1 GiB, and 259 to 281 MiB for 3 GiB, in six runs of `tests/defects/bytes/memory-follows-file-size.sh`. Larger files were not tried again.
