@@ -68,6 +68,7 @@ struct Sighting {
 /// A file just before it was renamed.
 #[derive(Clone, Copy)]
 pub(crate) struct Moved {
+    pub ino: Ino,
     pub seen: Seen,
     /// Another site saved it.
     pub is_foreign: bool,
@@ -113,16 +114,16 @@ impl Editors {
         let comes_back = at_to.is_some_and(|it| it.basis.removed == Some(source.seen));
         let is_known =
             !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
-        self.removed(editor, from, source.seen);
+        self.removed(editor, from, source.seen, Some(source.ino));
         if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
             self.note(editor, to, Sighting { basis: seen.into(), made: false });
         }
     }
 
-    /// The process has deleted `removed`, or renamed it away from `name`. That may be the first step of a save.
-    pub fn removed(&mut self, editor: Option<Editor>, name: NameKey, removed: Seen) {
+    /// The process has deleted `removed`, or has `renamed` its inode away from `name`. That may be the first step of a save.
+    pub fn removed(&mut self, editor: Option<Editor>, name: NameKey, removed: Seen, renamed: Option<Ino>) {
         if let Some(mut sighting) = self.sighting(editor, name) {
-            sighting.basis.removed = Some(removed);
+            (sighting.basis.removed, sighting.basis.renamed) = (Some(removed), renamed);
             self.note(editor, name, sighting);
         }
     }
@@ -183,7 +184,7 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn add(&mut self, mut records: &[u8]) {
         while let Ok((reader, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
             // Later records may never have come.
-            let basis = Basis { seen, may_be_outdated: true, removed };
+            let basis = Basis { seen, may_be_outdated: true, removed, renamed: None };
             self.note(reader, NameKey(dir, hash), Sighting { basis, made });
         }
     }

@@ -209,7 +209,7 @@ impl FileSystem {
         let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         self.call_for(caller.into(), Call::Unlink(at)).await?.map_err(Cause::errno)?;
-        file.into_iter().for_each(|file| self.0.editors.lock().removed(editor, name, file.seen));
+        file.into_iter().for_each(|file| self.0.editors.lock().removed(editor, name, file.seen, None));
         Ok(())
     }
 
@@ -271,8 +271,11 @@ impl FileSystem {
             .map_err(|error| if error == CallError::Changed { Errno::STALE } else { error.errno() })?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
-            let source =
-                Moved { seen: source.seen, is_foreign: source.author != self.0.site.view().tree().site() };
+            let source = Moved {
+                ino: source.ino,
+                seen: source.seen,
+                is_foreign: source.author != self.0.site.view().tree().site(),
+            };
             self.0.editors.lock().renamed(editor, [from_key, to_key], source, moved.seen);
         }
         Ok(())

@@ -118,11 +118,13 @@ pub struct Basis {
     pub may_be_outdated: bool,
     /// The version that it has since deleted or renamed from there, however long ago.
     pub removed: Option<Seen>,
+    /// The inode of that version, if it was renamed. It may go on as a backup.
+    pub renamed: Option<Ino>,
 }
 
 impl From<Seen> for Basis {
     fn from(seen: Seen) -> Self {
-        Self { seen, may_be_outdated: false, removed: None }
+        Self { seen, may_be_outdated: false, removed: None, renamed: None }
     }
 }
 

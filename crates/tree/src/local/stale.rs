@@ -4,11 +4,12 @@ use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
+use super::replace::is_backup_of;
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
 use crate::record::Adopted;
 use crate::view::{Directory, Thing};
-use crate::{Basis, Manner};
+use crate::{Basis, Ino, Manner};
 
 impl Edit<'_, '_> {
     /// Makes `inode` the next version of the file in `slots`, which is called `name` from now on, unless that
@@ -87,11 +88,14 @@ impl Edit<'_, '_> {
         inode: &Inode,
         basis: Option<Basis>,
     ) {
-        let Some(Basis { seen, removed: Some(removed), .. }) = basis else { return };
+        let Some(Basis { seen, removed: Some(removed), renamed, .. }) = basis else { return };
         if removed == seen {
             return;
         }
-        let Some(face) = self.deleted_here(removed).filter(|face| self.wants(face, dir, name)) else {
+        let backup = renamed.and_then(|ino| self.backup_of_forgotten(removed, ino, name));
+        let Some(face) =
+            backup.or_else(|| self.deleted_here(removed)).filter(|face| self.wants(face, dir, name))
+        else {
             return;
         };
         if !inode.body.is_directory() && self.is_new_to_caller(std::slice::from_ref(&face), true, inode, seen)
@@ -101,6 +105,18 @@ impl Edit<'_, '_> {
             let slot = self.add(place, Inode { ino, body, mtime, attrs, hold: None }, None);
             self.pin(&[slot], &copy_name);
         }
+    }
+
+    /// Another site's version as it was under `name`, if the fleet has forgotten it and the backup `ino` still has its bytes.
+    fn backup_of_forgotten(&self, seen: Seen, ino: Ino, name: &Name) -> Option<Face> {
+        let (view, site) = (self.tree.view(), seen.version.origin.site);
+        if site == self.by.site || view.object(seen.object).is_some_and(|it| view.find(&it, seen).is_some()) {
+            return None;
+        }
+        let mut face = view.thing(ino).ok()?.leader().clone();
+        let is_backup = face.seen.object != seen.object && is_backup_of(name, &face.place.name);
+        (face.place.name, face.author.site) = (name.clone(), site);
+        (is_backup && view.writing(ino).is_none() && !view.is_withheld(&view.stat(ino).ok()?)).then_some(face)
     }
 
     /// The last version of the branch that `seen` is on, if this site has deleted it and still has its bytes.
