@@ -10,3 +10,5 @@ A version that such a node has saved but still holds is not in the log and canno
 **Cost.** On a site of several nodes, rewriting a private file in place takes two more rounds of the site log, and its first write waits for a majority. A file may be withheld needlessly: if it was only mapped,
 or has been saved since. Others then get `EACCES` until it is saved again. The formats have changed.
 **Limit.** A database's files are not announced, as they are not saved before an opening up either. SQLite leaves old bytes in free pages in any case.
+**Review.** Run with a paused node, and read at two sites: a mapping of pages that were cached, `ftruncate`, a punched hole, `copy_file_range`, `setfacl`, moving a file or a folder out, and a rename
+afterwards all held. `chown` broke it: [chown-outruns-silent-node](chown-outruns-silent-node.md). A full disk and a cut link were not run.

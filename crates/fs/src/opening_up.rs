@@ -34,20 +34,21 @@ impl FileSystem {
             true => before.loses_barrier(&after),
             false => after.no_wider_than(before) != after,
         };
-        if opens_up { self.save_before_exposing(&item).await } else { Ok(()) }
+        if opens_up { self.save_before_exposing(&item, after.uid).await } else { Ok(()) }
     }
 
     pub(crate) async fn save_before_moving(&self, from: &At, into: Ino) -> Result<()> {
         let item = self.0.site.view().tree().lookup(from.dir, &from.name);
         match item {
             Ok(item) if self.0.site.view().tree().is_way_out(from.dir, into) => {
-                self.save_before_exposing(&item).await
+                self.save_before_exposing(&item, item.attrs.uid).await
             }
             _ => Ok(()),
         }
     }
 
-    async fn save_before_exposing(&self, item: &Item) -> Result<()> {
+    /// `owner` is whose the item is going to be.
+    async fn save_before_exposing(&self, item: &Item, owner: u32) -> Result<()> {
         self.save_rewrites(item.ino).await?;
         let has_bytes = |item: &Item| item.body.bytes_apart().is_some();
         let may_expose = item.body.is_directory() || has_bytes(item);
@@ -62,10 +63,16 @@ impl FileSystem {
         for (file, _) in
             overwritten.into_iter().filter(|(file, node)| silent.contains(node) && is_within(*file))
         {
-            site.call(item.attrs.uid, Call::Withhold(file)).await.map_err(Cause::errno)?;
+            // Nothing is withheld from a file's owner.
+            let is_given_away = file == item.ino && ![0, item.attrs.uid].contains(&owner);
+            if !is_given_away {
+                site.call(item.attrs.uid, Call::Withhold(file)).await.map_err(Cause::errno)?;
+            }
             // What that node has saved but still holds is not in the log, and only the log can conceal.
             let rows = site.view();
-            if rows.tree().stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it)) {
+            if is_given_away
+                || rows.tree().stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it))
+            {
                 tracing::warn!(
                     ino = file.0,
                     "not opened up: a node that cannot save is writing over this file"

@@ -1,0 +1,8 @@
+# A file's new owner read bytes that were written over on a node that cannot save
+Status: fixed
+
+**How it showed.** The review of [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md) gave such a file away with `chown`. The new owner read the old bytes, at both sites.
+**Cause.** The site withheld the version, but nothing is withheld from a file's owner.
+**Fix.** Giving such a file to another user than root fails with `EBUSY`.
+**Test.** `tests/defects/access/chown-outruns-silent-node.sh` failed before and passes now.
+**Cost.** That `chown` fails until the node has saved the file, has started again, or has left the site.
