@@ -29,6 +29,8 @@ const MAX_NAMES: usize = 1 << 20;
 const SWEEP_EVERY: usize = 2048;
 /// The most news that waits to be passed on.
 const MAX_NEWS_BYTES: usize = 1 << 20;
+/// A whole table is passed on in batches of about this size.
+const BATCH_BYTES: usize = 256 << 10;
 
 /// A name in a directory, hashed: the table is large, and never needs the name back.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -149,6 +151,20 @@ impl FileSystem {
     /// What Samba's users have read or saved on this node since the last call, for [`Self::add_sightings`] on the others.
     pub fn take_sightings(&self) -> Vec<u8> {
         std::mem::take(&mut self.0.editors.lock().news)
+    }
+
+    /// All that this node knows Samba's users to have seen, in batches like [`Self::take_sightings`].
+    pub fn all_sightings(&self) -> Vec<Vec<u8>> {
+        let mut batches = Vec::<Vec<u8>>::new();
+        for (user, names) in &self.0.editors.lock().samba_users.readers {
+            for (name, sighting) in names.iter() {
+                if batches.last().is_none_or(|batch| batch.len() >= BATCH_BYTES) {
+                    batches.push(Vec::new());
+                }
+                put_record(batches.last_mut().expect("there is one by now"), *user, *name, *sighting);
+            }
+        }
+        batches
     }
 
     /// Takes in any number of another node's [`Self::take_sightings`], joined.

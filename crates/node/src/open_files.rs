@@ -2,7 +2,7 @@
 //!
 //! Only a file's own node knows of its unsaved writes, so the nodes ask each other.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -104,24 +104,27 @@ impl Node {
 
     /// A Windows machine keeps its drawing loaded when its server fails, and then saves it through another.
     pub(crate) async fn pass_on_sightings(&self) {
-        let mut unsent = HashMap::<NodeId, Vec<u8>>::new();
+        let mut unsent: HashMap<NodeId, VecDeque<Vec<u8>>> =
+            self.site.nodes().iter().map(|node| (node.member.id, VecDeque::new())).collect();
         loop {
             sleep(SIGHTINGS_EVERY).await;
             let (news, nodes) =
                 (self.fs.get().map_or(Vec::new(), FileSystem::take_sightings), self.site.nodes());
             unsent.retain(|id, _| nodes.iter().any(|node| node.member.id == *id));
             for node in nodes.into_iter().filter(|node| node.member.id != self.identity.node) {
-                let records = unsent.entry(node.member.id).or_default();
-                if records.len() < MAX_UNSENT_BYTES {
-                    records.extend(&news);
+                // A node that has just joined, as after a new disk, knows nothing yet.
+                let all = || self.fs.get().map_or(Vec::new(), FileSystem::all_sightings).into();
+                let batches = unsent.entry(node.member.id).or_insert_with(all);
+                match batches.back_mut() {
+                    Some(last) if last.len() < MAX_UNSENT_BYTES => last.extend(&news),
+                    None if !news.is_empty() => batches.push_back(news.clone()),
+                    _ => {}
                 }
-                if records.is_empty() || node.role == Role::Down {
-                    continue;
-                }
+                let Some(records) = batches.front().filter(|_| node.role != Role::Down) else { continue };
                 let to = NodeAddr { id: node.member.id, address: node.member.address };
                 let question = Bytes::from(codec::encode(&Question::Sightings(records.clone())));
                 if let Ok(Ok(_)) = timeout(ANSWER_LIMIT, self.net.call(&to, Service::Mount, question)).await {
-                    *records = Vec::new();
+                    batches.pop_front();
                 }
             }
         }
