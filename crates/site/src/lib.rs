@@ -27,6 +27,7 @@ pub mod testing;
 mod view;
 mod voters;
 
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -53,7 +54,7 @@ pub use view::View;
 pub use voters::RemoveError;
 
 /// A call takes time in proportion to its file's record, and any user can make one long, with many forks or large attributes.
-/// Beyond this length such calls enter the site log one at a time, so that others never queue behind many of them.
+/// Beyond this length each user's calls enter the site log one at a time, so that others never queue behind many of them.
 const LONG_RECORD_BYTES: usize = 64 << 10;
 
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
@@ -71,8 +72,8 @@ struct Shared {
     jury: Arc<poison::Jury>,
     /// Each call that is waiting for the site holds a clone.
     waiting: Arc<()>,
-    /// Held by a call on a [long record](LONG_RECORD_BYTES) while it is in the site log.
-    long_call: tokio::sync::Mutex<()>,
+    /// By user. Held by a call on a [long record](LONG_RECORD_BYTES) while it is in the site log.
+    long_calls: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<()>>>>,
     stopwatch: stopwatch::Stopwatch,
     /// Its reading when a call from this node last took a name from a file.
     vacated_at: watch::Sender<Duration>,
@@ -220,7 +221,13 @@ impl Site {
         let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
         let vacates = matches!(order.call(), Some(Call::Unlink(_) | Call::Rename { .. }));
         let is_long = |call| self.view().tree().longest_record_for(call) > LONG_RECORD_BYTES;
-        let turn = if order.call().is_some_and(is_long) { Some(self.0.long_call.lock().await) } else { None };
+        let turn = match order.command() {
+            Some(Command::Call { uid, call }) if is_long(call) => {
+                let queue = self.0.long_calls.lock().entry(*uid).or_default().clone();
+                Some(queue.lock_owned().await)
+            }
+            _ => None,
+        };
         let answer = self.submit_as(order, cargo, handling).await;
         drop(turn);
         if vacates {

@@ -126,7 +126,7 @@ impl Site {
             keeper: Keeper::new(content),
             jury,
             waiting: Arc::default(),
-            long_call: Default::default(),
+            long_calls: Default::default(),
             stopwatch: crate::stopwatch::Stopwatch::new(),
             vacated_at: Default::default(),
             remote_turn: Default::default(),
