@@ -14,3 +14,6 @@ Any other close still waits for the release, as the [semantics](../../docs/seman
 seventeen halves of a rewrite, from two shells and from programs, that must not take their names.
 **Cost.** A program that closes a duplicate in the middle of a rewrite, and then writes nothing for 20 s, shows other sites what that close saved. The close of a written file reads one
 file in `/proc`, and a leftover costs two looks at all processes. A program that calls `exec` with a file that it has written, and that closes by it, waits a second.
+**Review.** Run with a kill at the end: half a rewrite by Perl kept from the name, and those by `awk`, `tee` and two more redirections of bash reached no other site in 27 s. Writing over a leftover's save, before or after
+the 20 s, made a copy. Two things follow from the stated terms. Bytes added at the end after the 20 s count as growth, and keep the name after a crash. A write within the 20 s, also by another open, takes the closed save
+back into the unfinished rewrite, so a crash gives the name to the version before it, as it did before this fix. A full disk was not run.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** They stay staged if the lock's user has made none of them. Root's locks are as before, since root may be locking for a program that runs as anybody.
 **Test.** `tests/defects/locks/readers-unlock-drops-anothers-writes.sh` failed before and passes now.
 **Cost.** None known.
+**Review.** Run with an `fcntl` lock and an exclusive `flock` that end by a close, and it held. From reading only: a reader who is root, or the writer's own user, still has the writes dropped, and the writer is told.

@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** A rename tells the site which directories the kernel has checked (`Order::Move`). If it would take any other, of another user, to a new parent, the kernel is told to look the names up again.
 **Test.** `tests/defects/access/rename-moves-anothers-directory.sh` failed before and passes now.
 **Cost.** If that happens twice running, the call fails with `ESTALE`. The site log has one more kind of order.
+**Review.** Run: 1,400 moves raced against exchanges on another node and lookups on the same, and none took the other user's directory. Allowed moves and exchanges of such a directory, from two nodes in turn,
+never failed. A tree that ignores case was not run.
