@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The file system lives until the delivery is over (`node/src/serve.rs`), and [may clear up](superseded-site-sends-log-without-database.md).
 **Test.** `tests/defects/locks/old-disk-never-delivers-open-database.sh` failed before, and passes now.
 **Cost.** None known.
+**Review.** Its change was run with [the other's](superseded-site-sends-log-without-database.md), with a crash during the delivery. An old disk that meets its own neighbours was only read.

@@ -7,3 +7,4 @@ the fleet had changed that database too. The old disk's log arrived beside the f
 **Fix.** Clearing up only finishes earlier work, so it is allowed (`site/src/founding.rs`). The database is delivered whole, and meets the fleet's as a conflict.
 **Test.** `tests/defects/locks/superseded-site-sends-log-without-database.sh` failed before, and passes now.
 **Cost.** None known.
+**Review.** Run with databases left open until the alarm, in WAL mode and in the middle of a transaction, which the fleet had changed, renamed or deleted. The program was then killed, once with its node. Every commit arrived in a sound database, and nothing uncommitted. Superseded sites of several nodes were not run.
