@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The same.
 **Test.** `tests/defects/bytes/bucket-outage-hangs-long-save.sh` failed before, and passes now.
 **Cost.** The same.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -16,3 +16,5 @@ there would keep a save that a crash had caught from the fleet.
 a draft must be kept. Three tests in `saves` had demanded the second sealing. `superseded-site-keeps-its-last-save.sh` holds superseded nodes to ending their doubt.
 **Cost.** The data format and the version of messages have changed. An entry has three more bytes on a link, before compression. After a crash of all its nodes, a site's last changes leave
 when it has heard the primary, or 3 s after another link is up. Until then they count as unsent, and `hawser wait` waits for them.
+**Review.** Run: a backup with two open files and a save by renames, whose later versions had reached the office without their bytes. All three came back. So did the commits of
+36 open databases, whether or not they had been closed after the backup.

@@ -11,3 +11,5 @@ starts from all that came before that entry. The entries after it go too: they n
 **Review.** An independent reading found that a damaged last frame with a sector of zeros was still taken for a torn one, and dropped. It is now mended first:
 `a_lone_node_does_not_take_a_damaged_last_entry_with_zeros_for_a_torn_one`.
 **Cost.** 16 bytes for each frame, and a new data format. After `reset --log`, the saves from the damaged entry on are lost: as a rule, the last second or two before the power cut.
+**Second review.** Run after a power cut: a whole sector of the log overwritten, with the saves unsent, and with them sent. `reset --log` kept the 34 before the damage, the sent ones came back, and
+the sites agreed. With the first sector overwritten, the node started by itself and had all 40.

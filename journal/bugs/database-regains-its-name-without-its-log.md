@@ -12,3 +12,5 @@ the name that the handle had last seen.
 **Test.** `tests/defects/locks/database-regains-its-name-without-its-log.sh` closes them in that order. It failed each time before, and passes now.
 
 **Cost.** None known.
+**Review.** Run: killing the program instead of closing it held. Stopping or killing the node did not: see [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md).
+After that fix, 36 databases (three states, against twelve things that another site did meanwhile) kept every commit through a close, a killed program, a killed or stopped node, a restore, and a delivery.

@@ -15,3 +15,5 @@ still refused. It now follows the recipe, and tries the thief. Also `a_new_autho
 
 **Cost.** Every node is restarted with a token. Until a site has its keys it is cut off from the others, and open to the thief, whose entries it would pass on later. Older backups of `identity`
 cannot take over. The formats were raised.
+**Review.** Run: the authority was replaced twice. Then a site that had been revoked was re-keyed, one was rebuilt, one reset and one revoked, a node joined, and a bundle was applied. All worked.
+What a thief can do was only read, and nothing was found beyond the cost above.

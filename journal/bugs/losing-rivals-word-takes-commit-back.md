@@ -14,3 +14,4 @@ of its own (`replica/src/writer.rs`). The checker waits until each site has a co
 **Test.** `a_losing_rival_that_is_named_the_heir_first_fetches_what_it_had_said_was_missing` and `a_losing_rivals_word_takes_no_commit_back_when_it_arrives_while_the_primary_is_starting`,
 in the simulator, failed before and pass now. The seed itself had passed when it was run again, so it proves nothing.
 **Cost.** A handover just after a takeover may take a round more. An opening that needs corrections leaves one more origin.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -7,3 +7,4 @@ Status: fixed
 had there, the present version stays as a conflict copy (`store_covers_later_save`, `fs/src/overlaps.rs`). A page without a twin is not covered: see the cost of that fix.
 **Test.** `tests/defects/saves/mapped-store-wipes-later-save.sh` failed before, and passes. In Rust: `mappings::a_store_that_is_written_back_over_another_nodes_save_leaves_that_as_a_copy`.
 **Cost.** On a site of several nodes a write-back reads the bytes that it changes. Two nodes that store into the same bytes with no lock get a conflict copy.
+**Review.** Run: the 120 cases that found it all hold now. Nothing else was tried.

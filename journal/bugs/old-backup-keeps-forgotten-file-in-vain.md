@@ -12,3 +12,4 @@ Renaming a forgotten *copy* of a file that still lives renames that file too, si
 **Test.** `tests/defects/history/old-backup-keeps-forgotten-file-in-vain.sh` failed before, and passes now. `reclaiming::a_forgotten_*` in `crates/sim` has variants.
 `a_restored_site_keeps_what_it_saves_on_forgotten_files` had demanded that a moved file vanishes.
 **Cost.** The data format and the version of messages have changed. A file that was moved here has some 30 more bytes in its row, and a move writes that row once more.
+**Review.** Read. Run only at a site that is also superseded, where it failed: see [superseded-site-moves-forgotten-file](superseded-site-moves-forgotten-file.md).

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `they_keep_it_though_it_was_saved_after_the_open_and_they_have_restarted_since`, in `crates/fs/tests/fs/reclaiming.rs`, fails without the fix and passes with it.
 **Cost.** One more message to each neighbour before a sweep. What a dead node had open and lacked is kept until it returns or is removed.
 A node that has restarted cannot learn that from one that is silent.
+**Review.** An independent review read the change and found no fault. It ran no variants.

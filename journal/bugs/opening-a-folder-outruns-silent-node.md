@@ -12,3 +12,5 @@ or has been saved since. Others then get `EACCES` until it is saved again. The f
 **Limit.** A database's files are not announced, as they are not saved before an opening up either. SQLite leaves old bytes in free pages in any case.
 **Review.** Run with a paused node, and read at two sites: a mapping of pages that were cached, `ftruncate`, a punched hole, `copy_file_range`, `setfacl`, moving a file or a folder out, and a rename
 afterwards all held. `chown` broke it: [chown-outruns-silent-node](chown-outruns-silent-node.md). A full disk and a cut link were not run.
+**Second review.** Run with the node cut off: truncations, a hole, `copy_file_range`, mappings of pages that had been read before or were made writable later, a second rewrite after an `fsync` and a renamed file,
+opened up by `chmod`, `setfacl`, `chgrp` or a move. Another user got none of the old bytes, at either site.

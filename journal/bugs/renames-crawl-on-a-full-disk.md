@@ -11,3 +11,5 @@ root could then stop the node by deleting 600 files with attributes that do not 
 **Test.** That script, unchanged, takes 21 s. `deleting-attributes-wedges-node.sh` still passes, and did so too in a run with zeros for attributes.
 
 **Cost.** A rename or a delete compresses the file's attributes once more.
+**Review.** Run: a user renamed 600 files with attributes that compress well, twice, and the node went on. Root's deletes of files whose attributes do not compress take 5 s each on a full disk, and are
+admitted without any room. When root had also filled the disk, the node stopped applying its log in one of two runs of 150 s. That rule is older than this fix, and is not mended.

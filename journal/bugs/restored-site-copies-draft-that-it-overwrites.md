@@ -10,3 +10,4 @@ a program here had seen and removed, and by ordinary operations.
 **Test.** `tests/defects/recovery/restored-site-copies-draft-that-it-overwrites.sh` failed before, and passes now. `backups::a_draft_that_is_replaced_or_removed_*` in `crates/sim` has variants.
 [Some cases remain](restored-site-repeats-unheard-draft.md).
 **Cost.** One more row, so the data format has changed, and one more look for it in each call. The conflict may show for a moment.
+**Review.** An independent review read the change and found no fault. It ran no variants.

@@ -10,3 +10,5 @@ A later save of the very bytes that were there before cannot be told from none. 
 **Review.** A store into a mapping [still did it](mapped-store-wipes-later-save.md).
 **Cost.** A conflict copy within one site, where two nodes write the same bytes with no lock. Such a save reads its ranges of both versions. On a site of several nodes a write first catches up with
 the site, so on a node that is cut off the first write to a file waits for 1 s.
+**Second review.** Run: ten kinds of staged change against four kinds of save on another node, with three things done before the `fsync`. All kept the other's bytes but a store into a mapping:
+see [mapped-store-wipes-later-save](mapped-store-wipes-later-save.md).

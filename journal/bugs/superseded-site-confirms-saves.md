@@ -8,3 +8,6 @@ Status: fixed
 **Test.** `tests/defects/admitted/superseded-site-confirms-saves.sh` showed it before, and holds now. `an_old_disk_that_the_fleet_refuses_delivers_what_it_has_confirmed`
 adds a conflict, a move, a delete, a private directory and several batches.
 **Cost.** A new kind of connection, so the wire version and the data format were raised. It uses TCP, and does not give way to other traffic as a link does; `--max-rate` holds for it separately.
+**Review.** Run: a delivery of 24 MB during which the receiver and then the site's later node were killed, and edits, moves and new files that met deleted and forgotten ones. That found
+[superseded-site-moves-forgotten-file](superseded-site-moves-forgotten-file.md), and an open database found [superseded-site-sends-log-without-database](superseded-site-sends-log-without-database.md).
+One damaged blob on the old disk holds up the delivery of the sound files too. The alarm then says so, and names the rescue.

@@ -7,3 +7,5 @@ deleted and forgotten `draft`. The disk said that all was delivered, and the fle
 **Fix.** Before it takes a batch in, the receiver of a delivery names the versions that the batch would move or keep in vain. The sender saves those again, and delivers them with the rest.
 **Test.** `tests/defects/recovery/superseded-site-moves-forgotten-file.sh` failed before, and passes now.
 **Cost.** A new command and a new message, so both formats have changed.
+**Review.** Run: forgotten files that were moved twice, moved back, moved to another directory, closed to others, or moved and then edited or deleted. All that should arrive did.
+The edited one came in `Recovered/`. A crash between the steps was only read.
