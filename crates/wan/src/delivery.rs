@@ -248,9 +248,15 @@ fn needed(site: &Site, author: SiteId, doubts: &[DraftInDoubt]) -> Vec<DraftId> 
     let rows = site.view();
     let (log, view) = (rows.log(), rows.tree());
     let is_sealed = log.is_sealed(author);
+    // The record of a loss may have been dismissed, so only the bytes themselves are proof.
+    let is_lacked = |content: &Content| !site.content().holds(*content).unwrap_or(false);
     // Half-way through an adoption the log is ahead of the objects.
-    let is_needed =
-        |it: &&DraftInDoubt| log.is_adopting() || !is_sealed(it.changed, it.was_open) || view.may_need(it);
+    let is_needed = |it: &&DraftInDoubt| {
+        log.is_adopting()
+            || !is_sealed(it.changed, it.was_open)
+            || view.may_need(it)
+            || it.contents.iter().any(is_lacked)
+    };
     doubts.iter().filter(is_needed).map(|doubt| doubt.id).collect()
 }
 

@@ -17,7 +17,7 @@
 
 use std::collections::HashSet;
 
-use hawser_model::{Body, Moment, ObjectId, Seen};
+use hawser_model::{Body, Content, Moment, ObjectId, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::{Draft, Journal};
@@ -38,6 +38,8 @@ pub struct DraftInDoubt {
     pub changed: Moment,
     /// It had open files when it came to be in doubt.
     pub was_open: bool,
+    /// The bytes of its files.
+    pub contents: Vec<Content>,
     /// Its objects, and the directories that they are in.
     near: Vec<ObjectId>,
 }
@@ -49,6 +51,13 @@ impl View<'_> {
             id,
             changed: draft.changed,
             was_open: draft.was_open,
+            contents: Vec::from_iter(
+                draft
+                    .objects
+                    .iter()
+                    .flat_map(|id| self.record(*id).faces(*id))
+                    .filter_map(|face| face.body.bytes_apart()),
+            ),
             near: self.near(&draft),
         };
         self.drafts_in_doubt().into_iter().map(doubt).collect()
