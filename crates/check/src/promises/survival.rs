@@ -55,10 +55,13 @@ fn check_shared<'a>(
     // Such a save may replace or delete whatever its site showed, whether its author had read it or not.
     let is_blind = |saved: &Saved| {
         let Saved { call, save } = *saved;
-        // Its first step is a delete. An unseen version comes back only with its last, and if a full disk has left its bytes.
+        // Its first step is a delete. An unseen version comes back only with its last, and if its bytes are left.
+        // Without a backup, a short retention or a disk that is low on room may take those, which the record does not show.
         let has_only_deleted = save.pattern.vacates()
             && saved.came_apart()
-            && (!call.acknowledged() || ever(evidence, &call.node, call.start, call.end, |it| it.is_full()));
+            && (!call.acknowledged()
+                || save.pattern == Pattern::Excel
+                || ever(evidence, &call.node, call.start, call.end, |it| it.is_full()));
         has_only_deleted || save.parent.is_none() && save.pattern != Pattern::Create
     };
 
