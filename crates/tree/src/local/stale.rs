@@ -92,7 +92,7 @@ impl Edit<'_, '_> {
         if removed == seen {
             return;
         }
-        let backup = renamed.and_then(|ino| self.backup_of_forgotten(removed, ino, name));
+        let backup = renamed.and_then(|ino| self.backup_of_lost(removed, ino, name));
         let Some(face) =
             backup.or_else(|| self.deleted_here(removed)).filter(|face| self.wants(face, dir, name))
         else {
@@ -107,10 +107,14 @@ impl Edit<'_, '_> {
         }
     }
 
-    /// Another site's version as it was under `name`, if the fleet has forgotten it and the backup `ino` still has its bytes.
-    fn backup_of_forgotten(&self, seen: Seen, ino: Ino, name: &Name) -> Option<Face> {
+    /// Another site's version as it was under `name`, if it is forgotten or a full disk has given it up, and the backup `ino` has its bytes.
+    fn backup_of_lost(&self, seen: Seen, ino: Ino, name: &Name) -> Option<Face> {
         let (view, site) = (self.tree.view(), seen.version.origin.site);
-        if site == self.by.site || view.object(seen.object).is_some_and(|it| view.find(&it, seen).is_some()) {
+        let record = view.record(seen.object);
+        let is_known = record.object.as_ref().is_some_and(|object| view.find(object, seen).is_some());
+        let is_here = record.sketch.is_some()
+            || record.landed_versions().any(|(here, _)| here.version.id == seen.version);
+        if site == self.by.site || is_known && is_here {
             return None;
         }
         let mut face = view.thing(ino).ok()?.leader().clone();
