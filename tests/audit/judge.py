@@ -190,6 +190,8 @@ class Judge:
             sighted = {version for seen in sightings if seen["docs"] == [doc] for version in seen["versions"]}
             replaced = {version for save in saves if save.ok or save.version in sighted for version in save.base or []}
             failed = {save.version for save in saves if not save.ok}
+            asides = [aside for aside in self.of["set-aside"] if aside.ok and aside.doc == doc and aside.version in failed]
+            replaced |= {version for aside in asides for version in aside.seen["versions"]}  # that was a rename, and no save followed
             deletes = [unlink for unlink in self.of["unlink"] if unlink.version in failed and unlink.error != "ENOENT"]
             for save in [save for save in reversed(saves) if save.ok and save.version not in replaced]:
                 kept = {survey.node: any(entry.get("seen", MISSING)["shape"] == "whole" and entry["seen"]["versions"] == [save.version]
