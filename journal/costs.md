@@ -5,21 +5,23 @@ Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothin
 **Formats.** The data format went from 2 to 24, and the version of records and messages from 1 to 12. Bundles have a new format too. The program refuses an older data
 directory, and there is no conversion.
 
-**Local speed.** `hawser-bench --seed 1 local save open --files 500`, at 0e48e28 and d4c99df in turn, three times each, on 32 cores that ran nothing else. Times are in ms:
-the median of the three runs, and their range. The plain disk's p99 varied from 0.8 to 2.7 between runs.
+**Local speed.** `hawser-bench --seed 1 local save open --files 500`, at 0e48e28 and dad35ae in turn, three times each, on 32 cores that ran nothing else. Times are in ms:
+the median of the three runs, and their range. The plain disk's p99 varied from 0.6 to 0.9 between runs. The fixes after dad35ae have not been timed.
 
-| | 0e48e28 | d4c99df |
+| | 0e48e28 | dad35ae |
 |---|---|---|
-| Save on the leader, p50 | 5.95 (5.65 to 6.15) | 7.39 (7.25 to 7.95) |
-| The same, p99 | 9.14 (8.76 to 9.19) | 10.56 (10.17 to 11.86) |
-| Save on a follower, p50 | 6.82 (6.70 to 7.03) | 8.21 (8.11 to 8.34) |
-| Cold open on the leader, p50 | 0.54 (0.51 to 0.54) | 0.97 (0.91 to 1.02) |
-| The same, p99 | 1.07 (1.02 to 1.09) | 1.61 (1.41 to 1.61) |
+| Save on the leader, p50 | 4.01 (3.94 to 4.52) | 5.67 (5.45 to 5.80) |
+| The same, p99 | 6.87 (5.92 to 7.30) | 8.73 (8.51 to 8.79) |
+| Save on a follower, p50 | 4.46 (4.30 to 4.84) | 6.02 (5.80 to 6.07) |
+| Cold open on the leader, p50 | 0.41 (0.39 to 0.42) | 0.82 (0.79 to 0.84) |
+| The same, p99 | 0.81 (0.77 to 0.84) | 1.33 (1.22 to 1.37) |
 
-**Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way. It took 32.8 s (30.9 to 33.1) before and 30.6 s (30.2 to 33.1) after, which is no clear change.
-Writing its tree took 7.6 s (7.4 to 7.6) before and **17.0 s** (16.7 to 19.8) after.
+So a small save takes 40% longer, and a cold open twice as long. That now misses its target of 1 ms, which it met before.
 
-The local run took 30% more processor time. Probably most of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+**Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way. It took 33.2 s (31.7 to 41.6) before and 31.3 s (30.4 to 31.5) after, which is no clear change.
+Writing its tree took 7.1 s (6.6 to 8.2) before and **16.8 s** (16.2 to 17.0) after.
+
+The two together took 50% more processor time. Probably much of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
 
 **Since db3f671.**
 

@@ -10,7 +10,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 |---|---|---|
 | 1 | The primary never loses its disks. No takeover, retiring, bundle, `resolve`, `restore` or permissions. | Gone |
 | | No `node remove`, and no mapping but SQLite's | [The audit](../tests/audit/README.md) has both |
-| | A lone node's disk is never harmed, and there is no Samba | Gap. Scripts and fleet tests try both. The first would meet `damaged-unapplied-entry-stops-lone-node`. |
+| | A lone node's disk is never harmed, and there is no Samba | Gap. Scripts and fleet tests try both. The audit flips a bit in a lone node's log. |
 | 2 | No forgetting before a restore, and no handover to a site that will lose its disks | Gone. A test in `fleet/plan.rs` has any two kinds meet. |
 | 3 | Only one node a site is ever harmed, and none restarts during a rebuild | Gone |
 | | Clocks move by nine days, under the retention | The audit's `far-clock` moves them by 45 and 400 |
@@ -19,7 +19,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | 5 | `committed` is not judged during a handover | Gone: it must have reached the old primary or the heir |
 | | For shared documents it is judged only across a cut | Gap. Documents with one writer are judged always. |
 | 6 | After one slow save that left its name vacant, a later save may remove any version of that document (`unravelled`) | Gone. Only a save that never refilled its name, kept no backup, or met a full disk, counts as a delete, and a new file replaces nothing. [What was run](#saves-that-come-apart). Gap: that document is no longer judged for needless copies or a missing name. |
-| 7 | A torn or empty file after a `write` got `ENOSPC` (`cut_short`) | **Stale**. P6 says that the file keeps its last content, and [it now does](bugs/refused-save-empties-file.md). The audit has no such excuse. |
+| 7 | A torn or empty file after a `write` got `ENOSPC` (`cut_short`) | Gone, unless the file was new. P6 says that a file keeps its last content, and [it now does](bugs/refused-save-empties-file.md). |
 | | An empty new file after `recover`, at that site, for a while | Allowed: its save went with a majority's disks |
 | | A copy or a record after a busy backup (`may_be_doubled`) | Narrowed to one for each cause. It is still needed, for [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md). The audit's `busy-backup` has no such excuse. |
 | 8 | With no cut between them, a delete has seen every earlier save | Allowed by P1 where it had. The record cannot tell, so this is a gap, which the simulator's ledger does not have. |
@@ -54,4 +54,4 @@ waited 2 to 4 s with it vacant, and some of those gave up there. Three seeds had
 In one seed a restored site edited documents which such saves had deleted and the fleet had forgotten. Those edits were in `Recovered/`, as [conflicts.md](../docs/conflicts.md) says. The checker had called that
 a fault, and now accepts exactly that.
 Of four more seeds, at two sites of three nodes, one [lost three versions on a disk that was low on room](bugs/slow-editor-outlasts-the-retention.md). That is mended where the save keeps a backup.
-Where it keeps none the bytes are gone, as the documents say, so such a slow save counts as a delete.
+Where it keeps none the bytes are gone, as the documents say, so such a slow save counts as a delete. That hides [an open bug](bugs/slow-editor-of-reclaimed-version-leaves-no-copy.md).

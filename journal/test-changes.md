@@ -27,3 +27,10 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The audit's runs of upkeep, of sick nodes, of editors and of rarer calls | Accepted. They add kinds of run. The one excuse that they add, for alarms after a restore, begins only after the old runs have ended. |
 | A retired site refuses saves once it has been told (ed82079) | Accepted, as the cost of a fix: the checker demanded that it confirm them. `EROFS`, the alarm and an empty new file pass only at a site that has been retired. The fleet test demands the same of the rescue. |
 | The alarm in a retired site's log (1a8bc4c) | Accepted. One text, at that site alone. The audit now also demands the refusal. |
+| The simulator's excuse for versions that come back is narrowed to its causes (6a98b23) | Stricter after a restore or a discard. It adds one case: what a version had replaced may return when that version's last bytes are lost. `doubt` still covers `restored-site-repeats-unheard-draft`. |
+| A draft that is renamed after a restore leaves its old name (ca2f3b3) | Accepted. It demanded the bug, and still compares the whole listing. |
+| The stolen primary's script follows the recipe, and tries the thief (edba8aa) | Stricter. It demands another command, but now also that the thief is shut out. |
+| The bad sector is in one pack, of fixed bytes (ec569cb) | Accepted. The fault is smaller than in that script's first form, which gave it to every pack. Its demands are the same. |
+| The checker judges a shared document for lost saves after a save came apart (e11c6d3) | Stricter. Its excuse for a full disk still covers `slow-editor-of-reclaimed-version-leaves-no-copy`. |
+| The checker accepts a restored site's edit of a forgotten document in `Recovered/` (6367729) | **Not as strict, and accepted because the check was wrong.** `docs/conflicts.md` gave that outcome before db3f671. It needs a save that came apart, forgetting, and a restore of that site, and the bytes must be there. |
+| The audit's temporary files have the process in their names | Two editors chose one name in seed 703. Nothing that is judged has changed. |
