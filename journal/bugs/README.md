@@ -12,9 +12,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): A slow stale editor leaves no copy of a version whose bytes are reclaimed during its pause
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (2)
+## Open, and not reached (3)
 
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
+- [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor leaves no copy of its own site's side of a conflict, if that site had done more work
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (279)
