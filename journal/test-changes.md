@@ -34,3 +34,5 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The checker judges a shared document for lost saves after a save came apart (e11c6d3) | Stricter. Its excuse for a full disk still covers `slow-editor-of-reclaimed-version-leaves-no-copy`. |
 | The checker accepts a restored site's edit of a forgotten document in `Recovered/` (6367729) | **Not as strict, and accepted because the check was wrong.** `docs/conflicts.md` gave that outcome before db3f671. It needs a save that came apart, forgetting, and a restore of that site, and the bytes must be there. |
 | The audit's temporary files have the process in their names | Two editors chose one name in seed 703. Nothing that is judged has changed. |
+| The audit records what a slow save has renamed to the backup's name | Accepted. It adds one narrow excuse: that very version, if the save then failed. A rival's rename in between could have the wrong one excused. |
+| The checker counts a slow save that keeps no backup as a delete (054910b) | Stricter than at db3f671, but **less strict than e11c6d3**, after a failing run. It hides `slow-editor-of-reclaimed-version-leaves-no-copy`, also on a disk with room, and should go when that is fixed. |
