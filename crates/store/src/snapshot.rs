@@ -12,7 +12,7 @@ use hawser_tree::storage::{Reads, Rows, Scan, Table};
 
 use crate::generation::Generation;
 use crate::hot::Commit;
-use crate::{NOTES, full_key, readers};
+use crate::{MOST_BYTES_BEHIND, NOTES, full_key, readers, size_of_rows};
 
 /// A piece of an export ends with the row that takes it past this.
 const PIECE_BYTES: usize = 1 << 20;
@@ -91,6 +91,11 @@ impl Snapshot {
         Box::new(
             taken.range(full_key(table, from), end).map(|(key, value)| (key[1..].to_vec(), value.to_vec())),
         )
+    }
+
+    /// Whether so many rows wait in memory that large changes would soon use up the room for that.
+    pub fn is_far_behind(&self) -> bool {
+        self.0.as_ref().is_some_and(|taken| size_of_rows(&taken.unwritten) > MOST_BYTES_BEHIND / 4)
     }
 
     /// The directory of the database, for whoever keeps room ahead of its journal.

@@ -70,7 +70,8 @@ impl Site {
     }
 
     /// Waits until a file with `attrs_bytes` of extended attributes may be changed, saved or deleted. Large ones may use the
-    /// first quarter of the reserve. After that it fails, except for root, who may go on with one file at a time.
+    /// first quarter of the reserve. After that it fails, except for root, who may go on with one file at a time
+    /// for as long as the rows can be written.
     pub async fn admit_rewrite(&self, uid: u32, attrs_bytes: usize) -> Result<(), BytesError> {
         let (allowances, bytes) = (&self.0.keeper.allowances, COPIES * attrs_bytes as u64);
         if attrs_bytes <= SMALL_ATTRS_BYTES {
@@ -78,6 +79,9 @@ impl Site {
         }
         loop {
             let space = self.content().space()?;
+            if space.free_bytes == 0 && self.view().rows.is_far_behind() {
+                return Err(BytesError::Full);
+            }
             let room_bytes = match allowances.is_low_on_majority.load(Relaxed) {
                 true => 0,
                 false => (space.free_bytes + space.reserve_bytes / 4).saturating_sub(space.deficit_bytes),
