@@ -12,14 +12,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): A slow stale editor leaves no copy of a version whose bytes are reclaimed during its pause
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (4)
+## Open, and not reached (3)
 
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [roots-deletes-wedge-full-node](roots-deletes-wedge-full-node.md): Root's deletes of files with large attributes stop a node whose disk is full
-- [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor leaves no copy of its own site's side of a conflict, if that site had done more work
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (280)
+## Fixed (281)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -275,6 +274,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [staged-write-wipes-later-save](staged-write-wipes-later-save.md): A staged write or hole punch wipes another node's later save
 - [stale-access-list-lets-user-in](stale-access-list-lets-user-in.md): Another node honoured a withdrawn access list
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
+- [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy
 - [status-committed-for-unsaved-bytes](status-committed-for-unsaved-bytes.md): `status` called unsaved bytes `committed`

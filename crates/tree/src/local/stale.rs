@@ -200,17 +200,15 @@ impl Edit<'_, '_> {
             || view.record(basis.object).faces(basis.object).iter().any(|face| face.place == branch.place);
         let is_same_side =
             |it: OldVersion| it.branch == read.branch || object.descends(it.position(), read.position());
-        // The name also passes when another site deletes or moves what had it. Another file that this site
-        // has saved since is no side of a conflict.
-        let is_before = |lamport| file.iter().all(|face| face.saved_at <= lamport);
-        let has_passed =
-            |by: Stamp, lamport| by.site != self.by.site && (is_same_object || is_before(lamport));
+        // The name also passes when another site deletes or moves what had it. Nothing says whether this site's
+        // file was made after that or beside it, so it counts as a side.
+        let has_passed = |by: Stamp| by.site != self.by.site;
         !versions.any(is_same_side)
             && match branch.removal() {
-                Some(removal) => !removal.absorbed && has_passed(removal.by, removal.lamport),
+                Some(removal) => !removal.absorbed && has_passed(removal.by),
                 None if is_same_object => true,
                 None if wants_name && branch.place.parent == place.parent => is_shown(),
-                None => has_passed(branch.arrival.by, branch.arrival.lamport),
+                None => has_passed(branch.arrival.by),
             }
     }
 
