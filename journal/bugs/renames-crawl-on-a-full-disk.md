@@ -12,4 +12,4 @@ root could then stop the node by deleting 600 files with attributes that do not 
 
 **Cost.** A rename or a delete compresses the file's attributes once more.
 **Review.** Run: a user renamed 600 files with attributes that compress well, twice, and the node went on. Root's deletes of files whose attributes do not compress take 5 s each on a full disk, and are
-admitted without any room. When root had also filled the disk, the node stopped: see [roots-deletes-wedge-full-node](roots-deletes-wedge-full-node.md).
+admitted without any room. When root had also filled the disk, the node stopped: see [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md).

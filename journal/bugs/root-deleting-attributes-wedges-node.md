@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `tests/defects/nodes/root-deleting-attributes-wedges-node.sh` failed before, and passes now.
 
 **Cost.** In that state even root must first make room in some other way. Attributes that compress well are not counted at a rename or a delete, and by reading could still fill that memory.
+**Review.** Run: the story that had stopped the node in five of eight runs held in six of six. So did one run with renames and deletes of files whose attributes compress well.
