@@ -7,3 +7,5 @@ That site removed it, not knowing of this site's file of the same name, which so
 **Fix.** The comparison is gone. Entries do not say what their site had heard, so whatever has the name after another site removed the editor's file is kept as a copy.
 **Test.** `tests/defects/audited/stale-editor-replaces-own-sites-side.sh` failed before, and passes now. Its control lacks only the other work.
 **Cost.** A copy also where a colleague at the same site really made the file after that removal. The editor had not seen that one either.
+**Review.** Run: the other site deleted its file, renamed it, or moved it to another directory, against five ways of saving. All 15 kept this site's file. An editor that saved twice after a plain
+delete left no needless copy.
