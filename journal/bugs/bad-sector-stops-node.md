@@ -8,3 +8,5 @@ of a write that failed, once they have left the cache. A bad sector does the sam
 was left out for it. Those are never reclaimed, and each start scans them again.
 **Test.** `tests/defects/nodes/bad-sector-stops-node.sh` showed it before, and holds now.
 **Cost.** A pack with a lasting bad sector keeps its room on the disk, and is read at each start. A new data format.
+**Review.** Run with the pack's first sector bad and no index: the node started, kept the pack through two sweeps, and had the file once the sector could be read. The rest was only read.
+A bad sector in the index, the rows or the site log was not tried.

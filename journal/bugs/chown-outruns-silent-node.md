@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** Giving such a file to another user than root fails with `EBUSY`.
 **Test.** `tests/defects/access/chown-outruns-silent-node.sh` failed before and passes now.
 **Cost.** That `chown` fails until the node has saved the file, has started again, or has left the site.
+**Review.** Run with the node paused: a `chown` by way of root, after a `chmod`, with the group, of a file that its owner cannot read, and of a readable file in a private folder were all refused, and giving
+the folder away showed nothing. A `chown` at another site broke it, and so did opening a folder to a file's owner: [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md).

@@ -13,3 +13,5 @@ group, of which Linux allows a user 128. A read that is under way when the node 
 A node that is not started as root has no gate, says so in its log, and is as before.
 **What is left.** [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md). A mapping is read by the processor, with no call to stop. On a dead mount the kernel
 keeps the size, and any page that is mapped or still in a pipe.
+**Review.** Run with the node paused: `splice`, `sendfile` from the start and from the old end, and `RWF_NOWAIT`, on descriptors for reading and for both, after a rewrite in place that kept the size,
+shortened the file or lengthened it. None of the 24 gave old bytes. `io_uring` was not tried.

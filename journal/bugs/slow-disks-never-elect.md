@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Votes are waited for as in [slow-disks-never-save](slow-disks-never-save.md). A node whose vote has changed does not campaign for the time of four syncs of the quickest majority. With syncs of 5 s, and with five nodes and syncs of 2.6 s, one election was enough.
 **Test.** `tests/defects/nodes/slow-disks-never-elect.sh` failed before, and passes now.
 **Cost.** After an election that fails, the next waits for the time of four syncs.
+**Review.** Only `sitelog/src/fitness.rs` was read, and no fault was found. No variant was run.

@@ -12,4 +12,5 @@ If the delete has been sealed, and the process had not seen that version, it com
 **Review.** Simulator seed 8200000519 found that replacing a version which was still a draft brought back another side of a conflict, which had been deleted earlier. Nothing comes back now if the
 process had read what it removed, or that removal is not sealed (`a-replaced-draft-revives-no-deleted-copy.ron`).
 **Second review.** Run, with 8 s between the steps: a backup in a subdirectory, a backup that is deleted first, a rewrite under the name, a directory that is renamed meanwhile, and a first try that is deleted.
-All kept the unseen version. If the file goes to another directory under its own name, that is a move: no copy is made, and once the program deletes it there, only the history has it.
+All kept the unseen version. If the file goes to another directory under its own name, that is a move: no copy is made, and once the program deletes it there, only the history has it:
+see [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md).
