@@ -48,7 +48,9 @@ and [a cold start leaves a stuck draft alone](../poison-commands.md). We never s
 Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delete-joins-first-save.md) and [14](full-disk-during-flush-stalls-node.md) are mended, and 99f92a5 stops a release from saving what its
 `close` was refused, as in 35. Seeds 40 and 41 are **not traced**: their records were not kept, and in one more run each 40 passed, and 41 broke only `NoWaiting`, on shared cores.
 
+**Since db3f671** [the first](busy-backup-recovers-forgotten-file.md) and [the third](busy-backup-copies-open-database.md) of those are fixed, and so is [seed 41](losing-rivals-word-takes-commit-back.md).
+This stays open until the short seeds have passed 30 times in a row.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
-Of what remains, only the first has a script.
 
 **Cost.** See the links.
