@@ -92,3 +92,34 @@ With nothing left out, on a busy machine. Odd seeds were wider. **Of 3 seeds, 2 
 ## At 4231ed3
 
 Seeds 401, 402 (wider) and 403 held, with nothing left out. Only [one fix](bugs/late-rename-sends-no-delta.md) came later.
+
+## After db3f671
+
+The debug build, with nothing left out, on a machine whose 22 cores had a load of 26 to 56. The kinds of run came in turn. **Of 19 seeds, 11 held.**
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| 5d1b0ed | 701 | wider | Held |
+| | 702 | rarer | P13: `directory-lock-holds-on-one-node`. P8, P15, P17, P20, P27: saves by `close` with a duplicate open, which [lost their names](bugs/open-file-withholds-its-save.md) when their node went. Fixed since. |
+| | 703 | editors | P4: three versions of slow editors, before [slow-stale-editor-leaves-no-copy](bugs/slow-stale-editor-leaves-no-copy.md) was fixed. P6: probably the audit's mistake. Two editors began 1 µs apart, and named their temporary files by the time. |
+| | 704 | upkeep | P20: [superseded-backup-repeats-its-saves](bugs/superseded-backup-repeats-its-saves.md), which was new. Fixed since. |
+| 144f347 | 705 | sick | Held |
+| ea8ecb1 | 706 | usual | Held |
+| | 707 | wider | Held |
+| | 708 | rarer | P13, P20: `directory-lock-holds-on-one-node`, and copies of the counter that it guards |
+| | 709 | editors | P4: [slow-editor-outlasts-the-retention](bugs/slow-editor-outlasts-the-retention.md), which was new. Fixed since, but for editors that keep no backup. |
+| | 710 | upkeep | Held |
+| dad35ae | 711 | sick | Held |
+| | 712 | usual | Held |
+| c202348 | 713 | wider | Held |
+| | 714 | rarer | As 708 |
+| | 715 | editors | P4: probably [stale-editor-replaces-own-sites-side](bugs/stale-editor-replaces-own-sites-side.md), which was new. Fixed since. |
+| ba05dad | 716 | upkeep | P20: two needless copies and a deleted file, after a busy backup of superseded nodes. By its story `restored-site-repeats-unheard-draft`. |
+| 6360b48 | 717 | sick | Held |
+| | 718 | usual | Held |
+| 5d5e3d8 | 719 | wider | Held |
+
+Seed 223's lost version [has been traced](bugs/restarted-node-lets-editor-replace-its-copy.md), and is fixed. A rarer run cannot hold while directory locks do not.
+
+The records of 709 and 715 did not say which call had removed the version. So three more runs had only slow editors, at 30 documents. At 1c0c41b, with no faults, they
+lost nothing at the usual retention, and several versions at 0 s. At ba05dad, with faults and the usual retention, they lost one. The last two gave the scripts.
