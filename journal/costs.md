@@ -2,7 +2,7 @@
 
 Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothing was tuned.
 
-**Formats.** The data format went from 2 to 24, and the version of records and messages from 1 to 12. Bundles have a new format too. The program refuses an older data
+**Formats.** The data format went from 2 to 43, and the version of records and messages from 1 to 29. Bundles have a new format too. The program refuses an older data
 directory, and there is no conversion.
 
 **Local speed.** `hawser-bench --seed 1 local save open --files 500`, at 0e48e28 and dad35ae in turn, three times each, on 32 cores that ran nothing else. Times are in ms:
