@@ -36,3 +36,4 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The audit's temporary files have the process in their names | Two editors chose one name in seed 703. Nothing that is judged has changed. |
 | The audit records what a slow save has renamed to the backup's name | Accepted. It adds one narrow excuse: that very version, if the save then failed. A rival's rename in between could have the wrong one excused. |
 | The checker counts a slow save that keeps no backup as a delete (054910b) | Stricter than at db3f671, but **less strict than e11c6d3**, after a failing run. It hides `slow-editor-of-reclaimed-version-leaves-no-copy`, also on a disk with room, and should go when that is fixed. |
+| The checker knows that a disaster also kills the node that it loses | **One outcome is added, after a failing run, and accepted because the check was wrong.** A call on any other node that it kills may already fail in any way. This allows only `EPERM`, at that site, during the disaster. In the record the read overlaps the kill. |
