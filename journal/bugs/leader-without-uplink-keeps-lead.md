@@ -6,4 +6,4 @@ Status: fixed
 **Fix.** `wan/src/uplink.rs`. When a site has had no link for 8 s, the gateway has its followers knock at it. If one is answered, the gateway tries the same, and hands over only if that follower reaches more sites, the primary counting most. It passes over one that is less fit or short of room, which would hand the lead back. In a trial, neither of two sites of three nodes changed its leader in 45 s cut off, nor in 45 s while the other had no majority.
 **Test.** `tests/defects/nodes/leader-without-uplink-keeps-lead.sh` failed before, and passes now. `a_site_that_stays_away_is_knocked_at_ever_more_rarely` passes.
 **Cost.** Each follower sends one connection request to each address of an absent site: every 8 s at first, and every 4 minutes in the end (20 s, while the site has no link at all). A new question inside a site.
-**Review.** Only `wan/src/uplink.rs` was read, and no fault was found. No variant was run.
+**Review.** Run: with two of the three uplinks cut, the third node took over, and saves crossed in 18 s. A cut inside the site as well broke it: [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md).

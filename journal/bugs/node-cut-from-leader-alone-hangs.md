@@ -6,4 +6,4 @@ Status: fixed
 **Fix.** The leader gives way to a node that is in touch with more members; see [leader-with-hung-disk](leader-with-hung-disk.md). That takes about 6 s. Nothing is relayed, so if every node lacks a path to some other, one still waits. Three nodes cannot be cut in that way and keep a majority.
 **Test.** `tests/defects/nodes/node-cut-from-leader-alone-hangs.sh` failed before, and passes now. `a_node_that_is_cut_from_the_leader_alone_is_served` and `a_node_that_can_answer_the_leader_but_not_call_it_is_served` pass.
 **Cost.** One election for each such cut.
-**Review.** Only `sitelog/src/fitness.rs` was read, and no fault was found. No variant was run.
+**Review.** Run: the cut was mended and made again at the next leader. Each time, the cut node's save reached another site in 6 s. With an uplink cut too, see [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md).
