@@ -123,3 +123,20 @@ Seed 223's lost version [has been traced](bugs/restarted-node-lets-editor-replac
 
 The records of 709 and 715 did not say which call had removed the version. So three more runs had only slow editors, at 30 documents. At 1c0c41b, with no faults, they
 lost nothing at the usual retention, and several versions at 0 s. At ba05dad, with faults and the usual retention, they lost one. The last two gave the scripts.
+
+## At 48f9b7c
+
+The same build and machine, with nothing left out, two or three runs at a time, at a load of 46 to 70. **Of 8 seeds, 5 held.** None lost a save.
+
+| Seed | Kind | Calls | Verdict |
+|---|---|---|---|
+| 720 | rarer | 55,846 | P13, P20: `directory-lock-holds-on-one-node`, and copies of the counter that it guards |
+| 721 | editors | 14,322 | Held |
+| 722 | upkeep | 60,000 | P8, P20: `paused-save-by-delete-and-create-loses-its-name`, which is new. P20: four deleted files were back after a busy backup, by its story `restored-site-repeats-unheard-draft`. One of them was a secret, which also breaks P26, though the judge did not say so: `repeated-draft-opens-private-file`, which is new. |
+| 723 | sick | 54,144 | Held |
+| 724 | usual | 46,793 | Held |
+| 725 | wider | 56,410 | Held |
+| 726 | rarer | 57,901 | As 720 |
+| 727 | editors | 15,237 | Held |
+
+Since db3f671 no more than four seeds in a row have held, of the 30 that we ask.
