@@ -189,9 +189,16 @@ fn may_fail(evidence: &Evidence, call: &Call) -> bool {
     };
     // That the node died is judged once, in `check_recovery`.
     let mount_is_dead = call.failed_with(&[Errno::NOTCONN, Errno::CONNABORTED]);
+    // A disaster kills every node of its site, but is recorded with those that come back. A read that is under way on
+    // another may get this error from the kernel.
+    let is_lost_in = |fault: &Fault| {
+        fault.kind.is_disaster()
+            && fault.targets.iter().any(|node| site_of(node) == call.site())
+            && call.failed_with(&[Errno::PERM])
+    };
     let node_is_ending = evidence.faults().iter().any(|fault| {
         fault.kind.ends_nodes()
-            && fault.hits(&call.node)
+            && (fault.hits(&call.node) || is_lost_in(fault))
             && fault.began <= call.end
             && call.exposed_from() <= fault.lifted
     });

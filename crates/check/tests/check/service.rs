@@ -6,6 +6,7 @@ use hawser_check::promises::Promise::*;
 
 use crate::story::*;
 
+const EPERM: i32 = 1;
 const EIO: i32 = 5;
 const ENOSPC: i32 = 28;
 
@@ -56,6 +57,19 @@ fn a_call_fails_only_with_its_own_node() {
         story.fault(Kill, if guilty { &["ship-2", "ship-3"] } else { &["ship-1"] }, 4.0, 6.0);
         story.save_own_twice(Pattern::Fsync).outcome = failure(EIO);
     });
+}
+
+#[test]
+fn a_read_is_denied_only_on_a_node_that_a_disaster_kills() {
+    for (node, at) in [("tug-1", 4.5), ("ship-2", 2.0)] {
+        only_if_guilty(NoRefusal, |story, guilty| {
+            story.fault(LostMinority, &["ship-1", "ship-3"], 4.0, 6.0);
+            story.save(7.0, "ship-1", "notes/ship/1.dwg", 1, None, Pattern::Create);
+            story.ends_with("notes/ship/1.dwg", 1);
+            let (node, at) = if guilty { (node, at) } else { ("ship-2", 4.5) };
+            story.call(at, node, Op::Read(SHARED.into()), failure(EPERM));
+        });
+    }
 }
 
 #[test]
