@@ -33,7 +33,7 @@ So the short seeds have **not** passed 30 times in a row, and of the last two ru
 The other two tests seem to have been mended by 11c8d10, going by its code: the kind of a conflict no longer changes when a fork is forgotten (`tree/src/view/findings.rs`),
 and [a cold start leaves a stuck draft alone](../poison-commands.md). We never saw either fail.
 
-**Fix.** See the links. Three things remain.
+**Fix.** See the links. At db3f671 three things remained.
 
 - **A version in `Recovered/` after a busy backup**, once in some twenty runs of seed 1. A site settled a conflict 1.3 s before its backup, which saves the kept version again. It then
   deleted that version, and the fleet forgot the file, since that seed sets the retention to nothing. After the restore the version was in `Recovered/`. The settling was still a
@@ -50,6 +50,21 @@ Of [the last campaign](../promise-checker.md#the-last-campaign), seeds [2](delet
 
 **Since db3f671** [the first](busy-backup-recovers-forgotten-file.md) and [the third](busy-backup-copies-open-database.md) of those are fixed, and so is [seed 41](losing-rivals-word-takes-commit-back.md).
 This stays open until the short seeds have passed 30 times in a row.
+
+The whole suite was then run
+again and again on a busy machine. Each failure was traced:
+
+| Test | Failed before | After | Cause |
+|---|---|---|---|
+| Short seed 3, `NoLostSave` | once | | Another site's version had merged with an equal one, and a stale editor replaced it |
+| Short seed 2, `NoRefusal` | 1 of 2 | | [The checker's record](checker-forgot-that-a-lost-node-was-killed.md) |
+| `merge-parts-locked-database-from-its-log.sh` | 5 of 20 | 0 of 14 | [Lost commits](database-regains-its-name-without-its-log.md) |
+| `removing-a-silent-node-drops-only-copy.sh` | 3 of 20 | 0 of 14 | [A file that no node had](removed-learner-leaves-unreadable-file.md) |
+| `mapping-undoes-appends.sh` | 7 of 84 | 0 of 90 | [Lost records](mapping-undoes-appends.md) |
+| `save-repeated-after-failed-sync-is-lost.sh` | nearly always | 0 of 36 | [A node that did not start](bad-sector-stops-node.md) |
+| `full-disk-during-flush-stalls-node.sh` | always | 0 of 4 | [A fix's side effect](renames-crawl-on-a-full-disk.md) |
+| `changing-nodes-under-load-loses-saves.sh` | once | 0 of 38 | The machine's disk was nearly full. Nodes keep no history unless about an eighth of their disk is free |
+| `databases::programs_on_two_nodes_take_turns_…` | 1 of 3 | | [Too short a wait](third-node-gives-up-its-turn.md) |
 
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 

@@ -121,13 +121,16 @@ impl FileSystem {
         let seen = || site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
         if seen().is_some() {
             let shared = Lock { mode: Mode::Shared, ..lock.clone() };
-            self.wait_for_index(&handle, database, &shared).await;
+            self.wait_for_index(&handle, database, site.until_free(&shared)).await;
         }
         let held = match seen().filter(|_| !site.lease_left().is_zero()) {
             Some(held) => Some(held),
             None => site.test_lock(lock.clone()).await,
         };
         let gives_way = self.gives_way(&handle.file, database, held.is_none()).await;
+        if gives_way {
+            self.wait_for_index(&handle, database, std::future::pending::<()>()).await;
+        }
         Ok(held.or(gives_way.then_some(Lock { mode: Mode::Exclusive, ..lock })))
     }
 

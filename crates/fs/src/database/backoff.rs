@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use hawser_model::NodeId;
 use hawser_site::{Family, Lock, Mode};
 use hawser_tree::Ino;
 use tokio::time::timeout_at;
@@ -32,6 +33,9 @@ const CUT_SHORT: [u8; 4] = [0, 0, 3, 7];
 /// after some 17 s, however long its other calls take on a busy machine.
 const INDEX_ASKS_APART: Duration = Duration::from_millis(150);
 
+/// Once the index has changed hands the nodes are taking turns, and it is worth waiting longer.
+const INDEX_ASKS_APART_IN_TURNS: Duration = Duration::from_millis(500);
+
 /// One connection's refusals in a row.
 #[derive(Default)]
 pub(crate) struct Backoff {
@@ -40,6 +44,8 @@ pub(crate) struct Backoff {
     answered_at: Option<Instant>,
     /// When it last stopped waiting for the index.
     waited_at: Option<Instant>,
+    /// The node that was first in line for the index when it began to wait.
+    waits_behind: Option<NodeId>,
 }
 
 impl Backoff {
@@ -79,12 +85,19 @@ impl FileSystem {
         is_busy
     }
 
-    /// Waits a little for another node to let go of the `index` of `database`, so that `lock` can be had.
-    pub(crate) async fn wait_for_index(&self, index: &Handle, database: Ino, lock: &Lock) {
+    /// Keeps a connection's asks for the `index` of `database` apart, unless `it_is_free` first.
+    pub(crate) async fn wait_for_index(&self, index: &Handle, database: Ino, it_is_free: impl Future) {
         let handles = self.0.handles.those(|it| (it.file.ino, it.process) == (database, index.process));
         let Some(connection) = handles.first() else { return };
-        let last = connection.backoff.lock().waited_at.unwrap_or_else(Instant::now);
-        let _ = timeout_at((last + INDEX_ASKS_APART).into(), self.0.site.until_free(lock)).await;
+        let first = self.0.site.view().first_to_lock(database);
+        let until = {
+            let mut backoff = connection.backoff.lock();
+            backoff.waits_behind = backoff.waits_behind.or(first);
+            let apart =
+                if backoff.waits_behind == first { INDEX_ASKS_APART } else { INDEX_ASKS_APART_IN_TURNS };
+            backoff.waited_at.unwrap_or_else(Instant::now) + apart
+        };
+        let _ = timeout_at(until.into(), it_is_free).await;
         connection.backoff.lock().waited_at = Some(Instant::now());
     }
 }

@@ -24,8 +24,9 @@ const IN_USE_BYTE: u64 = 128;
 /// Its transactions lock the bytes from here up to that one.
 const FIRST_LOCK_BYTE: u64 = 120;
 
-/// SQLite's pauses between its tries for an index grow to a third of a second.
-const GIVE_WAY_FOR: Duration = Duration::from_millis(600);
+/// SQLite's pauses between its tries for an index grow to a third of a second. On a busy machine the calls with which it
+/// then takes the index can need seconds more.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
 
 /// For each user on a node. That is enough for logs of over 100 GB.
 const USER_BYTES: u64 = 256 << 20;
