@@ -37,3 +37,4 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The audit records what a slow save has renamed to the backup's name | Accepted. It adds one narrow excuse: that very version, if the save then failed. A rival's rename in between could have the wrong one excused. |
 | The checker counts a slow save that keeps no backup as a delete (054910b) | Stricter than at db3f671, but **less strict than e11c6d3**, after a failing run. It hides `slow-editor-of-reclaimed-version-leaves-no-copy`, also on a disk with room, and should go when that is fixed. |
 | The checker knows that a disaster also kills the node that it loses | **One outcome is added, after a failing run, and accepted because the check was wrong.** A call on any other node that it kills may already fail in any way. This allows only `EPERM`, at that site, during the disaster. In the record the read overlaps the kill. |
+| `bad-sector-stops-node.sh` is quiet for up to 8 s after each save while it waits for a sweep | The script was wrong, and is as strict as before. On a disk with over a quarter free, sweeps spare a pack that was written within the retention, and its own saves kept the pack young. It failed 25 of 25 runs there, 24 of them with a shorter deadline, and now passes 20 of 20. |

@@ -58,7 +58,8 @@ for index in old none; do
     later=$(packs | grep -vF "$known" | head -n 1)
     must "$HAWSER" retention 1s --yes --data "$D"
     must rm "$M/scratch" "$M/later"
-    is_swept() { save "$M/log" $RANDOM; sleep 0.7; [ ! -e "$later" ]; }
+    # A disk with room spares a pack that was written within the retention, so each save is followed by a quiet time with a sweep in it.
+    is_swept() { save "$M/log" $RANDOM; within 8 test ! -e "$later"; }
     must within 120 is_swept
     # Nor does it go at the next.
     must dd if=/dev/urandom of="$M/later" bs=1M count=4 conv=fsync
