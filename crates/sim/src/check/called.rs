@@ -138,6 +138,13 @@ impl Called<'_> {
         })
     }
 
+    /// For a rename over a file, another site's version that the caller had earlier taken from that name without reading it.
+    pub fn removed_unseen(&self) -> Option<&Node> {
+        let Call::Rename { basis: Some(basis), .. } = self.call else { return None };
+        let removed = basis.removed.filter(|removed| *removed != basis.seen && self.target().1.is_some())?;
+        self.predecessors().filter(|old| old.item.seen == removed && old.item.author != self.site).last()
+    }
+
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
     pub fn victims(&self) -> impl Iterator<Item = &Node> {
         self.target().1.or_else(|| self.equal_successor()).into_iter().chain(self.own_copy())

@@ -75,6 +75,7 @@ impl Called<'_> {
             };
             expected.extend(shown.iter().find(is_its_copy).map(|(ino, copy)| (*ino, copy.clone())));
         }
+        self.allow_for_removed_version(expected, shown);
         let (Some(basis), there) = self.target() else { return Ok(()) };
         let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }))
             && there.is_none_or(|node| node.item.is_copy);
@@ -124,5 +125,18 @@ impl Called<'_> {
         );
         expected.retain(|ino, _| *ino == written || *ino != old.item.ino);
         Ok(())
+    }
+
+    /// If the editor began by removing a version that it had not seen, that may come back as a copy,
+    /// although somebody else has filled the name since.
+    fn allow_for_removed_version(&self, expected: &mut Inodes, shown: &Inodes) {
+        let (Call::Rename { to, .. }, Some(old)) = (self.call, self.removed_unseen()) else { return };
+        let is_its_copy = |(ino, inode): &(&Ino, &Inode)| {
+            self.before.node(**ino).is_none()
+                && self.after.node(**ino).is_some_and(|node| node.item.is_copy)
+                && inode.at.as_ref().is_some_and(|at| at.dir == to.dir)
+                && **inode == Inode { at: inode.at.clone(), ..Inode::of(old) }
+        };
+        expected.extend(shown.iter().find(is_its_copy).map(|(ino, copy)| (*ino, copy.clone())));
     }
 }
