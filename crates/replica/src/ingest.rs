@@ -46,6 +46,7 @@ pub(crate) struct Arrived {
 impl Arrived {
     /// Those that need no fetching. A rename over another file, or a backup, gives old bytes a new version.
     /// Waiting for those to be fetched would hide them for a while, though they may be this site's own save.
+    /// `view` is from before the batches, which may also have had the old file forgotten.
     pub fn already_here(&self, view: &View) -> Vec<Seen> {
         let mut here = HashSet::new();
         if self.made.values().any(|made| made.body.bytes_apart().is_some()) {

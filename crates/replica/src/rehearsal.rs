@@ -9,8 +9,8 @@
 //! resume: no base changes, and a queue grows only by local entries, which sort last.
 
 use hawser_model::Time;
-use hawser_tree::Tree;
 use hawser_tree::storage::{Changes, Remembered, Rows, Table, Txn, load};
+use hawser_tree::{Tree, View};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Executed, FleetError, Refusal, Reply};
@@ -128,7 +128,7 @@ fn attempt(
         Err(unfinished) => return Ok(Err(unfinished)),
     }
     if let Some(arrived) = arrived {
-        let here = arrived.already_here(&tree.view());
+        let here = arrived.already_here(&View::new(rows));
         writer.land(tree, &here);
     }
     Ok(Ok(writer.finish(tree)))

@@ -233,7 +233,12 @@ impl Tree<'_> {
                     landed.ino = self.header.next_ino();
                 }
             }
+            let logged = Vec::from_iter(record.landed.iter().map(|landed| landed.version));
             self.store(object, Record { sketch: None, ..record });
+            // The draft's own versions must not stay on show while something waits. A save would name them in the log.
+            if let Some(was) = self.touched.files.get_mut(&object) {
+                was.retain(|face| logged.contains(&face.seen.version));
+            }
         }
     }
 }
