@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use hawser_model::Body;
-use hawser_tree::{Call, RenameMode};
+use hawser_tree::{Call, RenameMode, View};
 
 use super::called::Called;
 use super::{Checked, Promise, ensure};
@@ -54,7 +54,7 @@ impl Ledger {
     }
 
     /// Notes a call that succeeded.
-    pub fn record(&mut self, site: SiteIndex, called: &Called) {
+    pub fn record(&mut self, site: SiteIndex, called: &Called, view: &View) {
         let body_at = |at| called.before.holder(at).map(|node| node.item.body.clone());
         let placed = match called.call {
             Call::Create { body, .. } => Some(body.clone()),
@@ -62,7 +62,7 @@ impl Ledger {
             Call::Rename { from, .. } => body_at(from),
             _ => None,
         };
-        self.record_choice(site, called);
+        self.record_choice(site, called, view);
         for victim in called.victims() {
             let old = &victim.item.body;
             let count = |tree: &Tree| tree.nodes().filter(|node| node.item.body == *old).count();
@@ -103,13 +103,16 @@ impl Ledger {
         }
     }
 
-    fn record_choice(&mut self, site: SiteIndex, called: &Called) {
+    fn record_choice(&mut self, site: SiteIndex, called: &Called, view: &View) {
         let mut victims = called.victims().map(|victim| victim.item.body.clone());
         if let Some(side) = called.other_side() {
             let deleted = victims.next().expect("it has unlinked something");
             // Whoever deletes it now may have seen that it was kept.
             self.chosen.retain(|(_, kept, _)| *kept != deleted);
-            self.chosen.extend(is_work(&side.item.body).then(|| (site, side.item.body.clone(), deleted)));
+            // A file that has never left its draft is in no conflict that anybody else could settle.
+            let mut members = called.victims().flat_map(|victim| &victim.members);
+            let is_choice = is_work(&side.item.body) && members.any(|it| view.object(it.object).is_some());
+            self.chosen.extend(is_choice.then(|| (site, side.item.body.clone(), deleted)));
         }
         self.given_up.extend(victims);
         // An unlink whose name is filled again was the first step of a save, and chose nothing.

@@ -282,7 +282,7 @@ impl World {
             &View::new(&site.disk.rows),
         )?;
         site.disk.vacated.check(user, &called, is_new, &View::new(&site.disk.rows))?;
-        self.ledger.record(index, &called);
+        self.ledger.record(index, &called, &View::new(&site.disk.rows));
         self.overwrites.record(&called, &self.archive, &site.disk.held);
         self.privacy.record(user, call, item.map(|item| item.ino), before, after);
         let stale = called.is_stale() || called.removed_unseen().is_some();
