@@ -138,11 +138,11 @@ impl Called<'_> {
         })
     }
 
-    /// For a rename over a file, another site's version that the caller had earlier taken from that name without reading it.
+    /// The version that the caller had earlier taken, without reading it, from the name that it now fills.
     pub fn removed_unseen(&self) -> Option<&Node> {
-        let Call::Rename { basis: Some(basis), .. } = self.call else { return None };
-        let removed = basis.removed.filter(|removed| *removed != basis.seen && self.target().1.is_some())?;
-        self.predecessors().filter(|old| old.item.seen == removed && old.item.author != self.site).last()
+        let (Call::Create { basis, .. } | Call::Rename { basis, .. }) = self.call else { return None };
+        let removed = basis.and_then(|basis| basis.removed.filter(|removed| *removed != basis.seen))?;
+        self.predecessors().filter(|old| old.item.seen == removed).last()
     }
 
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.

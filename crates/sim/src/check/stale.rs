@@ -106,7 +106,8 @@ impl Called<'_> {
             let is_old =
                 |inode: &Inode| beside(inode) && *inode == Inode { at: inode.at.clone(), ..Inode::of(old) };
             let displaced = |ino: Ino| holder.is_some_and(|holder| holder.item.ino == ino);
-            let is_new = |ino: Ino| ino != written && (displaced(ino) || self.before.node(ino).is_none());
+            let is_added = |ino: Ino| self.before.node(ino).is_none() && !expected.contains_key(&ino);
+            let is_new = |ino: Ino| ino != written && (displaced(ino) || is_added(ino));
             if let Some((ino, kept)) = shown.iter().find(|(ino, inode)| is_new(**ino) && is_old(inode)) {
                 expected.insert(*ino, kept.clone());
                 return Ok(());
@@ -128,9 +129,10 @@ impl Called<'_> {
     }
 
     /// If the editor began by removing a version that it had not seen, that may come back as a copy,
-    /// although somebody else has filled the name since.
+    /// whatever has had the name since.
     fn allow_for_removed_version(&self, expected: &mut Inodes, shown: &Inodes) {
-        let (Call::Rename { to, .. }, Some(old)) = (self.call, self.removed_unseen()) else { return };
+        let (Call::Create { at: to, .. } | Call::Rename { to, .. }) = self.call else { return };
+        let Some(old) = self.removed_unseen() else { return };
         let is_its_copy = |(ino, inode): &(&Ino, &Inode)| {
             self.before.node(**ino).is_none()
                 && self.after.node(**ino).is_some_and(|node| node.item.is_copy)

@@ -285,7 +285,8 @@ impl World {
         self.ledger.record(index, &called, &View::new(&site.disk.rows));
         self.overwrites.record(&called, &self.archive, &site.disk.held);
         self.privacy.record(user, call, item.map(|item| item.ino), before, after);
-        let stale = called.is_stale() || called.removed_unseen().is_some();
+        let stale =
+            called.is_stale() || called.removed_unseen().is_some_and(|old| old.item.author != called.site);
         let own_copy = called.own_copy().map(|node| node.item.ino);
         site.disk.past.record_kept(call, before, after);
         site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
