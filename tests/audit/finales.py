@@ -4,17 +4,19 @@ import os
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from clients import get, put
 from content import fresh, make
-from fleet import SITES, address_of, nodes_of
-from judge import GONE
+from fleet import SITES, address_of, nodes_of, site_of
+from judge import GONE, RESTORES
 from record import now
 
-HARMLESS = ["primary-away", "resolve", "bundle", "import", "small-edit", "used-token", "free-space"]
-DRASTIC = ["old-site", "busy-backup", "lost-majority", "lost-site", "retire"]
-KINDS = HARMLESS + DRASTIC
+HARMLESS = ["primary-away", "resolve", "bundle", "import", "small-edit", "used-token", "free-space", "two-cuts"]
+KEYS = ["revoke", "new-authority"]
+LOSSES = ["lost-majority", "lost-site", "retire"]
+KINDS = [*HARMLESS, *RESTORES, *KEYS, *LOSSES]
 
 
 def digest(data):
@@ -27,12 +29,14 @@ class Finales:
         self.primary, self.got = None, None
 
     def run(self):
-        """After each, yields its kind and the sites that remain. One backup is restored, and then one site is lost in some way."""
+        """After each, yields its kind and the sites that remain. One backup is restored, keys are replaced, and then one site is lost in some way."""
         self.primary = (self.fleet.ask("skarv-1", "status", limit=10) or {}).get("primary", self.trouble.primary)
         others = [site for site in SITES if site != self.primary]
-        places = {"primary-away": others, "lost-majority": [site for site in SITES if SITES[site] > 1], "lost-site": others, "retire": others,
-                  "busy-backup": sorted(self.trouble.backed_up)}
-        for choice in [[kind] for kind in HARMLESS] + [DRASTIC[:2], DRASTIC[2:]]:
+        offices, backed_up = [site for site in SITES if SITES[site] > 1], sorted(self.trouble.backed_up)
+        places = {"primary-away": others, "lost-majority": offices, "two-cuts": offices, "lost-site": others, "retire": others,
+                  "busy-backup": backed_up, "cut-off-backup": backed_up, "new-authority": [self.primary],
+                  "revoke": [site for site in SITES if site not in self.trouble.entrusted]}
+        for choice in [[kind] for kind in HARMLESS] + [RESTORES, KEYS, LOSSES]:
             if choice := [kind for kind in choice if kind in self.trouble.kinds and places.get(kind, SITES)]:
                 kind = self.dice.choice(choice)
                 site = self.dice.choice(places.get(kind, list(SITES)))
@@ -60,6 +64,21 @@ class Finales:
     def look(self, node, path):
         self.got["shown"].append({"node": node, "path": path, "hash": self.hash_at(node, path)})
 
+    def await_file(self, node, path, seconds):
+        deadline = now() + seconds
+        while not self.hash_at(node, path) and now() < deadline:
+            time.sleep(0.3)
+        self.look(node, path)
+
+    def two_cuts(self, site):
+        """The one node that reaches both its neighbours reaches no other site."""
+        middle, *ends = self.dice.sample(nodes_of(site), 3)
+        others = [other for other in SITES if other != site]
+        for pair in [ends, *([middle, other] for other in others)]:
+            self.lab("cut", *pair)
+        time.sleep(10)
+        self.await_file(self.node(self.dice.choice(others)), self.note(middle), 60)
+
     def primary_away(self, site):
         reader = self.node(next(other for other in SITES if other not in (site, self.primary)))
         self.lab("cut", self.primary)
@@ -86,10 +105,7 @@ class Finales:
         time.sleep(4)
         self.give(here, "bundle", "export", disk)
         self.give(there, "bundle", "apply", disk)
-        deadline = now() + 20
-        while not self.hash_at(there, path) and now() < deadline:
-            time.sleep(0.3)
-        self.look(there, path)
+        self.await_file(there, path, 20)
 
     def bring_in(self, site):
         source = self.fleet.folder / "source"
@@ -142,20 +158,68 @@ class Finales:
 
     def old_site(self, site, backup="old-site"):
         """A backup from when the site had one node may be superseded, and is then recovered."""
-        node = self.node(site)
         self.lab("roll-back", site, backup)
         self.lab("start", site)
-        deadline = now() + 15
+        self.note(self.recover_if_superseded(site))
+
+    def recover_if_superseded(self, site):
+        node, deadline = self.node(site), now() + 15
         while now() < deadline:
             if any(alarm["kind"] == "superseded" for alarm in (self.fleet.ask(node, "status", limit=10) or {}).get("alarms", [])):
                 self.give(node, "recover", "--yes")
                 self.trouble.whole(site)
                 break
             time.sleep(0.5)
-        self.note(node)
+        return node
 
     def busy_backup(self, site):
         self.old_site(site, "busy-backup")
+
+    def cut_off_backup(self, site):
+        self.lab("cut", site)
+        self.old_site(site, "busy-backup")
+        self.lab("heal")
+        self.recover_if_superseded(site)
+
+    def rekey(self, node, sponsor):
+        token = self.give(sponsor, "invite", "--site", site_of(node)).strip()
+        self.trouble.give_on_machine(node, "rekey", "--token", token)
+
+    def revoke(self, site):
+        """Until it has new keys the site is the thief: nothing may cross. What it has saved meanwhile must arrive afterwards."""
+        here = self.node(self.primary)
+        self.give(here, "site", "revoke", site, "--yes")
+        self.give(here, "wait", "--site", next(other for other in SITES if other not in (site, self.primary)), "--timeout", "60")
+        self.expect_no_trade(here, self.node(site))
+        self.lab("stop", site)
+        for node in nodes_of(site):
+            self.rekey(node, here)
+        self.lab("start", site)
+
+    def new_authority(self, site):
+        first, *rest = nodes_of(site)
+        self.lab("stop", site)
+        self.trouble.give_on_machine(first, "rekey", "--new-authority", "--yes")
+        with ThreadPoolExecutor() as pool:  # a start returns only once the site has a majority
+            pool.submit(self.lab, "start", first)
+            deadline = now() + 60
+            while self.fleet.on(first, "node", "list", limit=10).returncode and now() < deadline:
+                time.sleep(0.5)
+            for node in rest:
+                self.rekey(node, first)
+            for node in rest:
+                pool.submit(self.lab, "start", node)
+        for other in [other for other in SITES if other != site]:
+            self.expect_no_trade(first, self.node(other))
+            self.lab("stop", other)
+            for node in nodes_of(other):
+                self.rekey(node, first)
+            self.lab("start", other)
+
+    def expect_no_trade(self, one, other):
+        notes = {one: self.note(other), other: self.note(one)}
+        time.sleep(8)
+        self.got["flaws"] += [f"{path} reached {node} in spite of void keys" for node, path in notes.items() if self.hash_at(node, path)]
 
     def lost_majority(self, site):
         survivor, *lost = self.dice.sample(nodes_of(site), SITES[site])

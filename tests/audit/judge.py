@@ -20,11 +20,15 @@ RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let p
 # What a save may show, besides a whole version, while it is under way or after it was cut short.
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
-         "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"}}
+         "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"},
+         "stale-slow-recreate": {"part", "empty", "missing"}, "stale-previous": {"missing"}, "stale-attic": {"missing"}, "stale-folder": set(),
+         "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink"}
-COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36}
+COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36,
+            "rekey": 37}
 FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38,
-           "small-edit": 40, "used-token": 37, "free-space": 34}
+           "small-edit": 40, "used-token": 37, "free-space": 34, "two-cuts": 18, "cut-off-backup": 28, "revoke": 37, "new-authority": 37}
+RESTORES = ("old-site", "busy-backup", "cut-off-backup")
 GONE = "gone"
 RACES = {"ENOENT", "EINVAL", "ENOTEMPTY", "ESTALE"}  # in the tree that everybody changes
 
@@ -144,7 +148,7 @@ class Judge:
         for read in reads:
             site = site_of(read.node)
             local = site == site_of(writer)
-            since = read.t0 if not read.opened or local and style in ("in-place", "mmap", "truncate", "duplicate") else read.opened
+            since = read.t0 if not read.opened or local and style in ("in-place", "mmap", "truncate", "duplicate", "samba") else read.opened
             seen = read.seen | {"shape": "part"} if is_torn(read, saves) else read.seen
             version, what = version_in(seen, since, read.t1, local), f"{read.how} of {doc} at {read.node} gave {read.seen}"
             self.expect(10, version, what, read)
@@ -349,7 +353,7 @@ class Judge:
 
         before = self.surveys[0] if self.surveys else None
         for finale, settle in zip(self.of["finale"], self.of["resettle"]) if before else []:
-            promise = 29 if finale.primary == finale.site and finale.kind in ("old-site", "busy-backup") else FINALES[finale.kind]
+            promise = 29 if finale.primary == finale.site and finale.kind in RESTORES else FINALES[finale.kind]
             what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if survey.finale == finale.kind]
             self.expect(promise, finale.ok and not settle.failures and all(survey.ok for survey in after),
                         f"{what}: {finale.error or settle.failures or 'a tree could not be read'}", finale)
@@ -390,15 +394,17 @@ class Judge:
         for log in self.of["log"]:
             endings = [line for line in log.lines if "panicked" in line or "lab: ended" in line and not re.search("SIGKILL|status: 0$", line)]
             self.expect(22, not endings, f"{log.node} logged {endings[:2]}")
-            restored = any(finale.kind in ("old-site", "busy-backup") for finale in self.of["finale"])
+            restored = any(finale.kind in RESTORES for finale in self.of["finale"])
             alarms = [line for line in log.lines[:log.before_finales if restored else None] if "ALARM" in line and self.takeover == math.inf]
             if any(finale.kind == "retire" and str(log.node).startswith(f"{finale.site}-") for finale in self.of["finale"]):
                 alarms = [line for line in alarms if "this site has been retired" not in line]
             self.expect(16, not alarms, f"{log.node} logged {alarms[:1]}")
 
     def secrets(self):
+        """Writes that were never saved go with their node. What they had covered is then the file's content, and is opened up with it."""
+        undone = tuple(call.doc for call in self.of["open-up"] if not call.ok and self.faults("down", call.node, call.t0, call.t1))
         for snoop in [snoop for snoop in self.of["snoop"] if snoop.learnt]:
-            leaks = [way for way, docs in snoop.learnt.items() if "secret" in docs]
+            leaks = [way for way, docs in snoop.learnt.items() if "secret" in docs and not way.startswith(undone)]
             self.expect(26, not leaks, f"another user learnt a secret from {snoop.path} by {leaks}", snoop)
 
     def convergence(self):
