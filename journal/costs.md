@@ -32,7 +32,7 @@ The two together took 50% more processor time. Probably much of that is because 
 - In a store that takes over a minute to sweep, a save on a full disk may wait for two sweeps, or for a minute before it is refused.
 - On a site of several nodes every read now passes a second process, which stays root: a small read takes about two and a half times as long. See [paused-node-sends-old-version](bugs/paused-node-sends-old-version.md).
 - A `chmod` or move that opens something up asks the site's other nodes first, and can wait 2 s for one that has just fallen silent. So does each sweep of the disk, for 1 s. Each has a new message.
-- SQLite gives up on another node's database after 17 s, where it waited a minute. Where nodes take turns it waits for up to 50 s, and gives way to the first in line for 4 s.
+- SQLite gives up on another node's database after 17 s, where it waited a minute. Where nodes take turns it waits that long for each, up to 50 s in all, and gives way to the first in line for 4 s.
 - The log keeps when each segment arrived, and when its site was founded. `restore --since` reads the whole log, and also brings back what was only heard of in that time.
 - An archive that ends in over 10 KiB of zeros is imported, and then reported as possibly damaged.
 - Each entry says how far its site has sealed its drafts: three more bytes on a link before compression, and up to two more rows for each draft. After a cold start the drafts

@@ -27,7 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink keeps the lead while its two neighbours are cut from each other
 
-## Fixed (285)
+## Fixed (286)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -309,6 +309,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
+- [wal-reader-behind-two-turns-waits-a-minute](wal-reader-behind-two-turns-waits-a-minute.md): A reader that began to wait during another program's short turn waited for up to 50 s
 - [wal-reader-waits-a-minute](wal-reader-waits-a-minute.md): A reader of a database waited for up to a minute while another node had it open
 - [withheld-version-escapes](withheld-version-escapes.md): A withheld version became readable as a backup, or by settling a conflict
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended

@@ -33,8 +33,8 @@ const CUT_SHORT: [u8; 4] = [0, 0, 3, 7];
 /// after some 17 s, however long its other calls take on a busy machine.
 const INDEX_ASKS_APART: Duration = Duration::from_millis(150);
 
-/// Once the index has changed hands the nodes are taking turns, and it is worth waiting longer.
-const INDEX_ASKS_APART_IN_TURNS: Duration = Duration::from_millis(500);
+/// Those 17 s are for one node's turn. To make up for the time that earlier turns took, an ask waits so much longer.
+const MAKE_UP_PER_ASK: Duration = Duration::from_millis(350);
 
 /// One connection's refusals in a row.
 #[derive(Default)]
@@ -44,8 +44,10 @@ pub(crate) struct Backoff {
     answered_at: Option<Instant>,
     /// When it last stopped waiting for the index.
     waited_at: Option<Instant>,
-    /// The node that was first in line for the index when it began to wait.
-    waits_behind: Option<NodeId>,
+    /// Whose turn at the index it is waiting out, and since when.
+    turn: Option<(NodeId, Instant)>,
+    /// The time that it spent on earlier turns, and has not yet made up.
+    to_make_up: Duration,
 }
 
 impl Backoff {
@@ -57,6 +59,17 @@ impl Backoff {
     fn note_refusal(&mut self) {
         self.to_cut_short = CUT_SHORT[self.refusals.min(CUT_SHORT.len() - 1)];
         self.refusals += 1;
+    }
+
+    /// Until when an ask for the index may wait, while `first` is first in line.
+    fn next_ask(&mut self, first: Option<NodeId>, now: Instant) -> Instant {
+        if let Some(first) = first.filter(|&first| self.turn.is_none_or(|(node, _)| node != first)) {
+            self.to_make_up +=
+                self.turn.replace((first, now)).map_or(Duration::ZERO, |(_, since)| now - since);
+        }
+        let longer = self.to_make_up.min(MAKE_UP_PER_ASK);
+        self.to_make_up -= longer;
+        self.waited_at.unwrap_or(now) + INDEX_ASKS_APART + longer
     }
 
     /// A try begins.
@@ -90,13 +103,7 @@ impl FileSystem {
         let handles = self.0.handles.those(|it| (it.file.ino, it.process) == (database, index.process));
         let Some(connection) = handles.first() else { return };
         let first = self.0.site.view().first_to_lock(database);
-        let until = {
-            let mut backoff = connection.backoff.lock();
-            backoff.waits_behind = backoff.waits_behind.or(first);
-            let apart =
-                if backoff.waits_behind == first { INDEX_ASKS_APART } else { INDEX_ASKS_APART_IN_TURNS };
-            backoff.waited_at.unwrap_or_else(Instant::now) + apart
-        };
+        let until = connection.backoff.lock().next_ask(first, Instant::now());
         let _ = timeout_at(until.into(), it_is_free).await;
         connection.backoff.lock().waited_at = Some(Instant::now());
     }
