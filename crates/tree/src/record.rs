@@ -89,6 +89,15 @@ impl Record {
             .collect()
     }
 
+    /// A draft's face if the log has its version, or else that of a version with the same bytes.
+    pub fn as_logged(&self, face: Face) -> Option<Face> {
+        if self.landed.iter().any(|landed| landed.version == face.seen.version) {
+            return Some(face);
+        }
+        let (found, ino) = self.landed_versions().find(|(found, _)| found.version.body == face.body)?;
+        Some(Face::new(face.seen.object, self.object.as_ref()?, &found, ino))
+    }
+
     pub fn landed_versions(&self) -> impl Iterator<Item = (OldVersion, Ino)> {
         self.landed.iter().filter_map(|landed| {
             Some((self.object.as_ref()?.find(landed.version, || landed.superseded.clone())?, landed.ino))

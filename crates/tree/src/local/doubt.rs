@@ -233,12 +233,10 @@ impl Tree<'_> {
                     landed.ino = self.header.next_ino();
                 }
             }
-            let logged = Vec::from_iter(record.landed.iter().map(|landed| landed.version));
+            let logged = Vec::from_iter(shown.into_iter().filter_map(|face| record.as_logged(face)));
             self.store(object, Record { sketch: None, ..record });
             // The draft's own versions must not stay on show while something waits. A save would name them in the log.
-            if let Some(was) = self.touched.files.get_mut(&object) {
-                was.retain(|face| logged.contains(&face.seen.version));
-            }
+            self.touched.files.entry(object).and_modify(|was| *was = logged);
         }
     }
 }
