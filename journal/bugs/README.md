@@ -27,7 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink keeps the lead while its two neighbours are cut from each other
 
-## Fixed (286)
+## Fixed (287)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -274,6 +274,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
 - [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
 - [slow-disks-never-save](slow-disks-never-save.md): No save returned while syncs took over 2 s
+- [slow-editor-brings-back-wrong-side](slow-editor-brings-back-wrong-side.md): A slow editor's save brought back the wrong side of a conflict
 - [slow-editor-outlasts-the-retention](slow-editor-outlasts-the-retention.md): A slow stale editor left no copy if the fleet forgot during its pause
 - [slow-program-sends-edit-to-backup](slow-program-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the program was slow
 - [slow-stale-delete-and-create-leaves-no-copy](slow-stale-delete-and-create-leaves-no-copy.md): A stale editor that is slow between a delete and a create leaves the unseen version only in the history

@@ -1,5 +1,7 @@
 //! Saves by an editor that has not seen the file's current version.
 
+use std::cmp::Reverse;
+
 use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
@@ -94,7 +96,7 @@ impl Edit<'_, '_> {
         }
         let backup = renamed.and_then(|ino| self.backup_of_lost(removed, ino, name));
         let Some(face) =
-            backup.or_else(|| self.deleted_here(removed)).filter(|face| self.wants(face, dir, name))
+            backup.or_else(|| self.deleted_here(removed, name)).filter(|face| self.wants(face, dir, name))
         else {
             return;
         };
@@ -125,7 +127,7 @@ impl Edit<'_, '_> {
 
     /// The last version of the branch that `seen` is on, if this site has deleted it and still has its bytes.
     /// Bytes that were deleted before their directory was opened up are not to be shown there.
-    fn deleted_here(&self, seen: Seen) -> Option<Face> {
+    fn deleted_here(&self, seen: Seen, name: &Name) -> Option<Face> {
         let view = self.tree.view();
         let record = view.record(seen.object);
         let object = record.object.as_ref()?;
@@ -134,8 +136,11 @@ impl Edit<'_, '_> {
             Some(found) => &object.branches[found.branch],
             // Its removal has not been sealed, so whatever is deleted is another side of a conflict.
             None if vacancies.any(|left| left.face.seen == seen) => return None,
-            // A version that was deleted as a draft took the one before it along.
-            None => object.branches.iter().max_by_key(|branch| Some(branch.deletion()?.lamport))?,
+            // A version that was deleted as a draft took the one before it along. Of several that went together, that had the name.
+            None => object.branches.iter().max_by_key(|it| {
+                let has_name = view.header.names.same(&it.place.name, name);
+                Some((it.deletion()?.lamport, has_name, it.head.claim, Reverse(it.arrival.rank())))
+            })?,
         };
         let (head, ino) = record.landed_versions().find(|(here, _)| here.version.id == branch.head.id)?;
         let is_shown_as_before = view.fallen_barriers(&branch.head, branch.place.parent).is_empty();
