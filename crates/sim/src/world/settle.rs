@@ -80,7 +80,7 @@ impl World {
         self.ledger.check_settled(self.shown(primary), |body| self.archive.versions_with(body))?;
         self.ledger.check_chosen(&self.sites[primary].shown)?;
         self.ledger.end_excuses(&living);
-        self.gone.check_settled(&self.sites[primary].shown, &self.archive)?;
+        self.gone.check_settled(&self.sites[primary].shown, &self.archive, &self.sites[primary].disk.held)?;
         self.overwrites.check_settled(self.shown(primary), &self.archive)?;
         let conflicts = self.view(primary).conflicts();
         let copies = self.shown(primary).nodes().any(|node| node.item.is_copy);
