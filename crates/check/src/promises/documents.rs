@@ -126,6 +126,7 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             && look.call.op != Op::Survey
             && evidence.restored_backups(look.call).any(caught_it)
     };
+    let is_partial = saved.cut_short() || evidence.was_stopped(saved);
     let set_aside = saved.is_unfinished() && is_conflict_copy(look.path);
     // A site may hear of its retirement between making a file and saving it.
     let was_barred = save.pattern == Pattern::Create
@@ -138,9 +139,9 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart() || is_half_restored()),
             Seen::Empty | Seen::Size(0) => being_written || left_empty || set_aside || saved.cut_short(),
             Seen::Torn(version) => {
-                being_written || (set_aside || saved.cut_short()) && version == Some(save.version)
+                being_written || (set_aside || is_partial) && version == Some(save.version)
             }
-            Seen::Size(len) => being_written || saved.cut_short() || len == save.len,
+            Seen::Size(len) => being_written || is_partial || len == save.len,
         }
 }
 

@@ -47,6 +47,12 @@ impl Saved<'_> {
             && !self.call.acknowledged()
             && !matches!(&self.call.outcome, Outcome::Failed(error) if error.text.starts_with("stat"))
             && !self.found_no_room("open")
+            || self.save.pattern == Pattern::Vim && self.lost_its_mount_in_a_write()
+    }
+
+    fn lost_its_mount_in_a_write(&self) -> bool {
+        matches!(&self.call.outcome, Outcome::Failed(error)
+            if error.is(&[Errno::CONNABORTED, Errno::NOTCONN]) && error.text.starts_with("write"))
     }
 
     /// Whether a full disk refused a write to its new file, after which its `close` saved the others.
@@ -363,6 +369,18 @@ impl<'a> Evidence<'a> {
         let is_restore = |fault: &&Fault| matches!(fault.kind, FaultKind::OldSite | FaultKind::BusyBackup);
         faults().filter(is_restore).any(|restore| restore.hits(&saved.call.node))
             && faults().any(|fault| fault.kind == FaultKind::Forget && apart.start < fault.over)
+    }
+
+    /// Whether a clean stop of its node broke off the writing of its new file. What it had written must be kept.
+    pub fn was_stopped(&self, saved: Saved) -> bool {
+        let Saved { call, save } = saved;
+        let met = |fault: &Fault| {
+            fault.kind == FaultKind::Stop
+                && fault.hits(&call.node)
+                && fault.began <= call.end
+                && call.start <= fault.in_force
+        };
+        save.pattern == Pattern::Create && saved.lost_its_mount_in_a_write() && self.faults().iter().any(met)
     }
 
     /// The first save of a file that came apart with its name vacant. It is then a delete and a new file,

@@ -202,6 +202,34 @@ fn only_a_rewrite_that_was_cut_off_leaves_an_unfinished_copy() {
     }
 }
 
+fn aborted_write() -> Outcome {
+    Outcome::Failed(Error::from(std::io::Error::from(rustix::io::Errno::CONNABORTED)).during("write"))
+}
+
+#[test]
+fn only_a_clean_stop_leaves_half_a_new_file() {
+    only_if_guilty(WholeVersions, |story, guilty| {
+        story.save(1.0, "ship-1", FILE, 1, None, Create).outcome = aborted_write();
+        story.fault(if guilty { FaultKind::Kill } else { FaultKind::Stop }, &["ship-1"], 1.05, 2.0);
+        story
+            .tree
+            .insert(FILE.into(), Entry { seen: Some(Seen::Torn(Some(Version(1)))), ..Entry::default() });
+    });
+}
+
+#[test]
+fn half_of_a_save_by_rename_and_create_is_only_ever_a_copy() {
+    let copy = "own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg";
+    only_if_guilty(WholeVersions, |story, guilty| {
+        story.save_own_twice(Vim).outcome = aborted_write();
+        story.fault(FaultKind::Stop, &["ship-1"], 5.05, 6.0);
+        story.ends_with(OWN, 1);
+        let half = Seen::Torn(Some(Version(2)));
+        story.tree.insert(copy.into(), Entry { seen: Some(half), ..Entry::default() });
+        story.read(8.0, "shore-1", if guilty { OWN } else { copy }, half);
+    });
+}
+
 #[test]
 fn a_rewrite_that_was_cut_off_explains_one_copy_and_one_record() {
     let copy = |tag| format!("own/ship/1-0/plan (conflict from ship 2027-01-04 {tag}).dwg");
