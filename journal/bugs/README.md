@@ -27,7 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink keeps the lead while its two neighbours are cut from each other
 
-## Fixed (287)
+## Fixed (288)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -293,6 +293,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [status-committed-for-unsaved-bytes](status-committed-for-unsaved-bytes.md): `status` called unsaved bytes `committed`
 - [status-of-incoming-new-file](status-of-incoming-new-file.md): `status` said that an incoming new file did not exist
 - [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made
+- [stop-calls-half-a-file-finished](stop-calls-half-a-file-finished.md): After a stop, status did not say that a half-written new file was unfinished
 - [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use hawser_model::AttrChange;
-use hawser_tree::Ino;
+use hawser_tree::{Ino, UNFINISHED_XATTR};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::task::JoinSet;
 
@@ -15,10 +15,6 @@ use crate::lost_locks::Program;
 use crate::progress::{Change, SAVE_AFTER};
 use crate::save::Occasion;
 use crate::{Errno, FileSystem, Result};
-
-/// A file has this attribute if it went to other sites while it was still growing, and has not been
-/// closed since. No program can list, read or set it.
-pub const UNFINISHED_XATTR: &[u8] = b"hawser.unfinished";
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 

@@ -50,12 +50,13 @@ mod twins;
 mod writers;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
-pub use autosave::{UNFINISHED_XATTR, WritesPaused};
+pub use autosave::WritesPaused;
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use handles::{Access, HandleId, Opened, Seek};
+pub use hawser_tree::UNFINISHED_XATTR;
 pub use listing::{DirItem, Listing};
 pub use locate::{Located, locate, overlaps};
 pub use locks::LockRequest;

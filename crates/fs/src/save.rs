@@ -10,7 +10,6 @@ use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
 use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Save, Writing};
 use tokio::sync::MutexGuard;
 
-use crate::autosave::UNFINISHED_XATTR;
 use crate::database::Role;
 use crate::editors::NameKey;
 use crate::error::Cause;
@@ -19,7 +18,7 @@ use crate::handles::Handle;
 use crate::progress::Change;
 use crate::stage::Stage;
 use crate::truncation::Spared;
-use crate::{Errno, FileSystem, Metadata, Result};
+use crate::{Errno, FileSystem, Metadata, Result, UNFINISHED_XATTR};
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
 const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
@@ -453,6 +452,7 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
         // A database can recover from any state of its files, so none is half of a rewrite.
         _ if state.database.is_some() => Fate::Kept,
         _ if state.progress.change() == Change::Rewritten && is_not_the_end => Fate::SetAside,
+        _ if state.progress.change() == Change::Grown && !is_asked => Fate::Unfinished,
         _ => Fate::Sealed,
     };
     Writing { is_unasked: !is_asked, fate }

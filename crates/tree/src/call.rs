@@ -222,6 +222,8 @@ pub enum Fate {
     /// It is the file's next version.
     #[default]
     Sealed,
+    /// It was still growing. It is the next version all the same, with [`UNFINISHED_XATTR`].
+    Unfinished,
     /// It is half of a rewrite. The last whole version keeps the name, and this becomes a conflict copy.
     SetAside,
     /// It is of no use without its programs, and the file goes.
@@ -229,6 +231,10 @@ pub enum Fate {
     /// It is a part of a database. It stays held, by [`NO_NODE`], until some node has cleared that up.
     Kept,
 }
+
+/// A file has this attribute if it went to other sites while it was still growing, and has not been
+/// closed since. No program can list, read or set it.
+pub const UNFINISHED_XATTR: &[u8] = b"hawser.unfinished";
 
 /// See [`Fate::Kept`].
 pub const NO_NODE: NodeId = NodeId(u64::MAX);

@@ -44,7 +44,7 @@ mod view;
 pub use ascent::Ascent;
 pub use call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save,
-    Writing,
+    UNFINISHED_XATTR, Writing,
 };
 pub use choice::{Forgotten, Forsaken};
 pub use companion::Companion;

@@ -6,7 +6,7 @@ use super::Journal;
 use super::edit::{Edit, SlotRef};
 use crate::face::{DRAFT, Face, Kept};
 use crate::sketch::Hold;
-use crate::{Companion, DraftId, Fate, Ino, Tree};
+use crate::{Companion, DraftId, Fate, Ino, Tree, UNFINISHED_XATTR};
 
 impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
@@ -84,6 +84,7 @@ impl Edit<'_, '_> {
     fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold) {
         match hold.writing.fate {
             Fate::Sealed if hold.saved => {}
+            Fate::Unfinished => _ = self.face(slot).attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new()),
             Fate::SetAside => self.set_aside_rewrite(slot, hold, false),
             Fate::Sealed | Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
             Fate::Sealed | Fate::Dropped | Fate::Kept => {
