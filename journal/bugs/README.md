@@ -12,7 +12,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): A slow stale editor leaves no copy of a version whose bytes are reclaimed during its pause
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (12)
+## Open, and not reached (11)
 
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
@@ -22,12 +22,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-drops-draft-of-dismissed-loss](restored-site-drops-draft-of-dismissed-loss.md): A restored site drops a save that only its backup has, if the record of that loss has been dismissed
 - [slow-editor-on-full-disk-leaves-no-copy](slow-editor-on-full-disk-leaves-no-copy.md): A slow stale editor leaves no copy of a version that a nearly full disk gives up during its pause
 - [slow-editor-with-unknown-backup-leaves-no-copy](slow-editor-with-unknown-backup-leaves-no-copy.md): A slow stale editor leaves no copy if Hawser does not know its backup's name for one
-- [stale-editor-in-replaced-directory-leaves-no-copy](stale-editor-in-replaced-directory-leaves-no-copy.md): A stale editor leaves no copy if its file's directory has been replaced
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor leaves no copy if it keeps its backup in another directory, under the file's own name
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink keeps the lead while its two neighbours are cut from each other
 
-## Fixed (288)
+## Fixed (289)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -286,6 +285,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-wal-reader-loses-commits](sqlite-wal-reader-loses-commits.md): A `SELECT` at another site lost half of a database's commits
 - [staged-write-wipes-later-save](staged-write-wipes-later-save.md): A staged write or hole punch wipes another node's later save
 - [stale-access-list-lets-user-in](stale-access-list-lets-user-in.md): Another node honoured a withdrawn access list
+- [stale-editor-in-replaced-directory-leaves-no-copy](stale-editor-in-replaced-directory-leaves-no-copy.md): A stale editor left no copy if its file's directory had been replaced
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that

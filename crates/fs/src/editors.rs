@@ -11,8 +11,8 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use hawser_model::{NameRules, Seen, codec};
-use hawser_tree::{At, Basis, Ino};
+use hawser_model::{Name, Seen, codec};
+use hawser_tree::{At, Basis, Ino, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -21,10 +21,10 @@ use crate::editors_file::{EditorsFile, Opened};
 use crate::process::Process;
 use crate::recent::Recent;
 
-/// Kept for each process apart, so that one which reads the whole tree displaces only its own.
-const NAMES_PER_PROCESS: usize = 1 << 18;
+/// Kept for each process apart, so that one which reads the whole tree displaces only its own. Most names count twice: see [`Address`].
+const NAMES_PER_PROCESS: usize = 1 << 19;
 /// Beyond this many in all, the readers with the most are forgotten.
-const MAX_NAMES: usize = 1 << 20;
+const MAX_NAMES: usize = 1 << 21;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
 const SWEEP_EVERY: usize = 2048;
 /// The most news that waits to be passed on.
@@ -32,14 +32,36 @@ const MAX_NEWS_BYTES: usize = 1 << 20;
 /// A whole table is passed on in batches of about this size.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// A name in a directory, hashed: the table is large, and never needs the name back.
+/// A directory and a name, both hashed: the table is large, and never needs either back.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct NameKey(Ino, u64);
+pub(crate) struct NameKey(u64, u64);
 
-impl NameKey {
-    pub fn new(rules: NameRules, at: &At) -> Self {
-        Self(at.dir, BuildHasherDefault::<DefaultHasher>::default().hash_one(rules.key(at.name.as_bytes())))
+/// The ways in which a program can come back to a name: by its directory, wherever that has been moved, and by its path,
+/// whichever directory that leads to by then. Neither has an inode number, since those change when a site is rebuilt.
+#[derive(Clone, Copy)]
+pub(crate) struct Address {
+    in_directory: NameKey,
+    by_path: Option<NameKey>,
+}
+
+impl Address {
+    pub fn new(view: &View, at: &At) -> Self {
+        let key = |name: &Name| hash(view.genesis().names.key(name.as_bytes()));
+        let (name, path) = (key(&at.name), view.path(at.dir).filter(|path| !path.is_empty()));
+        Self {
+            in_directory: NameKey(hash(view.owner_of(at.dir)), name),
+            by_path: path.map(|path| NameKey(hash(Vec::from_iter(path.iter().map(key))), name)),
+        }
     }
+
+    /// The surest first.
+    pub fn keys(self) -> impl Iterator<Item = NameKey> {
+        [self.in_directory].into_iter().chain(self.by_path)
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
 /// A process, and the user for whom it is acting.
@@ -93,17 +115,17 @@ impl Editors {
     }
 
     /// What a save by `editor` to `name` is based on.
-    pub fn basis(&self, editor: Option<Editor>, name: NameKey) -> Option<Basis> {
+    pub fn basis(&self, editor: Option<Editor>, name: Address) -> Option<Basis> {
         self.sighting(editor, name).map(|sighting| sighting.basis)
     }
 
     /// The process read or saved `seen`.
-    pub fn saw(&mut self, editor: Option<Editor>, name: NameKey, seen: Seen) {
+    pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
         self.note(editor, name, Sighting { basis: seen.into(), made });
     }
 
-    pub fn made(&mut self, editor: Option<Editor>, name: NameKey, seen: Seen) {
+    pub fn made(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         self.note(editor, name, Sighting { basis: seen.into(), made: true });
     }
 
@@ -111,7 +133,7 @@ impl Editors {
     /// backup, and leaves the original's name as it was, for the file that will take it.
     ///
     /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
-    pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [NameKey; 2], source: Moved, seen: Seen) {
+    pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [Address; 2], source: Moved, seen: Seen) {
         let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
         let comes_back = at_to.is_some_and(|it| it.basis.removed == Some(source.seen));
         let is_known =
@@ -123,26 +145,29 @@ impl Editors {
     }
 
     /// The process has deleted `removed`, or has `renamed` its inode away from `name`. That may be the first step of a save.
-    pub fn removed(&mut self, editor: Option<Editor>, name: NameKey, removed: Seen, renamed: Option<Ino>) {
+    pub fn removed(&mut self, editor: Option<Editor>, name: Address, removed: Seen, renamed: Option<Ino>) {
         if let Some(mut sighting) = self.sighting(editor, name) {
             (sighting.basis.removed, sighting.basis.renamed) = (Some(removed), renamed);
             self.note(editor, name, sighting);
         }
     }
 
-    fn sighting(&self, editor: Option<Editor>, name: NameKey) -> Option<Sighting> {
+    fn sighting(&self, editor: Option<Editor>, name: Address) -> Option<Sighting> {
         let editor = editor?;
-        self.processes.get(editor.process, name).or_else(|| self.samba_users.get(editor.samba_user()?, name))
+        let own = name.keys().find_map(|key| self.processes.get(editor.process, key));
+        own.or_else(|| name.keys().find_map(|key| self.samba_users.get(editor.samba_user()?, key)))
     }
 
-    fn note(&mut self, editor: Option<Editor>, name: NameKey, sighting: Sighting) {
+    fn note(&mut self, editor: Option<Editor>, name: Address, sighting: Sighting) {
         let Some(editor) = editor else { return };
-        self.processes.note(editor.process, name, sighting);
-        if let Some(user) = editor.samba_user()
-            && self.samba_users.note(user, name, sighting)
-            && self.news.len() < MAX_NEWS_BYTES
-        {
-            put_record(&mut self.news, user, name, sighting);
+        for key in name.keys() {
+            self.processes.note(editor.process, key, sighting);
+            if let Some(user) = editor.samba_user()
+                && self.samba_users.note(user, key, sighting)
+                && self.news.len() < MAX_NEWS_BYTES
+            {
+                put_record(&mut self.news, user, key, sighting);
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
 use crate::database::Backoff;
-use crate::editors::{Editor, NameKey};
+use crate::editors::{Address, Editor};
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::file_system::now;
@@ -86,14 +86,14 @@ enum Source {
 /// How a process came to a file that it opens.
 #[derive(Default)]
 pub(crate) struct Way {
-    name: Option<NameKey>,
+    name: Option<Address>,
     by_conflict_name: bool,
     basis: Option<Basis>,
     unread: bool,
 }
 
 impl Way {
-    pub fn to_new(name: NameKey) -> Self {
+    pub fn to_new(name: Address) -> Self {
         Self { name: Some(name), ..Self::default() }
     }
 }
@@ -110,7 +110,7 @@ pub(crate) struct Handle {
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Basis>>,
     /// The process, and the name that it opened.
-    document: Option<(Process, NameKey)>,
+    document: Option<(Process, Address)>,
     /// The size of a version that was new to it when it opened that, until it has read any of it. Otherwise 0.
     unread_bytes: AtomicU64,
     /// Its reads and writes go past the kernel's cache of pages.
@@ -212,7 +212,7 @@ impl FileSystem {
         let mut way = Way::default();
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
-            let name = NameKey::new(view.genesis().names, &at);
+            let name = Address::new(&view, &at);
             let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
             let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
@@ -819,7 +819,7 @@ impl Handle {
         self.access.read && self.access.write && self.of_samba().is_none()
     }
 
-    pub fn of_samba(&self) -> Option<(Process, NameKey)> {
+    pub fn of_samba(&self) -> Option<(Process, Address)> {
         self.document.filter(|(process, _)| process.is_samba())
     }
 

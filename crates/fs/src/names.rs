@@ -5,7 +5,7 @@ use hawser_model::{Attrs, Body, Content, Kind, Name};
 use hawser_tree::{At, Call, CallError, Companion, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
-use crate::editors::{Editor, Moved, NameKey};
+use crate::editors::{Address, Editor, Moved};
 use crate::error::Cause;
 use crate::handles::Way;
 use crate::lock_files::is_lock_name;
@@ -97,7 +97,7 @@ impl FileSystem {
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
-        let way = Way::to_new(self.name_key(&at));
+        let way = Way::to_new(self.address(&at));
         let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
         let file = self.0.files.get_or_open(site, item, before);
         let _turn = file.turn.lock().await;
@@ -179,7 +179,7 @@ impl FileSystem {
         }
         site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
         site.admit_rewrite(caller.uid, attrs.xattr_bytes()).await.map_err(Cause::errno)?;
-        let name = self.name_key(&at);
+        let name = self.address(&at);
         let editor = Editor::new(process, caller.uid);
         let basis = self.0.editors.lock().basis(editor, name);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
@@ -204,7 +204,7 @@ impl FileSystem {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
         self.outwait_release_of(&at).await;
-        let (name, file) = (self.name_key(&at), self.0.site.view().tree().lookup(dir, &at.name));
+        let (name, file) = (self.address(&at), self.0.site.view().tree().lookup(dir, &at.name));
         // Those hold nobody's work, and are removed unread as a matter of course.
         let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
@@ -252,12 +252,12 @@ impl FileSystem {
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
         self.admit_rewrite_at(caller, &from).await?;
         self.admit_rewrite_at(caller, &to).await?;
-        let (from_key, to_key) = (self.name_key(&from), self.name_key(&to));
+        let (source_name, target_name) = (self.address(&from), self.address(&to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let basis = self.0.editors.lock().basis(editor, to_key);
+        let basis = self.0.editors.lock().basis(editor, target_name);
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;
@@ -276,7 +276,7 @@ impl FileSystem {
                 seen: source.seen,
                 is_foreign: source.author != self.0.site.view().tree().site(),
             };
-            self.0.editors.lock().renamed(editor, [from_key, to_key], source, moved.seen);
+            self.0.editors.lock().renamed(editor, [source_name, target_name], source, moved.seen);
         }
         Ok(())
     }
@@ -311,7 +311,7 @@ impl FileSystem {
         Ok(At { dir, name: Name::new(self.name_from(caller, name)).map_err(Cause::errno)? })
     }
 
-    fn name_key(&self, at: &At) -> NameKey {
-        NameKey::new(self.0.site.view().tree().genesis().names, at)
+    fn address(&self, at: &At) -> Address {
+        Address::new(&self.0.site.view().tree(), at)
     }
 }

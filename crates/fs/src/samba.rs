@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use hawser_model::{Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
-use crate::editors::{Editor, NameKey};
+use crate::editors::{Address, Editor, NameKey};
 use crate::error::Cause;
 use crate::handles::Handle;
 use crate::process::Process;
@@ -24,24 +24,21 @@ pub(crate) const REAL_NAME_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 pub(crate) struct Documents(HashMap<(Process, NameKey), Vec<(HandleId, Ino)>>);
 
 impl Documents {
-    pub fn opened(&mut self, document: (Process, NameKey), handle: HandleId, ino: Ino) {
-        self.0.entry(document).or_default().push((handle, ino));
+    pub fn opened(&mut self, (client, name): (Process, Address), handle: HandleId, ino: Ino) {
+        name.keys().for_each(|key| self.0.entry((client, key)).or_default().push((handle, ino)));
     }
 
-    pub fn closed(&mut self, document: (Process, NameKey), handle: HandleId) {
-        let mut others = self.0.remove(&document).unwrap_or_default();
-        others.retain(|(other, _)| *other != handle);
-        self.0.extend((!others.is_empty()).then_some((document, others)));
+    pub fn closed(&mut self, (client, name): (Process, Address), handle: HandleId) {
+        for key in name.keys() {
+            let mut others = self.0.remove(&(client, key)).unwrap_or_default();
+            others.retain(|(other, _)| *other != handle);
+            self.0.extend((!others.is_empty()).then_some(((client, key), others)));
+        }
     }
 
-    fn other_versions(&self, document: (Process, NameKey), ino: Ino) -> Vec<Ino> {
-        self.0
-            .get(&document)
-            .into_iter()
-            .flatten()
-            .map(|(_, other)| *other)
-            .filter(|other| *other != ino)
-            .collect()
+    fn other_versions(&self, (client, name): (Process, Address), ino: Ino) -> Vec<Ino> {
+        let open = name.keys().filter_map(|key| self.0.get(&(client, key))).flatten();
+        open.map(|(_, other)| *other).filter(|other| *other != ino).collect()
     }
 }
 
@@ -69,7 +66,7 @@ impl FileSystem {
     /// A client reads a version that is newer than the last that it saw. That is its new basis, unless
     /// it still has the old one open: then the reader is a preview or a virus scanner, not the editor.
     /// Other programs have no [`Documents`], so for them it always is.
-    pub(crate) fn counts_as_seen(&self, handle: &Handle, document: (Process, NameKey)) -> bool {
+    pub(crate) fn counts_as_seen(&self, handle: &Handle, document: (Process, Address)) -> bool {
         self.0.documents.lock().other_versions(document, handle.file.ino).is_empty()
     }
 
@@ -82,7 +79,7 @@ impl FileSystem {
         let rows = self.0.site.fresh().await;
         let view = rows.tree();
         let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
-        let name = NameKey::new(view.genesis().names, at);
+        let name = Address::new(&view, at);
         let is_displaced =
             |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
         let open = self.0.documents.lock().other_versions((client, name), present.ino);

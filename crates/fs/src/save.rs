@@ -11,7 +11,7 @@ use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner
 use tokio::sync::MutexGuard;
 
 use crate::database::Role;
-use crate::editors::NameKey;
+use crate::editors::Address;
 use crate::error::Cause;
 use crate::file::{OpenFile, State, Unsaved};
 use crate::handles::Handle;
@@ -372,7 +372,7 @@ impl FileSystem {
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
-            let name = NameKey::new(view.genesis().names, &at);
+            let name = Address::new(&view, &at);
             writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen));
         }
     }

@@ -157,15 +157,20 @@ impl<'a> View<'a> {
     }
 
     /// The names that lead from the root to something.
-    pub fn path(&self, mut ino: Ino) -> Option<Vec<Name>> {
-        let (mut path, mut ascent) = (Vec::new(), Ascent::default());
-        while ino != Ino::ROOT {
-            let at = self.locate(ino)?;
-            ascent.pass(self.owner_of(ino)?);
-            path.push(at.name);
-            ino = at.dir;
+    pub fn path(&self, ino: Ino) -> Option<Vec<Name>> {
+        let (mut face, mut below) = (self.face(self.owner_of(ino)?, ino), Vec::new());
+        let mut ascent = Ascent::default();
+        while face.seen.object != ObjectId::ROOT {
+            let parent = ascent.pass(face.place.parent);
+            below.push(std::mem::replace(&mut face, self.record(parent).faces(parent).pop()?));
         }
-        path.reverse();
+        // A name depends on which of the directories above it have merged, so go down from the root.
+        let (mut dir, mut path) = (self.directory_of(ObjectId::ROOT)?, Vec::new());
+        for face in below.into_iter().rev() {
+            let thing = self.thing_in(&dir, face);
+            dir = thing.as_directory();
+            path.push(thing.name);
+        }
         Some(path)
     }
 
@@ -257,7 +262,8 @@ impl<'a> View<'a> {
         load(self.rows, Table::Objects, Key::of(id)).unwrap_or_default()
     }
 
-    pub(crate) fn owner_of(&self, ino: Ino) -> Option<ObjectId> {
+    /// The object that shows an inode number.
+    pub fn owner_of(&self, ino: Ino) -> Option<ObjectId> {
         load(self.rows, Table::Inodes, Key::new().number(ino.0))
     }
 

@@ -92,7 +92,7 @@ impl View<'_> {
         parents.iter().filter_map(row).flatten().collect()
     }
 
-    fn face(&self, object: ObjectId, ino: Ino) -> Face {
+    pub(super) fn face(&self, object: ObjectId, ino: Ino) -> Face {
         let face = self.record(object).faces(object).into_iter().find(|face| face.ino == ino);
         face.expect("the indexes list only faces that are shown")
     }
