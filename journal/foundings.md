@@ -62,6 +62,7 @@ listens for neighbours at its next start before it founds the site again.
 
 ## What is left
 
+- A file that is damaged on a twin's disks is not delivered, and is given up.
 - Three kinds of save at a twin must be rescued by hand, as its alarm says: those that the fleet had already given up, those whose entries a primary's twin has dropped by running
   alone for longer than the retention, and all if it can dial nobody.
 - A node that gives way loses what only its abandoned history had. Copy its disk first if that matters.

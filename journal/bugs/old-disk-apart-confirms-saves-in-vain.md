@@ -11,4 +11,4 @@ It is a relative of [superseded-site-confirms-saves](superseded-site-confirms-sa
 Two tests of the site log expected that node to stop and never open again, which was the bug. They now expect it to be marked for good, and to mix nothing.
 **Cost.** As for that bug. The mark `log/outdated` now lists addresses.
 **Review.** Run: the old disk was the primary's, had conflicts, a large file and an open one, and was killed as it met its neighbours. Those arrived. An open database did not:
-see [old-disk-never-delivers-open-database](old-disk-never-delivers-open-database.md). If the neighbour that it dials has no majority, it waits there, although another site could be reached.
+see [old-disk-never-delivers-open-database](old-disk-never-delivers-open-database.md). If the neighbour that it dialled had no majority, it [waited there](delivery-waits-at-site-without-majority.md).

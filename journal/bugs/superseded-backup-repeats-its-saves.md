@@ -8,5 +8,5 @@ has been lost. If the attempt to deliver fails, all are sealed as before.
 **Test.** `tests/defects/audited/superseded-backup-repeats-its-saves.sh` failed before, and passes now. `superseded-site-keeps-its-last-save.sh` has a draft that must be delivered.
 **Cost.** Two more messages in a delivery, so their version has changed.
 **Review.** At first the receiver went only by the records of lost saves, so once those were dismissed, saves that only the backup had were not delivered. It now needs the bytes
-themselves (`tests/defects/recovery/dismissed-loss-hides-backups-save.sh`). A site that is restored and not superseded still goes by the records, and [drops a draft whose loss has been dismissed](restored-site-drops-draft-of-dismissed-loss.md).
+themselves (`tests/defects/recovery/dismissed-loss-hides-backups-save.sh`). That [asked for too much](superseded-backup-brings-deleted-file-back.md), and both kinds of restored site now go by [a mark that outlasts the record](restored-site-drops-draft-of-dismissed-loss.md).
 **Second review.** Run after that: the case that found it now delivers all three of its saves, and a crashed old disk delivered the commits of 36 open databases.

@@ -10,4 +10,4 @@ adds a conflict, a move, a delete, a private directory and several batches.
 **Cost.** A new kind of connection, so the wire version and the data format were raised. It uses TCP, and does not give way to other traffic as a link does; `--max-rate` holds for it separately.
 **Review.** Run: a delivery of 24 MB during which the receiver and then the site's later node were killed, and edits, moves and new files that met deleted and forgotten ones. That found
 [superseded-site-moves-forgotten-file](superseded-site-moves-forgotten-file.md), and an open database found [superseded-site-sends-log-without-database](superseded-site-sends-log-without-database.md).
-One damaged blob on the old disk holds up the delivery of the sound files too. The alarm then says so, and names the rescue.
+One damaged blob on the old disk [held up the sound files too](damaged-file-holds-up-delivery.md).

@@ -280,7 +280,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             tree.change_origin(origin);
             writer.head.committing &= !cold;
             if *cold {
-                tree.start_cold();
+                tree.start_cold(writer.head.lamport);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
@@ -303,7 +303,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::ReviewDrafts { has_heard } => {
             // Half-way through an adoption the log is ahead of the objects.
             if !transfer::is_adopting(tree.rows()) {
-                tree.review_drafts(Log::new(tree.rows()).is_sealed(tree.view().site()), *has_heard, writer)
+                tree.review_drafts(&Log::new(tree.rows()).hindsight(tree.view().site()), *has_heard, writer)
             }
         }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),
@@ -324,7 +324,6 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             }
         }
         Command::Lack(versions) => {
-            tree.trust_drafts(writer);
             for seen in versions {
                 let ops = tree.lack(*seen);
                 writer.write_from_here(tree, &ops);

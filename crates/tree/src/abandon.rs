@@ -38,6 +38,15 @@ impl View<'_> {
         })
     }
 
+    /// Whether a version is lacked by the primary and by another site. One site's word is too little: while it is
+    /// catching up, a restored site also lacks saves of its own that the next batch will call stored.
+    pub(crate) fn may_lose_bytes(&self) -> bool {
+        let is_lacked =
+            |it: &Branch| it.doubts.len() > 1 && it.doubts.iter().any(|doubt| doubt.site == self.primary());
+        self.scan_after(Table::Doubted, None)
+            .any(|(object, _)| self.record(object).doubted(self).any(is_lacked))
+    }
+
     /// The versions that `seen` was made from and that have not been deleted, newest first, with their bytes.
     pub fn earlier_versions(&self, seen: Seen) -> Vec<(Seen, Content)> {
         let Some(object) = self.object(seen.object) else { return Vec::new() };

@@ -54,7 +54,8 @@ pub use frozen::Frozen;
 pub use header::{Digest, Totals};
 pub use history::{PastVersion, Reader, Remains, Standing};
 pub use local::{
-    DraftInDoubt, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Shipment, Stopwatch, placeholder,
+    DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Shipment, Stopwatch,
+    placeholder,
 };
 pub use object::{
     Arrival, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,

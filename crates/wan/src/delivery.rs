@@ -7,15 +7,16 @@
 //! Bytes go before the entries that name them. Otherwise the site's present nodes would hear of a save of
 //! their own that nobody has, and have it given up.
 
+use std::collections::HashSet;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser_content::{Assembly, Blob, BlobId, Pin, Purpose};
+use hawser_content::{Assembly, Blob, BlobId, Error, Pin, Purpose};
 use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
 use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
-use hawser_site::{BytesError, Site};
-use hawser_tree::{DraftId, DraftInDoubt, Forgotten};
+use hawser_site::{BytesError, Site, View};
+use hawser_tree::{DraftId, DraftInDoubt, Forgotten, Want};
 use hawser_trust::Peer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,10 @@ const BYTES_AT_ONCE: u64 = 1 << 20;
 const FILES_AT_ONCE: usize = 256;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(20);
+/// How long the receiver waits for saves that are on their way to it, before it takes them for ones that may be lost.
+const BYTES_IN_TRANSIT: Duration = Duration::from_secs(15);
+/// Longer than an election takes.
+const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// How far a superseded site has come with that.
@@ -57,7 +62,8 @@ enum Ask {
     Entries,
     /// Whether the sender has each of these.
     Holds(Vec<(Seen, Content)>),
-    Blobs(Vec<BlobId>),
+    /// For these. There are none if one of them is damaged on all of the sender's nodes.
+    Blobs(Content, Vec<BlobId>),
     /// The batch moves or keeps these in vain. The answer comes once the sender has saved them again.
     SaveForgotten(Vec<Forgotten>),
     /// All is durable at its site, or why it gives up.
@@ -95,11 +101,7 @@ impl Wan {
             let attempt = self.deliver_to_any().await;
             match &attempt {
                 Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
-                Err(why) => {
-                    tracing::warn!("cannot deliver this site's unsent saves yet: {why}");
-                    // Nobody may ever say which drafts are needed, and a rescue goes by the log.
-                    site.stop_doubting(|_| true).await;
-                }
+                Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
             }
             pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
             *self.0.delivery.lock() = attempt;
@@ -175,11 +177,7 @@ impl Wan {
                     }
                     codec::encode(&held)
                 }
-                Ask::Blobs(ids) => {
-                    let blobs = ids.into_iter().take(BLOBS_AT_ONCE).map(|id| site.content().get(id));
-                    let blobs = block_in_place(|| blobs.collect::<Result<Vec<_>, _>>());
-                    codec::encode(&blobs.map_err(io::Error::other)?)
-                }
+                Ask::Blobs(content, ids) => codec::encode(&read_blobs(site, content, &ids).await?),
                 Ask::SaveForgotten(versions) => {
                     site.execute(Command::SaveForgotten(versions)).await.map_err(io::Error::other)?;
                     codec::encode(&())
@@ -206,14 +204,41 @@ async fn holds(site: &Site, seen: Seen, content: Content) -> io::Result<bool> {
     }
 }
 
+/// Some blobs of `content`, unless one is damaged and no neighbour has a sound copy.
+async fn read_blobs(site: &Site, content: Content, ids: &[BlobId]) -> io::Result<Option<Vec<Blob>>> {
+    for _ in 0..=ids.len().min(BLOBS_AT_ONCE) {
+        let blobs = ids.iter().take(BLOBS_AT_ONCE).map(|id| site.content().get(*id));
+        let damaged = match block_in_place(|| blobs.collect()) {
+            Ok(blobs) => return Ok(Some(blobs)),
+            Err(Error::Damaged(id) | Error::Missing(id)) => id,
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        _ = site.hold(content).await;
+        if block_in_place(|| site.content().get(damaged)).is_err() {
+            break;
+        }
+    }
+    Ok(None)
+}
+
 /// Takes one delivery in.
 pub(crate) async fn receive(site: Site, peer: Peer, mut sender: Delivery) {
-    let outcome = take_in(&site, peer, &mut sender).await.map_err(|error| error.to_string());
+    let outcome = tokio::select! {
+        outcome = take_in(&site, peer, &mut sender) => outcome.map_err(|error| error.to_string()),
+        // The sender would wait here, although another site may be able to take its saves.
+        () = until_without_majority(&site) => Err("that node cannot reach a majority of its site".to_owned()),
+    };
     if let Err(error) = &outcome {
         let site = gateway::name(&site, peer.site);
         tracing::warn!(site, error, "cannot take in what superseded nodes of a site have saved");
     }
     let _ = send(&mut sender, &Ask::End(outcome)).await;
+}
+
+async fn until_without_majority(site: &Site) {
+    while tokio::time::timeout(MAJORITY_LIMIT, site.fresh()).await.is_ok() {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
 
 async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<()> {
@@ -224,7 +249,7 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
     }
     send(sender, &Ask::Begin(held)).await?;
     let doubts: Vec<DraftInDoubt> = ask(sender, Ask::Doubts).await?;
-    ask::<()>(sender, Ask::Seal(block_in_place(|| needed(site, peer.site, &doubts)))).await?;
+    ask::<()>(sender, Ask::Seal(needed(site, peer.site, &doubts).await)).await?;
     while let Some(batch) = ask::<Option<Batch>>(sender, Ask::Entries).await? {
         let ops = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops));
         // First, since a batch that has been taken in is never sent again.
@@ -244,20 +269,31 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
 }
 
 /// Those of `author`'s drafts that this site cannot do without.
-fn needed(site: &Site, author: SiteId, doubts: &[DraftInDoubt]) -> Vec<DraftId> {
-    let rows = site.view();
-    let (log, view) = (rows.log(), rows.tree());
-    let is_sealed = log.is_sealed(author);
-    // The record of a loss may have been dismissed, so only the bytes themselves are proof.
-    let is_lacked = |content: &Content| !site.content().holds(*content).unwrap_or(false);
-    // Half-way through an adoption the log is ahead of the objects.
-    let is_needed = |it: &&DraftInDoubt| {
-        log.is_adopting()
-            || !is_sealed(it.changed, it.was_open)
-            || view.may_need(it)
-            || it.contents.iter().any(is_lacked)
+async fn needed(site: &Site, author: SiteId, doubts: &[DraftInDoubt]) -> Vec<DraftId> {
+    // A save that may have come of a draft is not safe until its bytes are somewhere else.
+    let may_follow =
+        |want: &Want| want.author == author || doubts.iter().any(|it| it.objects.contains(&want.seen.object));
+    let at_risk = |rows: &View| {
+        HashSet::<_>::from_iter(
+            rows.tree()
+                .wants(None)
+                .filter(|want| !want.stored && may_follow(want))
+                .map(|want| want.seen.object),
+        )
     };
-    doubts.iter().filter(is_needed).map(|doubt| doubt.id).collect()
+    let (deadline, mut rows) = (Instant::now() + BYTES_IN_TRANSIT, site.view());
+    let mut unsafe_files = block_in_place(|| at_risk(&rows));
+    while doubts.iter().any(|it| it.has_bytes) && !unsafe_files.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(LOOK_EVERY).await;
+        rows = site.view();
+        unsafe_files = &unsafe_files & &block_in_place(|| at_risk(&rows));
+    }
+    let (log, is_safe) = (rows.log(), unsafe_files.is_empty());
+    let hindsight = block_in_place(|| log.hindsight(author));
+    // Half-way through an adoption the log is ahead of the objects.
+    let can_spare =
+        |it: &&DraftInDoubt| !log.is_adopting() && hindsight.can_spare(it) && (is_safe || !it.has_bytes);
+    doubts.iter().filter(|it| !can_spare(it)).map(|doubt| doubt.id).collect()
 }
 
 fn file_made(op: &Op) -> Option<(Seen, Content)> {
@@ -275,30 +311,38 @@ fn awaited_from(site: &Site, author: SiteId) -> Vec<(Seen, Content)> {
     wants.map(|want| (want.seen, want.content)).collect()
 }
 
-/// Makes those of `files` durable that the sender has, and returns them.
+/// Makes those of `files` durable that the sender has whole, and returns them.
 async fn fetch(
     site: &Site,
     sender: &mut Delivery,
     files: &[(Seen, Content)],
 ) -> io::Result<(Vec<Seen>, Vec<Pin>)> {
     let held: Vec<bool> = ask(sender, Ask::Holds(files.to_vec())).await?;
-    let (versions, contents): (Vec<_>, Vec<_>) =
-        files.iter().zip(held).filter_map(|(file, is_held)| is_held.then_some(*file)).unzip();
-    let mut pins = Vec::new();
-    for content in &contents {
-        let assembly = block_in_place(|| Assembly::new(site.content(), *content, Purpose::Incoming));
-        let mut assembly = assembly.map_err(io::Error::other)?;
-        while !assembly.is_complete() {
-            let ids = assembly.request(BLOBS_AT_ONCE, BYTES_AT_ONCE);
-            if ids.is_empty() {
-                return Err(io::Error::other("some of a file's bytes were not sent"));
-            }
-            let blobs: Vec<Blob> = ask(sender, Ask::Blobs(ids)).await?;
-            block_in_place(|| blobs.iter().try_for_each(|it| assembly.accept(it)))
-                .map_err(io::Error::other)?;
+    let (mut versions, mut contents, mut pins) = (Vec::new(), Vec::new(), Vec::new());
+    for (&(seen, content), _) in files.iter().zip(held).filter(|(_, is_held)| *is_held) {
+        if let Some(pin) = fetch_one(site, sender, content).await? {
+            versions.push(seen);
+            contents.push(content);
+            pins.push(pin);
         }
-        pins.push(assembly.finish());
     }
     site.secure_all(&contents, Purpose::Incoming).await.map_err(io::Error::other)?;
     Ok((versions, pins))
+}
+
+/// Returns nothing for a file that is damaged there. The fleet gives that up like any lost save, with a record.
+async fn fetch_one(site: &Site, sender: &mut Delivery, content: Content) -> io::Result<Option<Pin>> {
+    let assembly = block_in_place(|| Assembly::new(site.content(), content, Purpose::Incoming));
+    let mut assembly = assembly.map_err(io::Error::other)?;
+    while !assembly.is_complete() {
+        let ids = assembly.request(BLOBS_AT_ONCE, BYTES_AT_ONCE);
+        if ids.is_empty() {
+            return Err(io::Error::other("some of a file's bytes were not sent"));
+        }
+        let Some(blobs) = ask::<Option<Vec<Blob>>>(sender, Ask::Blobs(content, ids)).await? else {
+            return Ok(None);
+        };
+        block_in_place(|| blobs.iter().try_for_each(|it| assembly.accept(it))).map_err(io::Error::other)?;
+    }
+    Ok(Some(assembly.finish()))
 }

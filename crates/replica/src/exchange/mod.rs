@@ -202,7 +202,7 @@ impl Exchange {
         } else if log.view.has_doubts() {
             let has_heard = self.has_heard_of_itself(now, log);
             log.view
-                .needs_review(log.is_sealed(log.view.site()), has_heard)
+                .needs_review(&log.hindsight(log.view.site()), has_heard)
                 .then_some(Command::ReviewDrafts { has_heard })
         } else {
             None

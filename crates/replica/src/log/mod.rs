@@ -9,11 +9,9 @@ pub(crate) mod tail;
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{
-    Action, Csn, Entry, EntryId, Lamport, Moment, ObjectId, Op, Origin, Sealed, SiteId, Tenure,
-};
-use hawser_tree::View;
+use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure};
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
+use hawser_tree::{Hindsight, View};
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Floor;
@@ -81,6 +79,8 @@ pub(crate) struct Tip {
     pub serial: u64,
     /// What they say of their site's drafts.
     pub sealed: Sealed,
+    /// Of the last that gave up a version for lost.
+    pub last_loss: Lamport,
 }
 
 /// Tentative entries of one origin that arrived together.
@@ -164,11 +164,14 @@ impl<'a> Log<'a> {
         self.origins().map(|(origin, row)| EntryId { origin, seq: row.committed }).collect()
     }
 
-    /// Tells whether the entries held say that a change to a draft of `site` has been sealed, given whether it had open files.
-    pub fn is_sealed(&self, site: SiteId) -> impl Fn(Moment, bool) -> bool + use<> {
-        let own = self.origins().filter(|(origin, _)| origin.site == site);
-        let said = Vec::from_iter(own.map(|(origin, row)| (origin, row.tip.sealed)));
-        move |change, was_open| said.iter().any(|(origin, sealed)| sealed.covers(*origin, change, was_open))
+    /// What the entries held say of the drafts of `site`.
+    pub fn hindsight(&self, site: SiteId) -> Hindsight {
+        let tips = Vec::from_iter(self.origins().map(|(origin, row)| (origin, row.tip)));
+        let own = tips.iter().filter(|(origin, _)| origin.site == site);
+        Hindsight {
+            sealed: own.map(|(origin, tip)| (*origin, tip.sealed)).collect(),
+            last_loss: tips.iter().map(|(_, tip)| tip.last_loss).max().unwrap_or_default(),
+        }
     }
 
     /// One entry.
@@ -265,7 +268,9 @@ impl Tip {
     pub fn with(self, entry: &Entry, chain: Chain) -> Self {
         let serials = entry.ops.iter().filter_map(Op::made).map(|made| made.version.serial);
         let sealed = Sealed { after: self.sealed.after.or(entry.sealed.after), ..entry.sealed };
-        Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max), sealed }
+        let gives_up = entry.ops.iter().any(|op| op.action == Action::Abandon);
+        let last_loss = if gives_up { entry.lamport } else { self.last_loss };
+        Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max), sealed, last_loss }
     }
 }
 

@@ -129,3 +129,15 @@ fn a_draft_that_is_replaced_or_removed_before_other_sites_are_heard_does_not_com
     let story = restored(SKARV, &open, &[Act::Release]).at(SKARV, &[write("a", "newer")]);
     story.settle().ends_with(&["a=newer"], &[]);
 }
+
+/// The fleet loses what came of a draft, and then the only backup that has that draft is restored.
+#[test]
+fn a_draft_is_kept_wherever_the_save_that_came_of_it_was_lost() {
+    for then in [vec![mv("f", "d/g"), write("d/g", "second")], vec![mv("f", "d/a")]] {
+        let story = Story::after(&[mkdir("d"), write("d/a", "old")]);
+        let story = story.begin(SKARV, &[write("f", "first")]).step(Step::Backup(SKARV)).at(SKARV, &then);
+        let story = story.step(Step::Talk(SKARV, BERGEN)).step(Step::Lose(SKARV)).settle();
+        let story = story.step(Step::Restore(SKARV)).settle();
+        assert!(story.0.shown(BERGEN).listing().iter().any(|line| line.ends_with("=first")), "{then:?}");
+    }
+}

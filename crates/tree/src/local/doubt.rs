@@ -10,64 +10,78 @@
 //!
 //! - when the site has all that its peers hold of its own entries, and none covers the draft;
 //! - when a call [changes](super::overtaken) the draft, or depends on it;
-//! - when bytes turn out to be lost, since the draft may have the newest that are left.
+//! - when any bytes have been lost since, as the draft may have the newest that are left.
 //!
 //! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
 //! them is no new change, since the forgotten future had no more to go on with.
 
 use std::collections::HashSet;
 
-use hawser_model::{Body, Content, Moment, ObjectId, Seen};
+use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Sealed, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::{Draft, Journal};
-use crate::object::NoteKind;
+use crate::face::Face;
 use crate::record::Record;
 use crate::storage::{Table, load};
-use crate::{DraftId, Ino, Tree, View, Want};
+use crate::{DraftId, Ino, Tree, View};
 
 /// The incoming file that was last found to keep drafts from being dropped.
 const AWAITED_KEY: &[u8] = b"doubt";
 
-/// A draft in doubt, for another site to judge. Superseded nodes cannot, since no entries come back to them.
+/// The greatest timestamp that the site held when the oldest of its drafts came to be in doubt.
+const SINCE_KEY: &[u8] = b"in doubt since";
+
+/// A draft in doubt, as its own site or another judges it. Superseded nodes cannot, since no entries come back to them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftInDoubt {
     /// The draft.
     pub id: DraftId,
+    /// Its files.
+    pub objects: Vec<ObjectId>,
+    /// It has a save, and not only changes of names and attributes.
+    pub has_bytes: bool,
     /// Its latest change.
-    pub changed: Moment,
+    changed: Moment,
     /// It had open files when it came to be in doubt.
-    pub was_open: bool,
-    /// The bytes of its files.
-    pub contents: Vec<Content>,
-    /// Its objects, and the directories that they are in.
-    near: Vec<ObjectId>,
+    was_open: bool,
+    /// All that a forgotten future did with it has a greater timestamp.
+    since: Lamport,
+}
+
+/// What a log says of one site's drafts.
+pub struct Hindsight {
+    /// The last word of each of the site's origins.
+    pub sealed: Vec<(Origin, Sealed)>,
+    /// The timestamp of the last entry, by any site, that gave up a version for lost. Unlike the record of a loss,
+    /// this is never dismissed or forgotten. Nothing tells which draft that version had come from.
+    pub last_loss: Lamport,
+}
+
+impl Hindsight {
+    /// Whether a draft has been sealed before, and nothing has been lost that it could make up for.
+    pub fn can_spare(&self, draft: &DraftInDoubt) -> bool {
+        self.sealed.iter().any(|(origin, sealed)| sealed.covers(*origin, draft.changed, draft.was_open))
+            && !(draft.has_bytes && self.last_loss > draft.since)
+    }
 }
 
 impl View<'_> {
     /// All of this site's.
     pub fn doubts(&self) -> Vec<DraftInDoubt> {
-        let doubt = |(id, draft): (DraftId, Draft)| DraftInDoubt {
-            id,
-            changed: draft.changed,
-            was_open: draft.was_open,
-            contents: Vec::from_iter(
-                draft
-                    .objects
-                    .iter()
-                    .flat_map(|id| self.record(*id).faces(*id))
-                    .filter_map(|face| face.body.bytes_apart()),
-            ),
-            near: self.near(&draft),
-        };
-        self.drafts_in_doubt().into_iter().map(doubt).collect()
+        self.drafts_in_doubt().iter().map(|(id, draft)| self.doubt(*id, draft)).collect()
     }
 
-    /// Whether a draft of another site's, though it has been sealed before, may have bytes that this one lacks.
-    pub fn may_need(&self, doubt: &DraftInDoubt) -> bool {
-        let is_its =
-            |want: Want| want.author == doubt.changed.origin.site || doubt.near.contains(&want.seen.object);
-        self.has_lost_any(&doubt.near) || self.wants(None).any(is_its)
+    fn doubt(&self, id: DraftId, draft: &Draft) -> DraftInDoubt {
+        let is_saved = |face: Face| face.body.bytes_apart().is_some() && self.branch_of(face.seen).is_none();
+        DraftInDoubt {
+            id,
+            objects: draft.objects.clone(),
+            has_bytes: draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_saved),
+            changed: draft.changed,
+            was_open: draft.was_open,
+            since: load(self.rows, Table::Meta, SINCE_KEY).unwrap_or_default(),
+        }
     }
 
     pub(super) fn drafts_in_doubt(&self) -> Vec<(DraftId, Draft)> {
@@ -82,17 +96,23 @@ impl View<'_> {
     }
 
     /// Whether [`Tree::review_drafts`] has anything to do.
-    pub fn needs_review(&self, is_sealed: impl Fn(Moment, bool) -> bool, has_heard: bool) -> bool {
+    pub fn needs_review(&self, hindsight: &Hindsight, has_heard: bool) -> bool {
         let is_held_up = self.awaited_file().is_some_and(self.may_replace_a_draft());
         let can_catch_up =
             has_heard && !is_held_up && self.overtaken().iter().any(|it| self.can_catch_up(it));
+        let (spare, needed) = self.sort_drafts(hindsight, has_heard);
         can_catch_up
-            || self.drafts_in_doubt().iter().any(|(_, draft)| {
-                match is_sealed(draft.changed, draft.was_open) {
-                    true => !is_held_up && self.may_drop(draft),
-                    false => has_heard,
-                }
-            })
+            || !needed.is_empty()
+            || !is_held_up && spare.iter().any(|(_, draft)| self.may_drop(draft))
+    }
+
+    /// The drafts in doubt that can be spared, and those that are to be sealed now.
+    fn sort_drafts(&self, hindsight: &Hindsight, has_heard: bool) -> (Vec<(DraftId, Draft)>, Vec<DraftId>) {
+        let is_at_risk = self.may_lose_bytes();
+        let can_spare =
+            |(id, draft): &(DraftId, Draft)| !is_at_risk && hindsight.can_spare(&self.doubt(*id, draft));
+        let (spare, others): (Vec<_>, Vec<_>) = self.drafts_in_doubt().into_iter().partition(can_spare);
+        (spare, others.into_iter().filter(|_| has_heard).map(|(id, _)| id).collect())
     }
 
     /// The last change to the drafts that have `files`, if all of those are in doubt.
@@ -135,23 +155,15 @@ impl View<'_> {
                 .iter()
                 .all(|id| !self.is_under_lock(*id) && self.record(*id).incoming().next().is_none())
     }
-
-    fn near(&self, draft: &Draft) -> Vec<ObjectId> {
-        let faces = draft.objects.iter().flat_map(|id| self.record(*id).faces(*id));
-        faces.map(|face| face.place.parent).chain(draft.objects.iter().copied()).collect()
-    }
-
-    /// Whether the fleet has given up a version of one of these files, or a new file in one of these directories.
-    fn has_lost_any(&self, objects: &[ObjectId]) -> bool {
-        let branches = objects.iter().filter_map(|id| self.object(*id)).flat_map(|object| object.branches);
-        branches.flat_map(|it| it.notes).any(|it| matches!(it.kind, NoteKind::Lost | NoteKind::LostFile(_)))
-    }
 }
 
 impl Tree<'_> {
     /// For a cold start. A site that is alone has nobody to learn from.
-    pub(super) fn doubt_drafts(&mut self) {
+    pub(super) fn doubt_drafts(&mut self, latest: Lamport) {
         self.txn.delete(Table::Meta, AWAITED_KEY);
+        if self.header.totals.drafts_in_doubt == 0 {
+            self.txn.put(Table::Meta, SINCE_KEY, &latest);
+        }
         if self.view().members().len() < 2 {
             return;
         }
@@ -164,38 +176,21 @@ impl Tree<'_> {
         }
     }
 
-    /// Drops the drafts in doubt whose last change `is_sealed` already, as soon as it can. If the site `has_heard`
+    /// Drops the drafts in doubt that can be spared, as soon as it can. If the site `has_heard`
     /// all that it can expect to of its own past, the others are no longer in doubt.
-    pub fn review_drafts(
-        &mut self,
-        is_sealed: impl Fn(Moment, bool) -> bool,
-        has_heard: bool,
-        journal: &mut dyn Journal,
-    ) {
-        let (covered, others): (Vec<_>, Vec<_>) = self
-            .view()
-            .drafts_in_doubt()
-            .into_iter()
-            .partition(|(_, draft)| is_sealed(draft.changed, draft.was_open));
-        let mut trusted = if has_heard { others } else { Vec::new() };
-        if !covered.is_empty() && !self.awaits_own_files() {
-            for (id, draft) in covered {
-                match self.view().may_drop(&draft) {
-                    true if self.view().has_lost_any(&self.view().near(&draft)) => trusted.push((id, draft)),
-                    true => self.drop_draft(id),
-                    false => {}
+    pub fn review_drafts(&mut self, hindsight: &Hindsight, has_heard: bool, journal: &mut dyn Journal) {
+        let (spare, needed) = self.view().sort_drafts(hindsight, has_heard);
+        if !spare.is_empty() && !self.awaits_own_files() {
+            for (id, draft) in spare {
+                if self.view().may_drop(&draft) {
+                    self.drop_draft(id);
                 }
             }
         }
-        trusted.into_iter().for_each(|(id, _)| self.trust_draft(id, journal));
+        needed.into_iter().for_each(|id| self.trust_draft(id, journal));
         if has_heard && !self.view().overtaken().is_empty() && !self.awaits_own_files() {
             self.catch_up_overtaken(journal);
         }
-    }
-
-    /// Ends all doubt, by taking every draft for one that has yet to be sealed.
-    pub fn trust_drafts(&mut self, journal: &mut dyn Journal) {
-        self.view().drafts_in_doubt().into_iter().for_each(|(id, _)| self.trust_draft(id, journal));
     }
 
     fn trust_draft(&mut self, id: DraftId, journal: &mut dyn Journal) {

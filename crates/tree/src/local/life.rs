@@ -5,7 +5,7 @@
 //! If it does seal one again, that is to the rules a second site making the same change: equal bytes merge, and
 //! anything else is kept as a conflict.
 
-use hawser_model::{ObjectId, Origin, Seen};
+use hawser_model::{Lamport, ObjectId, Origin, Seen};
 
 use crate::record::Record;
 use crate::sketch::Before;
@@ -86,8 +86,9 @@ impl Tree<'_> {
     /// a move, that first step of a save would take the save itself along, if it comes back from another site.
     ///
     /// The drafts keep their time: a program on a node that outlived the others may yet finish its save.
-    pub fn start_cold(&mut self) {
-        self.doubt_drafts();
+    /// The greatest timestamp in the log is `latest`.
+    pub fn start_cold(&mut self, latest: Lamport) {
+        self.doubt_drafts(latest);
         for id in self.view().sealable_drafts() {
             self.make_backups(id);
         }

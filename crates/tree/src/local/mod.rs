@@ -22,7 +22,7 @@ mod stall;
 
 use hawser_model::Op;
 
-pub use doubt::DraftInDoubt;
+pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
