@@ -210,6 +210,7 @@ fn lone_node_with_a_damaged_entry(words: usize) -> (Site, Vec<bytes::Bytes>) {
     let at = bytes.windows(command.len()).rposition(|window| window == command).unwrap();
     (0..words).for_each(|word| bytes[at + 8 * word] ^= 0x55);
     fs::write(path, bytes).unwrap();
+    site.lose_mirror(1);
     (site, rows)
 }
 
@@ -232,6 +233,7 @@ fn a_lone_node_does_not_take_a_damaged_last_entry_with_zeros_for_a_torn_one() {
     let at = bytes.windows(command.len()).rposition(|window| window == command).unwrap();
     bytes[at] ^= 1;
     fs::write(path, bytes).unwrap();
+    site.lose_mirror(1);
     site.start(1);
     site.write(1).wait();
     assert!(site.disks[&1].lock().committed.rows.contains(&command));

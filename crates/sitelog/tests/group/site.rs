@@ -244,6 +244,12 @@ impl Site {
         bytes[at] ^= 4;
         bytes[at - 8] ^= 4;
         fs::write(path, bytes).unwrap();
+        self.lose_mirror(id);
+    }
+
+    /// Otherwise a site's only node would mend any damage to its newest files.
+    pub fn lose_mirror(&self, id: u64) {
+        ["mirror-0", "mirror-1"].into_iter().for_each(|name| _ = fs::remove_file(self.dir(id).join(name)));
     }
 
     pub fn running(&self) -> Vec<u64> {
