@@ -125,8 +125,13 @@ impl Drop for Handle {
 /// unless all that was lost had been applied.
 async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
-    let mut found =
-        tokio::task::spawn_blocking(move || wal::read(&dir)).await.map_err(std::io::Error::from)??;
+    let read = move || {
+        if wal::restore(&dir)? {
+            tracing::warn!("the site log was damaged, and has been mended from its mirror; check the disk");
+        }
+        wal::read(&dir)
+    };
+    let mut found = tokio::task::spawn_blocking(read).await.map_err(std::io::Error::from)??;
     machine.open().await?;
     let progress = machine.progress.borrow().clone();
 
@@ -189,7 +194,9 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     if let Some(applied) = progress.applied {
         machine.recall(log.commands(..=applied.index)).await?;
     }
-    Ok(Store::start(dir, log, files, config.ballast.clone())?)
+    let (me, progress) = (config.me.id.0, machine.progress.clone());
+    let is_only_voter = move |log: &Log| log.roster(&progress.borrow().members.roster).voter_ids().eq([me]);
+    Ok(Store::start(dir, log, files, config.ballast.clone(), is_only_voter)?)
 }
 
 impl SiteLog {

@@ -25,9 +25,20 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn start(dir: &Path, log: Log, files: Files, ballast: Ballast) -> io::Result<Self> {
-        let writer = Arc::new(Writer::start(dir, log.head.clone(), files, ballast)?);
-        Ok(Self { log: Arc::new(Mutex::new(log)), writer })
+    /// `is_only_voter` tells whether an entry is committed as soon as this node has it.
+    pub fn start(
+        dir: &Path,
+        log: Log,
+        files: Files,
+        ballast: Ballast,
+        is_only_voter: impl Fn(&Log) -> bool + Send + 'static,
+    ) -> io::Result<Self> {
+        let (head, log) = (log.head.clone(), Arc::new(Mutex::new(log)));
+        let needs_mirror = Box::new({
+            let log = log.clone();
+            move || is_only_voter(&log.lock())
+        });
+        Ok(Self { log, writer: Arc::new(Writer::start(dir, head, files, ballast, needs_mirror)?) })
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {

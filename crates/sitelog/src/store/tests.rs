@@ -43,7 +43,8 @@ impl StateMachine for Rowless {
 
 fn new_store() -> (TempDir, Store) {
     let dir = TempDir::new().unwrap();
-    let store = Store::start(dir.path(), Log::default(), Files::default(), Default::default()).unwrap();
+    let store =
+        Store::start(dir.path(), Log::default(), Files::default(), Default::default(), |_| false).unwrap();
     (dir, store)
 }
 
@@ -90,7 +91,9 @@ async fn append_bytes(store: &Store, term: u64, indexes: std::ops::Range<u64>, b
 
 fn reopen(dir: &TempDir) -> Result<Store, String> {
     match wal::read(dir.path()).unwrap() {
-        Found::Sound(log, files) => Ok(Store::start(dir.path(), log, files, Default::default()).unwrap()),
+        Found::Sound(log, files) => {
+            Ok(Store::start(dir.path(), log, files, Default::default(), |_| false).unwrap())
+        }
         Found::Unusable(reason) => Err(reason),
     }
 }

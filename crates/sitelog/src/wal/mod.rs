@@ -5,6 +5,7 @@
 
 mod frame;
 mod log;
+mod mirror;
 mod salvage;
 mod spare;
 mod writer;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::frame::End;
 pub(crate) use self::log::{Head, Log, Record};
+pub(crate) use self::mirror::restore;
 pub(crate) use self::salvage::{Salvage, mend};
 pub(crate) use self::writer::Writer;
 

@@ -13,6 +13,9 @@ use super::{path, sync_dir};
 /// So that one can be made of a piece of ballast.
 pub(super) const SEGMENT_BYTES: usize = PIECE_BYTES as usize;
 
+/// Files are filled in small pieces, or the kernel would cache them in large ones, and go through a whole one for each frame.
+pub(super) const CACHED_PIECE_BYTES: usize = 16 << 10;
+
 /// At most one waits for each segment, and two for the next.
 enum Job {
     Make(usize, mpsc::Sender<io::Result<File>>),
@@ -81,7 +84,8 @@ impl Drop for Spare {
     }
 }
 
-fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
+/// A file of durable zeros.
+pub(super) fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
     match File::create(path).and_then(|file| zeros(file, path, bytes)) {
         // One that is larger than a piece also needs what the disk has left.
         Err(error) if is_full(&error) => zeros(ballast.hand_over(path)?, path, bytes),
@@ -91,8 +95,7 @@ fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
 
 /// Real zeros, not a hole: later syncs then touch no metadata, and need no free space.
 fn zeros(file: File, path: &Path, bytes: usize) -> io::Result<File> {
-    // In small pieces, or the kernel would cache it in large ones, and go through a whole one for each frame.
-    const PIECE: [u8; 16 << 10] = [0; _];
+    const PIECE: [u8; CACHED_PIECE_BYTES] = [0; _];
     let mut pieces = (0..bytes).step_by(PIECE.len());
     let written =
         pieces.try_for_each(|at| file.write_all_at(&PIECE[..PIECE.len().min(bytes - at)], at as u64));

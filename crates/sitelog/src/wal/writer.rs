@@ -17,6 +17,7 @@ use hawser_reserve::Ballast;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
+use super::mirror::Mirror;
 use super::spare::{SEGMENT_BYTES, Spare};
 use super::{Files, Head, Opening, Record, Segment, frame, path, sync_dir};
 use crate::delay::Delay;
@@ -29,6 +30,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Called once the records are durable. Dropped instead if the writer is closed first.
 type Done = Box<dyn FnOnce() + Send>;
+
+/// Whether the log is to have a [`Mirror`] just now.
+type NeedsMirror = Box<dyn Fn() -> bool + Send>;
 
 struct Job {
     records: Vec<Record>,
@@ -50,8 +54,14 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// Carries on after `files`, whose records add up to `head`.
-    pub fn start(dir: &Path, head: Head, files: Files, ballast: Ballast) -> io::Result<Self> {
-        let tail = Tail::open(dir, head, files, ballast)?;
+    pub fn start(
+        dir: &Path,
+        head: Head,
+        files: Files,
+        ballast: Ballast,
+        needs_mirror: NeedsMirror,
+    ) -> io::Result<Self> {
+        let tail = Tail::open(dir, head, files, ballast, needs_mirror)?;
         let (jobs, queue) = mpsc::channel();
         let flags = Arc::<Flags>::default();
         let thread = thread::Builder::new().name("sitelog-writer".into()).spawn({
@@ -63,7 +73,8 @@ impl Writer {
 
     /// Makes a log of `records` in a directory that has none.
     pub fn create(dir: &Path, records: &[Record]) -> io::Result<()> {
-        Tail::open(dir, Head::default(), Files::default(), Ballast::default())?.write(records, true)
+        Tail::open(dir, Head::default(), Files::default(), Ballast::default(), Box::new(|| false))?
+            .write(records, true)
     }
 
     pub fn write(&self, records: Vec<Record>, done: Done) {
@@ -153,6 +164,8 @@ struct Tail {
     /// The frames since the last sync, which end at `end`. At most a segment.
     unsynced: Vec<u8>,
     spare: Spare,
+    mirror: Mirror,
+    needs_mirror: NeedsMirror,
 }
 
 impl Tail {
@@ -161,32 +174,39 @@ impl Tail {
         head: Head,
         Files { segments, end, torn }: Files,
         ballast: Ballast,
+        needs_mirror: NeedsMirror,
     ) -> io::Result<Self> {
-        let mut tail = Self {
+        let file =
+            segments.back().map(|last| Self::reopen(&path(dir, last.number), end, torn)).transpose()?;
+        if file.is_none() {
+            fs::create_dir_all(dir)?;
+            sync_dir(&dir.join(".."))?;
+        }
+        sync_dir(dir)?;
+        Ok(Self {
             dir: dir.to_owned(),
             head,
             segments,
-            file: None,
+            file,
             end,
             unsynced: Vec::new(),
-            spare: Spare::start(dir, ballast)?,
-        };
-        let Some(last) = tail.segments.back() else {
-            fs::create_dir_all(dir)?;
-            sync_dir(&dir.join(".."))?;
-            return Ok(tail);
-        };
-        let file = File::options().write(true).open(path(dir, last.number))?;
+            spare: Spare::start(dir, ballast.clone())?,
+            mirror: Mirror::open(dir, ballast)?,
+            needs_mirror,
+        })
+    }
+
+    /// Makes the last segment durable as it was read, and returns it with its length.
+    fn reopen(path: &Path, end: usize, torn: bool) -> io::Result<(File, usize)> {
+        let file = File::options().write(true).open(path)?;
         let file_bytes = file.metadata()?.len() as usize;
         if torn {
             tracing::info!("dropping an interrupted write from the end of the site log");
             file.write_all_at(&vec![0; file_bytes - end], end as u64)?;
         }
         // What was just read may have been in the page cache alone, if the last run was killed or failed a sync.
-        hawser_reserve::write_anew(&path(dir, last.number))?;
-        sync_dir(dir)?;
-        tail.file = Some((file, file_bytes));
-        Ok(tail)
+        hawser_reserve::write_anew(path)?;
+        Ok((file, file_bytes))
     }
 
     /// After an error, call again with the same records.
@@ -218,6 +238,9 @@ impl Tail {
             // All that it covers is written anew: the kernel may have forgotten the pages of a failed sync.
             file.write_all_at(&[&self.unsynced, frame].concat(), (self.end - self.unsynced.len()) as u64)?;
             file.sync_data()?;
+            if let Some(last) = self.segments.back().filter(|_| (self.needs_mirror)()) {
+                self.mirror.copy(last.number, self.end + frame.len())?;
+            }
             self.unsynced.clear();
         } else {
             file.write_all_at(frame, self.end as u64)?;

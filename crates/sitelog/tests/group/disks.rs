@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hawser_model::NodeId;
 use hawser_sitelog::{Handling, OpenError, Role};
 
 use crate::ledger::Disk;
@@ -237,6 +238,47 @@ fn a_lone_node_does_not_take_a_damaged_last_entry_with_zeros_for_a_torn_one() {
     site.start(1);
     site.write(1).wait();
     assert!(site.disks[&1].lock().committed.rows.contains(&command));
+}
+
+/// Blanks the sectors of the node's log from the one with the start of `command` to the end of that file.
+fn blank_from(site: &Site, id: u64, command: &[u8]) {
+    for number in segments(site, id) {
+        let path = site.dir(id).join(format!("{number:012}.log"));
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(command.len()).rposition(|window| window == command) {
+            bytes[at / 512 * 512..].fill(0);
+            return fs::write(path, bytes).unwrap();
+        }
+    }
+    panic!("the command is not in the log");
+}
+
+/// The commands are of such sizes that the log goes on to new files, and that one needs a longer file.
+#[test]
+fn a_lone_node_gets_back_what_a_power_cut_and_blank_sectors_take_from_its_log() {
+    let mut site = Site::of(1);
+    for (bytes, back) in [(64, 1), (64, 3), (900_000, 3), (900_000, 1), (3 << 20, 1), (64, 2)] {
+        site.fill(1, 3, bytes);
+        let rows = site.disks[&1].lock().committed.rows.clone();
+        site.kill(1);
+        let command = &rows[rows.len() - back];
+        blank_from(&site, 1, &command[..command.len().min(64)]);
+        site.start(1);
+        site.check();
+    }
+}
+
+#[test]
+fn a_node_that_is_left_as_the_only_voter_does_too() {
+    let mut site = Site::of(2);
+    site.on(2, |client| async move { client.log.remove(NodeId(1)).await }).wait().unwrap();
+    site.kill(1);
+    site.fill(2, 3, 64);
+    let rows = site.disks[&2].lock().committed.rows.clone();
+    site.kill(2);
+    blank_from(&site, 2, rows.last().unwrap());
+    site.start(2);
+    site.check();
 }
 
 #[test]

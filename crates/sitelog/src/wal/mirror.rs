@@ -1,0 +1,104 @@
+//! A second copy of the last two segments, for a node that commits by itself.
+//!
+//! A synced sector that later reads as zeros leaves a segment just as an interrupted write would, so the segment alone
+//! cannot tell that an acknowledged frame is gone. Each frame is therefore copied to the same offset of another file, once
+//! the segment is synced and before the frame is acknowledged. The two files are used in turn and overwritten in place.
+//! What is left of an earlier segment does no harm, since a frame's checks cover the segment's number.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use hawser_reserve::Ballast;
+
+use super::spare::{CACHED_PIECE_BYTES, SEGMENT_BYTES, make};
+use super::{frame, list, path, sync_dir};
+
+const FILES: u64 = 2;
+
+fn mirror_path(dir: &Path, segment: u64) -> PathBuf {
+    dir.join(format!("mirror-{}", segment % FILES))
+}
+
+pub(super) struct Mirror {
+    dir: PathBuf,
+    ballast: Ballast,
+    /// A segment, and how much of it has been copied in this run.
+    copied: Option<(u64, usize)>,
+}
+
+impl Mirror {
+    /// The segments must be durable, and have been [`restore`]d. A backup can hold a mirror that is ahead of them,
+    /// and a log that begins afresh uses the same numbers again. So what there is of a mirror is made equal to them.
+    pub fn open(dir: &Path, ballast: Ballast) -> io::Result<Self> {
+        let segments = list(dir)?;
+        for turn in (0..FILES).filter(|turn| mirror_path(dir, *turn).exists()) {
+            let file = File::options().write(true).open(mirror_path(dir, turn))?;
+            let segment = segments.iter().rfind(|segment| *segment % FILES == turn);
+            let mut bytes = segment.map_or(Ok(Vec::new()), |segment| fs::read(path(dir, *segment)))?;
+            bytes.resize(file.metadata()?.len() as usize, 0);
+            write(&file, &bytes, 0)?;
+        }
+        Ok(Self { dir: dir.to_owned(), ballast, copied: None })
+    }
+
+    /// Makes a durable copy of `segment` up to `end`, all of which must be synced. After an error, call again.
+    pub fn copy(&mut self, segment: u64, end: usize) -> io::Result<()> {
+        if self.copied.is_none() {
+            // Both at once, while the disk is likely to have room.
+            for path in (0..FILES).map(|turn| mirror_path(&self.dir, turn)) {
+                if !fs::metadata(&path).is_ok_and(|file| file.len() >= SEGMENT_BYTES as u64) {
+                    make(&path, SEGMENT_BYTES, &self.ballast)?;
+                }
+            }
+            sync_dir(&self.dir)?;
+        }
+        let start = self.copied.filter(|(last, _)| *last == segment).map_or(0, |(_, end)| end);
+        let mut frames = vec![0; end - start];
+        File::open(path(&self.dir, segment))?.read_exact_at(&mut frames, start as u64)?;
+        write(&File::options().write(true).open(mirror_path(&self.dir, segment))?, &frames, start)?;
+        self.copied = Some((segment, end));
+        Ok(())
+    }
+}
+
+fn write(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
+    for (piece, at) in bytes.chunks(CACHED_PIECE_BYTES).zip((offset..).step_by(CACHED_PIECE_BYTES)) {
+        file.write_all_at(piece, at as u64)?;
+    }
+    file.sync_data()
+}
+
+/// Puts back the frames that the mirror has and the segments have lost. Returns whether there were any.
+pub(crate) fn restore(dir: &Path) -> io::Result<bool> {
+    let mut has_restored = false;
+    for number in list(dir)?.into_iter().rev().take(FILES as usize) {
+        let copy = match fs::read(mirror_path(dir, number)) {
+            Ok(copy) => copy,
+            Err(error) => {
+                if error.kind() != io::ErrorKind::NotFound {
+                    tracing::warn!("cannot read the mirror of the site log: {error}");
+                }
+                continue;
+            }
+        };
+        let (bytes, mut offset) = (fs::read(path(dir, number))?, 0);
+        let copy = &copy[..copy.len().min(bytes.len())];
+        loop {
+            if let Some(body) = frame::decode(number, &bytes, offset) {
+                offset += frame::length(body.len());
+            } else if let Some(body) = frame::decode(number, copy, offset) {
+                let frame = &copy[offset..][..frame::length(body.len())];
+                write(&File::options().write(true).open(path(dir, number))?, frame, offset)?;
+                has_restored = true;
+                offset += frame.len();
+            } else if let Some(next) = frame::next_sound(number, &bytes, offset) {
+                offset = next;
+            } else {
+                break;
+            }
+        }
+    }
+    Ok(has_restored)
+}
