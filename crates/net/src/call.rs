@@ -3,27 +3,29 @@
 use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_trust::{Identity, Peer};
+use hawser_trust::Peer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::greeting::{self, Purpose};
-use crate::{Net, Stream, frame, socket, violation, within};
+use crate::{Net, Shared, Stream, frame, relay, socket, violation, within};
 
 /// The longest request or reply.
 pub const MAX_CALL_BYTES: usize = 64 << 20;
 
 /// Requests that wait to be written to one connection. More make their senders wait.
 const QUEUED_REQUESTS: usize = 64;
-const CONNECT_LIMIT: Duration = Duration::from_secs(1);
-const GREETING_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+pub(crate) const GREETING_LIMIT: Duration = Duration::from_secs(5);
 /// Longer than any pause between a caller's attempts.
 const STRAY_FOR: Duration = Duration::from_secs(5);
 
@@ -132,8 +134,7 @@ impl Net {
         callers.retain(|_, queue| !queue.is_closed());
         let open = || {
             let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
-            let (me, from) = (self.shared.identity.clone(), self.shared.advertised.lock().clone());
-            self.shared.spawn(connection(me, from, to.clone(), service, requests));
+            self.shared.spawn(connection(self.shared.clone(), to.clone(), service, requests));
             queue
         };
         callers.entry((to.clone(), service)).or_insert_with(open).clone()
@@ -141,14 +142,28 @@ impl Net {
 }
 
 async fn connection(
-    me: Identity,
-    from: String,
+    shared: Arc<Shared>,
     to: NodeAddr,
     service: Service,
     mut requests: mpsc::Receiver<Request>,
 ) {
-    let error = match connect(me, from, &to, service).await {
-        Ok(stream) => exchange(stream, &mut requests).await,
+    let error = match connect(&shared, &to, service).await {
+        Ok((stream, Some(relay))) => {
+            if service == Service::Raft {
+                tracing::warn!("no path to the node at {}; going through {}", to.address, relay.address);
+            }
+            tokio::select! {
+                error = exchange(stream, &mut requests) => error,
+                error = relay::outlived(&shared.identity, &relay, &to) => error,
+            }
+        }
+        Ok((stream, None)) if service == Service::Raft => {
+            shared.relays.lock().neighbours.insert(to.clone());
+            let error = exchange(stream, &mut requests).await;
+            shared.relays.lock().neighbours.remove(&to);
+            error
+        }
+        Ok((stream, None)) => exchange(stream, &mut requests).await,
         Err(error) => error,
     };
     tracing::trace!(node = %to.id, address = to.address, ?service, %error, "no connection to a neighbour");
@@ -158,8 +173,19 @@ async fn connection(
     }
 }
 
-async fn connect(identity: Identity, from: String, to: &NodeAddr, service: Service) -> io::Result<Stream> {
-    let tcp = socket::connect(&to.address, CONNECT_LIMIT).await?;
+/// Also returns the node that relays the connection, if it needs one.
+async fn connect(shared: &Shared, to: &NodeAddr, service: Service) -> io::Result<(Stream, Option<NodeAddr>)> {
+    let (tcp, relay) = match socket::connect(&to.address, CONNECT_LIMIT).await {
+        Ok(tcp) => (tcp, None),
+        Err(error) => {
+            relay::connect(shared, to.id).await.map(|(tcp, relay)| (tcp, Some(relay))).ok_or(error)?
+        }
+    };
+    Ok((introduce(shared, tcp, to, service).await?, relay))
+}
+
+async fn introduce(shared: &Shared, tcp: TcpStream, to: &NodeAddr, service: Service) -> io::Result<Stream> {
+    let (identity, from) = (shared.identity.clone(), shared.advertised.lock().clone());
     socket::tune_for_site(&tcp)?;
     within(GREETING_LIMIT, async {
         let mut stream = greeting::secure(identity.client, identity.me.site, tcp).await?;

@@ -29,6 +29,10 @@ pub(crate) enum Purpose {
     Delivery,
     /// Another site shows that it gets through to this node, though it has no link.
     Hail,
+    /// The caller has no path to that node of its site, and asks to be joined to it.
+    Relay {
+        to: NodeId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -44,6 +48,8 @@ pub(crate) enum Refusal {
     /// With the tenure of the primary that the answering site knows.
     #[error("this site has been retired")]
     Retired(Tenure),
+    #[error("the relay does not reach that node either")]
+    NoPath,
 }
 
 /// Shakes hands with a node of `site`, and nobody else.

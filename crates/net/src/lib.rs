@@ -1,7 +1,7 @@
 //! Mutual TLS on one port: calls inside a site, and links between sites.
 //!
 //! Every connection opens with a greeting that says what it is for, and the certificate decides
-//! whether that is allowed. Calls are for nodes of the same site, links for other sites of the fleet,
+//! whether that is allowed. Calls and relays are for nodes of the same site, links for other sites of the fleet,
 //! deliveries for either, and a client without a certificate may only ask to join.
 
 mod call;
@@ -11,6 +11,7 @@ mod greeting;
 mod join;
 mod link;
 mod listen;
+mod relay;
 mod serve;
 mod socket;
 mod unproven;
@@ -51,6 +52,7 @@ struct Shared {
     advertised: Mutex<String>,
     callers: call::Callers,
     strays: call::Strays,
+    relays: Mutex<relay::Relays>,
     handlers: serve::Handlers,
     doorman: Mutex<Option<join::Doorman>>,
     receiver: Mutex<Option<delivery::Receiver>>,
@@ -76,6 +78,7 @@ impl Net {
             advertised: local_addr.to_string().into(),
             callers: call::Callers::default(),
             strays: call::Strays::default(),
+            relays: Mutex::default(),
             handlers: serve::Handlers::default(),
             doorman: Mutex::default(),
             receiver: Mutex::default(),

@@ -11,7 +11,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
 use crate::link::{Port, answer_knock};
-use crate::{Delivery, Shared, Stream, Unproven, join, serve, socket, violation, within};
+use crate::{Delivery, Shared, Stream, Unproven, join, relay, serve, socket, violation, within};
 
 /// Beyond this many [`Unproven`], a QUIC client must first show that it is at the address which it claims.
 /// That costs it a round trip, and us no memory, so packets with forged addresses push nobody out.
@@ -91,10 +91,9 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     let acceptor = TlsAcceptor::from(shared.identity.server.clone());
     let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
+    let is_neighbour = |peer: Peer| (peer.site, peer.generation) == (me.site, me.generation);
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
-        (Purpose::Calls { node, service, from }, Some(peer))
-            if (peer.site, peer.generation) == (me.site, me.generation) =>
-        {
+        (Purpose::Calls { node, service, from }, Some(peer)) if is_neighbour(peer) => {
             if node != me.node {
                 shared.strays.lock().insert(peer.node, (from, std::time::Instant::now()));
                 Refusal::OtherNode
@@ -105,6 +104,9 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
             } else {
                 Refusal::Starting
             }
+        }
+        (Purpose::Relay { to }, Some(peer)) if is_neighbour(peer) => {
+            return relay::answer(shared, stream, to).await;
         }
         (Purpose::Link, Some(peer)) if peer.site != me.site => match shared.gateway() {
             Some(keeper) => {

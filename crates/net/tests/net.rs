@@ -95,6 +95,29 @@ async fn a_call_reaches_only_the_named_node_of_the_same_site() {
 }
 
 #[tokio::test]
+async fn a_call_goes_through_a_third_node_where_there_is_no_direct_path() {
+    let (bergen, _) = fleet();
+    let [(a, _), (b, at_b), (c, at_c)] =
+        [node(&bergen, 1).await, node(&bergen, 2).await, node(&bergen, 3).await];
+    for (from, to, at) in [(&a, &b, &at_b), (&b, &c, &at_c)] {
+        to.serve(Service::Raft, |caller, _| async move { caller.0.to_string().into() });
+        soon(from.call(at, Service::Raft, Bytes::new())).await.unwrap();
+    }
+    let closed = TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let cut_off = |id| NodeAddr { id: NodeId(id), address: closed.local_addr().unwrap().to_string() };
+    let relayed = async || loop {
+        if let Ok(reply) = a.call(&cut_off(3), Service::Raft, vec![7; 5 << 20].into()).await {
+            break reply;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    assert_eq!(soon(relayed()).await, "1", "the caller is known for who it is");
+    let unknown = soon(a.call(&cut_off(4), Service::Raft, Bytes::new())).await;
+    assert!(matches!(unknown, Err(CallError::Unreachable(_))));
+}
+
+#[tokio::test]
 async fn strangers_cannot_keep_members_from_the_port() {
     let (bergen, _) = fleet();
     let ((a, _), (_b, at_b)) = (node(&bergen, 1).await, node(&bergen, 2).await);
