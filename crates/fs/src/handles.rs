@@ -814,6 +814,10 @@ impl Handle {
         *self.writer.lock()
     }
 
+    pub fn may_write(&self) -> bool {
+        self.access.write
+    }
+
     /// Samba maps no file of its clients.
     pub fn could_be_mapped(&self) -> bool {
         self.access.read && self.access.write && self.of_samba().is_none()

@@ -57,6 +57,14 @@ pub trait Cache: Send + Sync {
     fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async {})
     }
+
+    /// Whether it has anything that no lease limits. Other nodes' calls then wait for this node even if it is no tenant.
+    fn outlasts_leases(&self) -> bool {
+        false
+    }
+
+    /// No majority has answered for a whole lease, so calls may be returning without this node. It must not wait.
+    fn lost_touch(&self) {}
 }
 
 /// Written by the state machine, and read by everyone.

@@ -49,6 +49,8 @@ const LONGEST_LOOKUP: Duration = Duration::from_secs(5);
 const TRIES_TO_MOVE: usize = 200;
 const BETWEEN_TRIES: Duration = Duration::from_millis(25);
 
+const DROPPING_THREADS: usize = 16;
+
 pub(super) struct KernelCache {
     fs: FileSystem,
     runtime: Handle,
@@ -243,6 +245,28 @@ impl Cache for KernelCache {
             }
         };
         Box::pin(async { drop(tokio::time::timeout(LONGEST_WAIT, all).await) })
+    }
+
+    fn outlasts_leases(&self) -> bool {
+        self.fs.0.files.all().iter().any(|file| file.has_pages.load(Relaxed))
+    }
+
+    /// The next read of a mapping then waits, like any other. No lookup can be made now, so it takes the message,
+    /// and that is safe only for a file which nobody here can write at a size that is out of date.
+    fn lost_touch(&self) {
+        let Some(notifier) = self.notifier.get().filter(|_| self.fs.has_neighbours()) else { return };
+        let written = self.fs.0.handles.those(|handle| handle.may_write());
+        let written = BTreeSet::from_iter(written.iter().map(|handle| handle.file.ino));
+        let mut files = self.fs.0.files.all();
+        files.retain(|file| file.has_pages.load(Relaxed) && !written.contains(&file.ino));
+        // The message waits for any page that is being read, and so for the majority. It must not hold a thread of the runtime.
+        for share in files.chunks(files.len().div_ceil(DROPPING_THREADS).max(1)) {
+            let (ids, notifier) = (Vec::from_iter(share.iter().map(|file| file.ino.0)), notifier.clone());
+            let drop_all = move || ids.into_iter().for_each(|id| _ = notifier.inval_inode(INodeNo(id), 0, 0));
+            if let Err(error) = thread::Builder::new().spawn(drop_all) {
+                tracing::warn!(%error, "cannot have the kernel drop the pages of mappings");
+            }
+        }
     }
 }
 

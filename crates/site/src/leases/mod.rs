@@ -8,6 +8,9 @@
 //! No node grants a lease, so an election changes nothing. A tenant that falls silent, or goes on keeping writers
 //! waiting, is given notice through the log, and struck off one lease later. It then asks the leader for each
 //! read, and holds nobody up, until it has been quick for a while.
+//!
+//! The pages of a mapping are read without a look at any lease. So a node that has such pages is waited for even if it
+//! is no tenant, for as long as it answers within `LEASE`, and it drops them when it loses touch with the majority.
 
 mod table;
 
@@ -18,11 +21,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use hawser_model::{NodeId, codec};
 use hawser_net::Service;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::order::Order;
@@ -59,6 +63,16 @@ pub(crate) struct Leases {
     /// How far each tenant is known to have come. Locked while it is asked, so that writers share questions.
     confirmed: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<Position>>>>,
     lateness: Mutex<Lateness>,
+    /// The nodes that have failed to confirm a change in time, until they next do.
+    silent: Mutex<HashSet<NodeId>>,
+}
+
+/// A writer's question to another node, which answers once it shows that position.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Tenant(Position),
+    /// It is answered at once, unless the node's cache [outlasts leases](crate::Cache::outlasts_leases).
+    Bystander(Position),
 }
 
 /// Since when each tenant has been late for every call of this node, by [`now`].
@@ -125,14 +139,41 @@ impl Site {
             let view = self.view();
             (view.position(), tenants(&view))
         };
-        let others = tenants.into_values().filter(|(tenancy, _)| tenancy.node != self.node());
-        let _ = timeout(
-            LEASE,
-            join_all(
-                others.map(|(tenancy, _)| self.wait_for(tenancy, position, PATIENCE.max(call_time * 2))),
-            ),
-        )
-        .await;
+        let bystanders = self.nodes().into_iter().map(|node| node.member.id);
+        let bystanders = bystanders.filter(|node| *node != self.node() && !tenants.contains_key(node));
+        let bystanders = join_all(bystanders.map(|node| self.wait_for_bystander(node, position)));
+        let others = tenants.values().filter(|(tenancy, _)| tenancy.node != self.node());
+        let others =
+            others.map(|(tenancy, _)| self.wait_for(*tenancy, position, PATIENCE.max(call_time * 2)));
+        let _ = timeout(LEASE, join(join_all(others), bystanders)).await;
+    }
+
+    async fn wait_for_bystander(&self, node: NodeId, position: Position) {
+        let is_silent = self.0.leases.silent.lock().contains(&node);
+        if !is_silent && self.answers_in_time(node, position).await == Some(false) {
+            self.note_silence(node);
+        }
+    }
+
+    /// `None` if it is no longer a member.
+    async fn answers_in_time(&self, node: NodeId, position: Position) -> Option<bool> {
+        let node = self.nodes().iter().find(|it| it.member.id == node).map(address_of)?;
+        let question = codec::encode(&Question::Bystander(position)).into();
+        Some(timeout(LEASE - MARGIN, self.ask(&node, Service::Lease, question)).await == Ok(Some(())))
+    }
+
+    fn note_silence(&self, node: NodeId) {
+        if !self.0.leases.silent.lock().insert(node) {
+            return;
+        }
+        let site = self.clone();
+        self.spawn(async move {
+            let position = || site.view().position();
+            while site.answers_in_time(node, position()).await == Some(false) {
+                sleep(RENEWAL).await;
+            }
+            site.0.leases.silent.lock().remove(&node);
+        });
     }
 
     async fn wait_for(&self, tenancy: Tenancy, position: Position, patience: Duration) {
@@ -142,7 +183,8 @@ impl Site {
             if *confirmed < position {
                 let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
                 let latest = self.view().position();
-                self.ask::<()>(&node, Service::Lease, codec::encode(&latest).into()).await?;
+                self.ask::<()>(&node, Service::Lease, codec::encode(&Question::Tenant(latest)).into())
+                    .await?;
                 *confirmed = latest;
             }
             Some(())
@@ -151,6 +193,9 @@ impl Site {
             let (began, mut confirmed) = (now(), pin!(confirmed));
             let answer = timeout(LEASE - MARGIN, &mut confirmed).await;
             let is_late = now() - began > patience;
+            if answer != Ok(Some(())) {
+                self.note_silence(tenancy.node);
+            }
             if answer != Ok(Some(())) || self.0.leases.lateness.lock().note(tenancy, is_late, now()) {
                 self.evict(tenancy);
             }
@@ -187,9 +232,11 @@ impl Site {
 
     pub(crate) async fn keep_lease(self) {
         let (mut probation, mut quick_barriers, mut renewals) = (0, 0, 0u32);
+        let mut in_touch_until = now() + LEASE - MARGIN;
         loop {
             let began = now();
-            let tenant = tenants(&self.confirmed().await).remove(&self.node());
+            let tenant = tenants(&self.confirmed_by(in_touch_until).await).remove(&self.node());
+            in_touch_until = began + LEASE - MARGIN;
             match tenant {
                 Some((_, Standing::Renewable)) => {
                     *self.0.leases.expiry.lock() = began + LEASE - MARGIN;
@@ -214,6 +261,16 @@ impl Site {
         }
     }
 
+    /// Like [`Self::confirmed`], and tells the cache if that is not done by `deadline`.
+    async fn confirmed_by(&self, deadline: Duration) -> View {
+        let mut confirmed = pin!(self.confirmed());
+        if let Ok(view) = timeout(deadline.saturating_sub(now()), &mut confirmed).await {
+            return view;
+        }
+        self.0.published.cache().inspect(|cache| cache.lost_touch());
+        confirmed.await
+    }
+
     /// Spares writers the wait for a lease that nothing uses. [`Self::keep_lease`] must not be running.
     pub(crate) async fn give_up_lease(&self) {
         *self.0.leases.expiry.lock() = Duration::ZERO;
@@ -225,10 +282,14 @@ impl Site {
         self.0.net.serve(Service::Lease, move |_, request| site.clone().confirm(request));
     }
 
-    /// Replies `()` once this node has reached the position in the request.
+    /// Replies `()` to a [`Question`].
     async fn confirm(self, request: Bytes) -> Bytes {
         let done = async {
-            self.reach(codec::decode(&request).ok()?).await;
+            let is_concerned = || self.0.published.cache().is_some_and(|cache| cache.outlasts_leases());
+            match codec::decode(&request).ok()? {
+                Question::Bystander(_) if !is_concerned() => {}
+                Question::Tenant(position) | Question::Bystander(position) => self.reach(position).await,
+            }
             Some(codec::encode(&()).into())
         };
         timeout(LEASE, done).await.ok().flatten().unwrap_or_default()
@@ -237,7 +298,48 @@ impl Site {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::Pin;
+    use std::sync::Weak;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
     use super::*;
+    use crate::testing::{Group, until};
+    use crate::{Cache, Change};
+
+    /// Notes whether anybody has waited for it.
+    #[derive(Default)]
+    struct Pages(AtomicBool);
+
+    impl Cache for Pages {
+        fn changed(&self, _: &Change) {}
+
+        fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+            self.0.store(true, Relaxed);
+            Box::pin(async {})
+        }
+
+        fn outlasts_leases(&self) -> bool {
+            true
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_node_with_mapped_pages_is_waited_for_although_it_is_no_tenant() {
+        let group = Group::start(3).await;
+        let (writer, reader, pages) = (group.site(0), group.site(1), Arc::new(Pages::default()));
+        reader.attach(Arc::downgrade(&pages) as Weak<dyn Cache>);
+        let tenancy = || tenants(&writer.view()).remove(&reader.node()).map(|(tenancy, _)| tenancy);
+        until("it is waited for", async || {
+            if let Some(tenancy) = tenancy() {
+                writer.evict(tenancy);
+                return false;
+            }
+            pages.0.store(false, Relaxed);
+            writer.settle().await;
+            pages.0.load(Relaxed) && tenancy().is_none()
+        })
+        .await;
+    }
 
     #[test]
     fn only_a_tenant_that_stays_late_is_given_notice() {
