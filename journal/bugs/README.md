@@ -11,21 +11,18 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): A slow stale editor leaves no copy of a version whose bytes are reclaimed during its pause
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (9)
-## Open, and not reached (11)
+## Open, and not reached (8)
 
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasts a pause of its node ends as a conflict copy
-- [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping makes the file unreadable through Samba on other nodes
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
 - [slow-editor-on-full-disk-leaves-no-copy](slow-editor-on-full-disk-leaves-no-copy.md): A slow stale editor leaves no copy of a version that a nearly full disk gives up during its pause
 - [slow-editor-with-unknown-backup-leaves-no-copy](slow-editor-with-unknown-backup-leaves-no-copy.md): A slow stale editor leaves no copy if Hawser does not know its backup's name for one
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor leaves no copy if it keeps its backup in another directory, under the file's own name
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (296)
-## Fixed (289)
+## Fixed (298)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -208,6 +205,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-close-takes-effect](refused-close-takes-effect.md): A save took effect although its `close` had failed
 - [refused-fallocate-empties-file](refused-fallocate-empties-file.md): A refused `fallocate` left an emptied file
 - [refused-fallocate-wipes-history](refused-fallocate-wipes-history.md): A refused `fallocate` destroyed all history
+- [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping made the file unreadable through Samba on other nodes
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out

@@ -116,7 +116,8 @@ impl FileSystem {
         let handle = self.0.handles.get(request.handle)?;
         let database = self.database_indexed_by(&handle.file, &request).await;
         let (site, lock) = (&self.0.site, request.on(&handle, mode).await);
-        let Some(database) = database else { return Ok(site.test_lock(lock).await) };
+        // Samba asks before each read, which another node's unsaved writes must not stop.
+        let Some(database) = database else { return Ok(site.test_for_programs_lock(lock).await) };
         // SQLite asks a hundred times while another node has the index, and again if that has only just let go.
         let seen = || site.seen_in_the_way(&lock).filter(|held| held.mode == Mode::Exclusive);
         if seen().is_some() {

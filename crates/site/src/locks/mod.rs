@@ -180,7 +180,7 @@ impl Site {
 
     /// A lock that is in the way of `lock`, as far as this node knows. It may have ended.
     pub fn seen_in_the_way(&self, lock: &Lock) -> Option<Lock> {
-        table::in_the_way(&self.view(), lock.file, lock.place.as_ref(), &self.only(lock))
+        table::in_the_way(&self.view(), lock.file, lock.place.as_ref(), &self.only(lock)).next()
     }
 
     /// Waits until `lock` [seems free](Self::seems_free).
@@ -201,7 +201,13 @@ impl Site {
 
     /// A lock that is in the way of `lock`.
     pub async fn test_lock(&self, lock: Lock) -> Option<Lock> {
-        table::in_the_way(&self.confirmed().await, lock.file, lock.place.as_ref(), &self.only(&lock))
+        table::in_the_way(&self.confirmed().await, lock.file, lock.place.as_ref(), &self.only(&lock)).next()
+    }
+
+    /// Likewise, among those that programs have asked for.
+    pub async fn test_for_programs_lock(&self, lock: Lock) -> Option<Lock> {
+        let (rows, wanted) = (self.confirmed().await, self.only(&lock));
+        table::in_the_way(&rows, lock.file, lock.place.as_ref(), &wanted).find(|it| it.family == lock.family)
     }
 
     /// Whether `owner` has, or is taking, any lock of that family on `file`.

@@ -102,13 +102,13 @@ fn successor(rows: &dyn Rows, file: Ino, place: Option<&Place>, wanted: &Holding
     }
 }
 
-/// Another owner's lock that `wanted` cannot be held beside.
+/// The other owners' locks that `wanted` cannot be held beside.
 pub(super) fn in_the_way(
     rows: &dyn Rows,
     file: Ino,
     place: Option<&Place>,
     wanted: &Holding,
-) -> Option<Lock> {
+) -> impl Iterator<Item = Lock> {
     // SQLite's programs share this file through memory, which two nodes do not have in common.
     let is_index =
         place.and_then(|place| Companion::of(&place.name)).is_some_and(|it| it.0 == Companion::Index);
@@ -116,21 +116,23 @@ pub(super) fn in_the_way(
     let database = place.filter(|_| is_index).and_then(|it| hawser_tree::View::new(rows).database_of(it));
     let of_database = database.into_iter().flat_map(|(_, database)| entries(rows, database.ino));
     let unsaved = of_database.filter(|entry| entry.holding.family == Family::Unsaved);
-    files.flat_map(|file| entries(rows, file)).chain(unsaved).find_map(|Entry { holding: held, .. }| {
-        let keeps_other_nodes_out = match held.family {
-            Family::Unsaved => matches!(wanted.family, Family::Posix | Family::Flock),
-            Family::Posix => is_index && wanted.family == Family::Posix && !wanted.ranges.is_empty(),
-            _ => false,
-        };
-        let (range, mode) = match keeps_other_nodes_out && held.node != wanted.node {
-            true => (0..=i64::MAX as u64, Mode::Exclusive),
-            false => held.blocks(wanted)?.clone(),
-        };
-        // A process id means nothing on another machine.
-        let pid = if held.node == wanted.node { held.pid } else { 0 };
-        let Holding { family, owner, uid, .. } = held;
-        Some(Lock { file, place: None, family, owner, pid, uid, range, mode })
-    })
+    files.flat_map(move |file| entries(rows, file)).chain(unsaved).filter_map(
+        move |Entry { holding: held, .. }| {
+            let keeps_other_nodes_out = match held.family {
+                Family::Unsaved => matches!(wanted.family, Family::Posix | Family::Flock),
+                Family::Posix => is_index && wanted.family == Family::Posix && !wanted.ranges.is_empty(),
+                _ => false,
+            };
+            let (range, mode) = match keeps_other_nodes_out && held.node != wanted.node {
+                true => (0..=i64::MAX as u64, Mode::Exclusive),
+                false => held.blocks(wanted)?.clone(),
+            };
+            // A process id means nothing on another machine.
+            let pid = if held.node == wanted.node { held.pid } else { 0 };
+            let Holding { family, owner, uid, .. } = held;
+            Some(Lock { file, place: None, family, owner, pid, uid, range, mode })
+        },
+    )
 }
 
 /// Makes `wanted` all that its owner holds of `file`. Returns the files affected, and whether each is locked.
@@ -143,7 +145,7 @@ pub(crate) fn replace(
     let held = entries(txn, file).into_iter().find(|it| it.file == file && it.holding.has_owner_of(&wanted));
     let is_less = held.map_or(wanted.ranges.is_empty(), |held| wanted.is_within(&held.holding));
     if let Some(lock) =
-        in_the_way(txn, file, place, &wanted).filter(|it| !is_less || it.family != Family::Unsaved)
+        in_the_way(txn, file, place, &wanted).next().filter(|it| !is_less || it.family != Family::Unsaved)
     {
         return Err(lock);
     }
