@@ -12,7 +12,7 @@ use super::World;
 use super::oracle::held_back;
 use crate::check::{Checked, Promise, ensure};
 use crate::history::{Act, Path, SiteIndex, User};
-use crate::shown::content;
+use crate::shown::{Node, content};
 
 /// What one user's process remembers.
 #[derive(Default)]
@@ -89,13 +89,17 @@ impl World {
         let Some(call) = call.filter(|call| self.privacy.lets_call(tree, user, call)) else { return Ok(()) };
         let leaving = match act {
             Act::Unlink(path) | Act::Rename(path, _) | Act::RenameNew(path, _) => {
-                tree.find(path).map(|node| (path, node.item.seen))
+                let renamed = |node: &Node| (!matches!(act, Act::Unlink(_))).then_some(node.item.ino);
+                tree.find(path).map(|node| (path, (Some(node.item.seen), renamed(node))))
             }
             _ => None,
         };
         let result = self.call(site, user, call)?;
-        if let Some((path, seen)) = leaving.filter(|(path, _)| self.shown(site).find(path).is_none()) {
-            self.process(site, user).loaded.entry(path.clone()).and_modify(|it| it.removed = Some(seen));
+        if let Some((path, left)) = leaving.filter(|(path, _)| self.shown(site).find(path).is_none()) {
+            self.process(site, user)
+                .loaded
+                .entry(path.clone())
+                .and_modify(|it| (it.removed, it.renamed) = left);
         }
         if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) = (result, act) {
             let process = self.process(site, user);
