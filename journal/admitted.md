@@ -32,7 +32,7 @@ Each bug's own file says whether it is fixed, and names its test. What the fault
 | 23 | Directory locks and `XATTR_CREATE` hold on one node | [directory-lock-holds-on-one-node](bugs/directory-lock-holds-on-one-node.md), [xattr-create-succeeds-twice](bugs/xattr-create-succeeds-twice.md) |
 | 24 | A busy backup leaves copies | [busy-backup-brings-deleted-file-back](bugs/busy-backup-brings-deleted-file-back.md), [busy-backup-recovers-forgotten-file](bugs/busy-backup-recovers-forgotten-file.md), [busy-backup-copies-open-database](bugs/busy-backup-copies-open-database.md) |
 | 25 | A deleted file's reads fail after two minutes | [open-deleted-file-loses-its-bytes](bugs/open-deleted-file-loses-its-bytes.md) |
-| 26 | A commit between two renames shows a version twice | **Left, with no test.** It came once in some thousands of simulated histories, which was not kept. Nothing is lost. |
+| 26 | A commit between two renames shows a version twice | [commit-between-renames-shows-version-twice](bugs/commit-between-renames-shows-version-twice.md) |
 | 27 | A fork stays | [second-takeover-leaves-two-primaries](bugs/second-takeover-leaves-two-primaries.md), [restored-former-primary-never-rejoins](bugs/restored-former-primary-never-rejoins.md) |
 | 28 | An old site catches up only from the primary | [One way back](rejoining.md); `a_former_primary_that_is_restored_from_before_the_log_rejoins_by_way_of_any_site` |
 | 29 | A file stays `incoming` while a member is away | [absent-vessel-withholds-committed-file](bugs/absent-vessel-withholds-committed-file.md), [recover-without-the-bytes-holds-up-the-fleet](bugs/recover-without-the-bytes-holds-up-the-fleet.md) |

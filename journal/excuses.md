@@ -37,7 +37,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | 10 | Takeovers and forgetting never meet | Gone: they are drawn independently |
 | | `make test` stops at seed 2,999 | Gap. [Later seeds still fail now and then](simulation.md#open). |
 | 11 | A site that is behind gets a link to the primary, and a lasting fork is cured by a takeover | Gone. There is a takeover only if the primary or its authority was lost, as `docs/fleet.md` says. |
-| | Only destroyed sites are retired | Gap. The checker and the audit retire living ones. |
+| | Only destroyed sites are retired | Gone from seed 1,000,000 on. Gap: such a site is never told, and nobody rescues its work. The checker and the audit do both. |
 | 12 | After one fork any site may lose commits, and false fork alarms pass | Both now end when the fleet settles. Until then P15 allows it. |
 | 13 | Whoever could see a save may remove it | Allowed by P1. Two who each delete one side of a conflict are now judged (`check_chosen`). |
 | | After a restore or a full disk, any overwritten version may return (`allow_fallbacks`) | Gone. A version may return only if one that replaced it was lost or discarded, or if it was in a draft of the backup. The latter hides [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md). |

@@ -250,5 +250,4 @@ We looked for a way to make seeds cheaper, at 7 a second on a core. The profile 
 - **A million seeds have not been run**, and a hundred thousand have not passed. Of the last 277,000 or so, on four builds, eight failed.
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
-- No random seed stalls a node. Only `tests/all/stalls.rs` does.
 - Seed 31009601 of 0e48e28 (`LateBytes`) is kept as `a-name-stays-after-a-restore-and-a-rename.ron`, and passes.

@@ -142,6 +142,16 @@ const UPHEAVALS: [(u32, Draw<Step>); 5] = [
     (2, |g, _, _| if g.rng.random() { Step::Restore(PRIMARY) } else { Step::Lose(PRIMARY) }),
 ];
 
+/// From this seed on, nodes may also stall, and living sites be retired. Earlier seeds keep the histories that they had.
+pub const LATER_SEEDS: u64 = 1_000_000;
+
+/// What also happens in the seeds in which nodes stall.
+const STALLS: [(u32, Draw<Step>); 3] = [
+    (8, |g, _, s| Step::Stall(s, g.user())),
+    (3, |_, _, s| Step::Resume(s)),
+    (8, |g, w, s| g.plan_stalled_save(w, s)),
+];
+
 /// The source of one seed's steps.
 pub struct Generator {
     rng: ChaCha8Rng,
@@ -230,6 +240,12 @@ impl Generator {
         if seed % 4 == 3 {
             generator.names.push("a-wal".into());
             generator.weather.extend(LOCKING);
+        }
+        if seed >= LATER_SEEDS && generator.rng.random_ratio(1, 4) {
+            generator.weather.extend(STALLS);
+        }
+        if seed >= LATER_SEEDS && generator.rng.random_ratio(1, 6) {
+            generator.weather.push((3, |_, _, s| Step::Expel(s)));
         }
         generator
     }
@@ -396,6 +412,17 @@ impl Generator {
         self.plan_reclaiming(world);
         self.exchange.extend([Step::Settle].into_iter().chain(ashore));
         Step::Backup(site)
+    }
+
+    /// A save whose node stalls after one of its steps, while another site's work arrives.
+    fn plan_stalled_save(&mut self, world: &World, site: SiteIndex) -> Step {
+        let (site, user) = (self.writer.unwrap_or(site), self.user());
+        let acts = self.program().save(&self.contested(world, site), &self.text());
+        let mut steps = Vec::from_iter(acts.into_iter().map(|act| Step::Do(site, user, act)));
+        let at = self.rng.random_range(1..=steps.len());
+        steps.splice(at..at, [Step::Wait(site, 2_500), Step::Meet(site, self.peer(site))]);
+        self.exchange.extend(steps.into_iter().rev());
+        Step::Stall(site, user)
     }
 
     /// A backup that is made between two renames of one file, and restored after both have left the site.

@@ -90,6 +90,10 @@ pub enum Step {
 
     /// The node that a user works on dies, with its open files.
     NodeDies(SiteIndex, User),
+    /// The stopwatch of the node that a user works on stands still, as if it stalled after each call.
+    Stall(SiteIndex, User),
+    /// The nodes of a site that have stalled run again, for long enough to refill a name.
+    Resume(SiteIndex),
     /// Another node of a site takes over its links.
     NewLeader(SiteIndex),
     /// All nodes of a site lose power and start again.
@@ -111,6 +115,9 @@ pub enum Step {
     Destroy(SiteIndex),
     /// Like `Destroy`, and whoever is the primary retires it. Otherwise that waits until the fleet settles.
     Retire(SiteIndex),
+    /// Whoever is the primary retires a site that works on, and trades with those that have not heard.
+    /// It is destroyed when the fleet settles.
+    Expel(SiteIndex),
 
     /// All files are closed, all faults end, and the fleet runs until it is quiet.
     Settle,
@@ -182,7 +189,7 @@ impl Step {
             Connect(a, b) | Cut(a, b) | Mute(a, b) | Deliver(a, b, _) | Repeat(a, b) => vec![a, b],
             Talk(a, b) | Meet(a, b) | Fetch(a, b, _) => vec![a, b],
             Do(site, ..) | Wait(site, _) | Seal(site) | Reingest(site, _) | NodeDies(site, _) => vec![site],
-            Lock(site, _) | Unlock(site) => vec![site],
+            Lock(site, _) | Unlock(site) | Stall(site, _) | Resume(site) | Expel(site) => vec![site],
             Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {
                 vec![site]
             }

@@ -24,6 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use check::{Checked, Promise, Violation};
 use generate::Generator;
+pub use generate::LATER_SEEDS;
 use history::History;
 use life::{TIME_LIMIT, live};
 pub use metered::Metered;

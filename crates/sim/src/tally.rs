@@ -84,7 +84,8 @@ impl Tally {
         Self::NAMES.iter().chain(Rule::NAMES).copied().filter(|name| self.get(name) == 0).collect()
     }
 
-    fn get(&self, name: &str) -> u64 {
+    /// How often something happened.
+    pub fn get(&self, name: &str) -> u64 {
         self.0.get(name).copied().unwrap_or_default()
     }
 }

@@ -13,9 +13,22 @@ use crate::shown::{Node, Tree};
 /// How long a file stays new after it is closed.
 const NEW_MS: u64 = 2_000;
 
+/// How long a name waits for a node that has stalled.
+const STALL_MS: u64 = 5_000;
+
 /// The name that the last call at a site took from a file which other sites know by that name.
 #[derive(Clone, Default)]
-pub struct Vacated(Option<(User, At, Ino, ObjectId)>);
+pub struct Vacated(Option<Vacancy>);
+
+#[derive(Clone)]
+struct Vacancy {
+    by: User,
+    at: At,
+    ino: Ino,
+    object: ObjectId,
+    /// If it is the first step of a save on a node that has stalled, how long ago that was.
+    stalled_ms: Option<u64>,
+}
 
 /// The files that were created at a site, and have had no other name.
 #[derive(Clone, Default)]
@@ -35,6 +48,14 @@ impl Created {
             age.since_saved_ms += elapsed_ms;
             age.since_closed_ms = age.since_closed_ms.map(|ms| ms + elapsed_ms);
         }
+    }
+
+    /// Whether a call that has yet to be checked is a rename that may be the last step of a save.
+    pub fn may_end_save(&self, called: &Called) -> bool {
+        let Call::Rename { from, to, .. } = called.call else { return false };
+        called.before.holder(from).is_some_and(|source| self.0.contains_key(&source.item.ino))
+            || called.before.holder(to).is_some()
+            || called.predecessors().next().is_some()
     }
 
     /// Checks a call that succeeded. Returns whether what it puts under a name is surely a new file.
@@ -123,20 +144,39 @@ impl Vacated {
         self.0 = None;
     }
 
+    /// Time has passed. Returns whether that would have ended the wait, but for a stall.
+    pub fn pass(&mut self, elapsed_ms: u64, is_stalled: impl Fn(User) -> bool, view: &View) -> Checked<bool> {
+        let Some(mut left) = self.0.take().filter(|left| is_stalled(left.by)) else { return Ok(false) };
+        let Some(ms) = left.stalled_ms.map(|ms| ms + elapsed_ms).filter(|ms| *ms < STALL_MS) else {
+            return Ok(false);
+        };
+        let waits = view.drafts().iter().any(|draft| draft.objects.contains(&left.object));
+        ensure!(waits, SameFile, "{} does not wait for a node that has stalled", left.at.name);
+        left.stalled_ms = Some(ms);
+        self.0 = Some(left);
+        Ok(ms >= NEW_MS)
+    }
+
     /// No other site's file comes between the steps. A conflict name is derived, so it can come anywhere.
     pub fn check_still_vacant(&self, before: &Tree, tree: &Tree) -> Checked {
         // A file that has not moved can be there, if its directory has merged with the name's.
         let has_come =
             |node: &&Node| before.node(node.item.ino).is_none_or(|was| was.item.place != node.item.place);
-        let holder = self.0.as_ref().and_then(|(_, at, ..)| tree.holder(at)).filter(has_come);
+        let holder = self.0.as_ref().and_then(|left| tree.holder(&left.at)).filter(has_come);
         let intruder = holder.filter(|node| !node.item.body.is_directory() && !node.item.is_copy);
         intruder.map_or(Ok(()), |node| {
             Err(SameFile.broken(format!("{} was refilled by another site", node.path)))
         })
     }
 
-    /// Checks a call that succeeded, and left the site as `view` shows it.
-    pub fn check(&mut self, user: User, called: &Called, is_new: bool, view: &View) -> Checked {
+    /// Checks a call that succeeded, and left the site as `view` shows it. A name that it vacates `must_wait` for a stalled node.
+    pub fn check(
+        &mut self,
+        (user, must_wait): (User, bool),
+        called: &Called,
+        is_new: bool,
+        view: &View,
+    ) -> Checked {
         let (left, filled) = match called.call {
             Call::Create { at, basis: None, .. } => (None, Some(at)),
             Call::Rename { from, to, mode: RenameMode::Replace, basis, .. } => {
@@ -148,9 +188,9 @@ impl Vacated {
         let file = |at: &At| {
             called.before.holder(at).map(|node| &node.item).filter(|item| !item.body.is_directory())
         };
-        let vacated = self.0.take().filter(|(by, at, ..)| *by == user && Some(at) == filled);
+        let vacated = self.0.take().filter(|left| left.by == user && Some(&left.at) == filled);
         let original = filled.and_then(file).map(|item| (item.ino, item.seen.object));
-        let original = original.or(vacated.map(|(_, _, ino, object)| (ino, object)));
+        let original = original.or(vacated.map(|left| (left.ino, left.object)));
         let saved = called.result.ok().flatten().and_then(|ino| called.after.node(ino));
         if let (Some((ino, object)), Some(saved)) =
             (original, saved.filter(|node| !node.item.body.is_directory()))
@@ -178,7 +218,14 @@ impl Vacated {
         let is_exempt =
             |item: &Item| matches!(called.call, Call::Unlink(_)) && view.is_companion_in_use(&item.place);
         let known = known.filter(|(_, item)| waits(item.seen.object) && !is_exempt(item));
-        self.0 = known.map(|(at, item)| (user, at.clone(), item.ino, item.seen.object));
+        let stalled_ms = must_wait.then_some(0);
+        self.0 = known.map(|(at, &Item { ino, seen, .. })| Vacancy {
+            by: user,
+            at: at.clone(),
+            ino,
+            object: seen.object,
+            stalled_ms,
+        });
         Ok(())
     }
 }

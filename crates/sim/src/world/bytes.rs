@@ -12,6 +12,7 @@ use crate::shown::describe;
 
 impl World {
     pub(super) fn fetch(&mut self, site: SiteIndex, from: SiteIndex, mask: u8) {
+        let from = if self.are_estranged(site, from) { site } else { from };
         let wants: Vec<_> = self.view(site).wants(None).collect();
         for (index, want) in wants.into_iter().enumerate() {
             let available =

@@ -49,7 +49,10 @@ impl World {
     }
 
     pub(super) fn connect(&mut self, a: SiteIndex, b: SiteIndex) {
-        for (from, to) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+        if a == b || self.are_estranged(a, b) {
+            return;
+        }
+        for (from, to) in [(a, b), (b, a)] {
             if !self.lanes.contains_key(&(from, to)) {
                 let peer = self.sites[to].id;
                 self.sites[from].exchange.handle_connected(self.elapsed, peer);
@@ -76,6 +79,9 @@ impl World {
     /// go as one, and each step of a long replay counts as one more.
     pub(super) fn deliver(&mut self, from: SiteIndex, to: SiteIndex, limit: usize) -> Checked<bool> {
         for count in 0..limit {
+            if self.are_estranged(from, to) {
+                self.cut(from, to);
+            }
             self.fill(from, to)?;
             let Some(lane) = self.lanes.get_mut(&(from, to)).filter(|lane| !lane.muted) else {
                 return Ok(count > 0);
@@ -111,7 +117,8 @@ impl World {
 
     /// A lane never repeats itself, so the receiver may hang up. It may do nothing worse.
     pub(super) fn repeat(&mut self, from: SiteIndex, to: SiteIndex) -> Checked {
-        if let Some(bytes) = self.lanes.get(&(from, to)).and_then(|lane| lane.last.clone()) {
+        let last = self.lanes.get(&(from, to)).and_then(|lane| lane.last.clone());
+        if let Some(bytes) = last.filter(|_| !self.are_estranged(from, to)) {
             self.tally.count("fault: duplicated message");
             if self.receive(from, to, &[bytes])?.is_some() {
                 self.cut(from, to);

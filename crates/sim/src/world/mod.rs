@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use hawser_model::{Body, Content, FleetChange, FleetId, Genesis, Lamport, Origin, Seen, Time};
 use hawser_replica::{Chain, Command};
-use hawser_tree::View;
 use hawser_tree::storage::MemoryRows;
+use hawser_tree::{LEAST_REFILL_MS, Stopwatch, View};
 
 use crate::check::gone::Gone;
 use crate::check::logs::Archive;
@@ -192,6 +192,11 @@ impl World {
                 self.sites[site].processes.retain(|user, _| users::node_of(*user) != node);
                 self.order(site, Command::NodeGone(node))?;
             }
+            Step::Stall(site, user) => {
+                let ms = self.elapsed.as_millis() as u64;
+                self.sites[site].stalled.entry(users::node_of(user)).or_insert(ms);
+            }
+            Step::Resume(site) => self.resume(site)?,
             Step::NewLeader(site) => self.new_leader(site, false)?,
             Step::Restart(site) => self.restart(site)?,
             Step::Backup(site) => {
@@ -214,10 +219,19 @@ impl World {
                 self.destroy(site);
                 self.retire_destroyed()?;
             }
+            Step::Expel(site) => self.expel(site)?,
             Step::Settle => {
                 self.settle()?;
                 self.privacy.settle();
             }
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, site: SiteIndex) -> Checked {
+        for (node, ms) in std::mem::take(&mut self.sites[site].stalled) {
+            let caller = Some(Stopwatch { node, ms: ms + LEAST_REFILL_MS });
+            self.execute_for(caller, site, Command::Tick { elapsed_ms: 0 }).map(drop)?;
         }
         Ok(())
     }

@@ -41,8 +41,40 @@ impl World {
         self.order(site, Command::Fleet(take_over(&Log::new(self.rows(site)), &signing_key(PRIMARY), SEALED)))
     }
 
+    /// The living sites that have not been retired.
+    pub(super) fn members(&self) -> Vec<SiteIndex> {
+        self.living().into_iter().filter(|site| !self.sites[*site].is_expelled).collect()
+    }
+
+    /// Whether either of two sites has heard that the other is retired, and so refuses its links.
+    pub(super) fn are_estranged(&self, a: SiteIndex, b: SiteIndex) -> bool {
+        let shuns = |site, peer: SiteIndex| {
+            self.sites[peer].is_expelled && self.view(site).is_retired(self.sites[peer].id)
+        };
+        shuns(a, b) || shuns(b, a)
+    }
+
+    pub(super) fn expel(&mut self, index: SiteIndex) -> Checked {
+        let members = self.members();
+        let may_go = members.len() > 2 && members.contains(&index);
+        let Some(primary) = self.primary().filter(|primary| may_go && *primary != index) else {
+            return Ok(());
+        };
+        self.tally.count("office: living site retired");
+        self.sites[index].is_expelled = true;
+        self.order(primary, Command::Fleet(FleetChange::Retire(self.sites[index].id)))
+    }
+
+    pub(super) fn destroy_expelled(&mut self) {
+        for site in self.living() {
+            if self.sites[site].is_expelled {
+                self.destroy(site);
+            }
+        }
+    }
+
     pub(super) fn destroy(&mut self, index: SiteIndex) {
-        if self.living().len() <= 2 || self.sites[index].destroyed {
+        if self.members().len() <= 2 && !self.sites[index].is_expelled || self.sites[index].destroyed {
             return;
         }
         self.tally.count_if(self.primary() == Some(index), "fault: primary destroyed");

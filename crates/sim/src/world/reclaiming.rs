@@ -59,7 +59,7 @@ impl World {
                     && !self.sites[*site].disk.kept_open.contains(&op.seen.object)
                     && !self.sites[*site].disk.once_hidden.contains(&op.seen)
             };
-            let site = self.living().into_iter().find(shows);
+            let site = self.members().into_iter().find(shows);
             ensure!(site.is_none(), NeverEarly, "{:?} is forgotten while site {site:?} shows it", op.seen);
         }
         Ok(())

@@ -27,12 +27,14 @@ impl World {
     /// Links that are up stay as they are, so anti-entropy must recover from whatever state it is in.
     /// The new ones form a tree, so most sites hear from the primary only through others.
     pub(super) fn settle(&mut self) -> Checked {
+        self.destroy_expelled();
         let living = self.living();
         let sites = living.iter().copied();
         for (rank, site) in sites.clone().enumerate() {
             let users: Vec<_> = self.sites[site].processes.keys().copied().collect();
             users.into_iter().try_for_each(|user| self.release(site, user))?;
             self.unlock(site, usize::MAX)?;
+            self.resume(site)?;
             self.order(site, Command::Tick { elapsed_ms: DRAFT_MS })?;
             ensure!(
                 self.view(site).drafts().iter().all(|draft| draft.is_in_doubt),

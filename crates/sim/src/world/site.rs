@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Content, Member, ObjectId, Seen, SiteId, SiteKey};
+use hawser_model::{Content, Member, NodeId, ObjectId, Seen, SiteId, SiteKey};
 use hawser_replica::{Batch, EFFORT, Exchange};
 use hawser_tree::Ino;
 use hawser_tree::storage::MemoryRows;
@@ -70,6 +70,10 @@ pub struct Site {
     /// The bytes that it has held as the primary.
     pub ashore: HashSet<Content>,
     pub destroyed: bool,
+    /// It has been retired, though it lives.
+    pub is_expelled: bool,
+    /// The nodes whose stopwatches stand still, and what they read.
+    pub stalled: BTreeMap<NodeId, u64>,
     /// What it showed after its last command.
     pub shown: Tree,
     pub exchange: Exchange,
@@ -103,6 +107,8 @@ impl Site {
             was_primary: false,
             ashore: HashSet::new(),
             destroyed: false,
+            is_expelled: false,
+            stalled: BTreeMap::new(),
             shown: Tree::default(),
             batches: Vec::new(),
             effort: EFFORT,

@@ -1,13 +1,14 @@
 //! Executes one command at one site, and sets every checker on the result.
 
 use hawser_model::{Body, Entry, ObjectId, Seen, Time};
-use hawser_replica::{Command, Executed, Log, Refusal, Reply, execute};
+use hawser_replica::{Command, Executed, Log, Refusal, Reply, execute, execute_for};
 use hawser_tree::storage::{Changes, Rows, Table};
-use hawser_tree::{Call, DraftInfo, Event, Frozen, View};
+use hawser_tree::{Call, DraftInfo, Event, Frozen, Stopwatch, View};
 
 use super::World;
 use super::oracle::held_back;
 use super::site::Site;
+use super::users::node_of;
 use crate::check::called::Called;
 use crate::check::logs::version_made;
 use crate::check::{Checked, Promise, ensure, events, late, locks, posix};
@@ -17,6 +18,18 @@ use crate::shown::Tree;
 
 impl World {
     pub(super) fn execute(&mut self, index: SiteIndex, command: Command) -> Checked<Result<Reply, Refusal>> {
+        let node = if let Command::Call { uid, .. } = command { Some(node_of(uid)) } else { None };
+        let caller =
+            node.and_then(|node| Some(Stopwatch { node, ms: *self.sites[index].stalled.get(&node)? }));
+        self.execute_for(caller, index, command)
+    }
+
+    pub(super) fn execute_for(
+        &mut self,
+        caller: Option<Stopwatch>,
+        index: SiteIndex,
+        command: Command,
+    ) -> Checked<Result<Reply, Refusal>> {
         let now = self.wall_clock(index);
         self.commands += 1;
         let started = !matches!(command, Command::Start { .. });
@@ -26,7 +39,7 @@ impl World {
         }
 
         let Executed { reply, changes, events, log_grew } =
-            execute(&Metered::new(self.rows(index)), now, &command);
+            execute_for(caller, &Metered::new(self.rows(index)), now, &command);
         if let Command::Ingest { .. } = command {
             let twin = execute(self.rows(index), now, &command);
             ensure!(twin.changes == changes, Promise::Protocol, "two nodes would differ after {command:?}");
@@ -166,9 +179,13 @@ impl World {
                     }
                 }
             }
-            Command::Tick { .. } | Command::Seal | Command::ReviewDrafts { .. } => {
-                self.sites[index].disk.vacated.expire()
+            Command::Tick { elapsed_ms } => {
+                let Site { disk, stalled, .. } = &mut self.sites[index];
+                let is_stalled = |user| stalled.contains_key(&node_of(user));
+                let waits = disk.vacated.pass(*elapsed_ms, is_stalled, &View::new(&disk.rows))?;
+                self.tally.count_if(waits, "draft: a name waits for a stalled node");
             }
+            Command::Seal | Command::ReviewDrafts { .. } => self.sites[index].disk.vacated.expire(),
             Command::Land(versions) => self.sites[index].disk.here.extend(versions),
             Command::Discard(_) => {
                 posix::unchanged(&before, self.shown(index))?;
@@ -275,13 +292,14 @@ impl World {
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
         site.disk.holds.record(call, now, item);
+        let must_wait = site.stalled.contains_key(&node_of(user)) && !site.disk.created.may_end_save(&called);
         let is_new = site.disk.created.check(
             user,
             &called,
             |ino| site.disk.holds.has(ino),
             &View::new(&site.disk.rows),
         )?;
-        site.disk.vacated.check(user, &called, is_new, &View::new(&site.disk.rows))?;
+        site.disk.vacated.check((user, must_wait), &called, is_new, &View::new(&site.disk.rows))?;
         self.ledger.record(index, &called, &View::new(&site.disk.rows));
         self.overwrites.record(&called, &self.archive, &site.disk.held);
         self.privacy.record(user, call, item.map(|item| item.ino), before, after);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use hawser_sim::LATER_SEEDS;
 use hawser_sim::history::History;
 
 #[test]
@@ -13,6 +14,17 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_rule() {
     }
     println!("{}", report.tally);
     assert_eq!(report.tally.unreached(), [""; 0], "these never happened");
+}
+
+#[test]
+fn so_do_seeds_in_which_nodes_stall_and_living_sites_are_retired() {
+    let report = hawser_sim::run_seeds(LATER_SEEDS..LATER_SEEDS + 400, 1);
+    if let Some(failure) = report.failures.into_iter().next() {
+        panic!("{}", failure.shrunk());
+    }
+    for name in ["draft: a name waits for a stalled node", "office: living site retired"] {
+        assert!(report.tally.get(name) > 0, "this never happened: {name}");
+    }
 }
 
 #[test]
