@@ -142,7 +142,7 @@ impl Called<'_> {
     pub fn removed_unseen(&self) -> Option<&Node> {
         let (Call::Create { basis, .. } | Call::Rename { basis, .. }) = self.call else { return None };
         let removed = basis.and_then(|basis| basis.removed.filter(|removed| *removed != basis.seen))?;
-        self.predecessors().filter(|old| old.item.seen == removed).last()
+        self.past.left.iter().rfind(|old| old.item.seen == removed)
     }
 
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
