@@ -22,7 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor leaves no copy if it keeps its backup in another directory, under the file's own name
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (298)
+## Fixed (301)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -104,6 +104,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
+- [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
 - [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
@@ -170,6 +171,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-disk-of-replaced-node-runs-as-twin](old-disk-of-replaced-node-runs-as-twin.md): An old disk of a replaced node ran as a twin
 - [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
 - [old-first-disk-serves-alone-after-boot](old-first-disk-serves-alone-after-boot.md): A disk from when the site had one node served alone after a boot
+- [old-handle-overwrites-open-successor](old-handle-overwrites-open-successor.md): A save through an old handle overwrote another program's save in a file that was still open
 - [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script
 - [old-handle-replaces-version-never-read](old-handle-replaces-version-never-read.md): A save through an old handle replaced a version that its program had never read
 - [old-version-comes-back-open](old-version-comes-back-open.md): A version from a closed folder came back readable by all
@@ -293,6 +295,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy
+- [stand-in-takes-vacated-name](stand-in-takes-vacated-name.md): Another site's temporary file could take a name between the steps of a save
 - [status-committed-for-unsaved-bytes](status-committed-for-unsaved-bytes.md): `status` called unsaved bytes `committed`
 - [status-of-incoming-new-file](status-of-incoming-new-file.md): `status` said that an incoming new file did not exist
 - [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made

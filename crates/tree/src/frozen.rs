@@ -223,7 +223,7 @@ impl Tree<'_> {
                 // What was saved in one directory may have been private there, and is never shown in another.
                 let mut places =
                     [place, &old.place].into_iter().filter(|place| place.parent == old.place.parent);
-                let free = places.find(|place| self.view().tenants_at(place).is_empty()).cloned();
+                let free = places.find(|place| self.view().is_free(place)).cloned();
                 if let Some(place) = free.filter(|_| record.faces(backup).is_empty())
                     && changed.remove(&old.seen.object).is_some()
                 {
@@ -354,6 +354,11 @@ impl View<'_> {
             at = left_at;
         }
         at == end
+    }
+
+    /// Whether nothing has a place, and no program here may be about to refill it.
+    fn is_free(&self, place: &Place) -> bool {
+        self.tenants_at(place).is_empty() && !self.awaits_refill(place)
     }
 
     pub(crate) fn is_contested(&self, face: &Face) -> bool {

@@ -204,7 +204,8 @@ impl Record {
             faces.push(Face { place, arrival, claim, pinned_from, ..next });
         }
         faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
-        self.sketch = Some(Sketch::frozen(faces));
+        // An older version that has only just landed may fill the place. The wait would then end at the next call, whatever that is.
+        self.sketch = (!self.awaited_places(&faces).is_empty()).then(|| Sketch::frozen(faces));
     }
 
     /// The bodies that the log would show and its draft has never had. An empty file is nobody's work.

@@ -81,6 +81,11 @@ impl View<'_> {
         dir.members.iter().filter_map(row).flatten().collect()
     }
 
+    /// Whether any draft has vacated a place.
+    pub(crate) fn awaits_refill(&self, place: &Place) -> bool {
+        self.directory_of(place.parent).is_some_and(|dir| !self.left_name(&dir, &place.name).is_empty())
+    }
+
     pub(crate) fn draft(&self, id: DraftId) -> Option<Draft> {
         load(self.rows, Table::Drafts, Key::new().number(id.0))
     }
