@@ -14,7 +14,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Open, and not reached (8)
 
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
-- [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasts a pause of its node ends as a conflict copy
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
 - [slow-editor-on-full-disk-leaves-no-copy](slow-editor-on-full-disk-leaves-no-copy.md): A slow stale editor leaves no copy of a version that a nearly full disk gives up during its pause
@@ -23,6 +22,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (301)
+## Fixed (294)
+## Fixed (284)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -188,6 +189,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
 - [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md): Opening a folder showed other sites the bytes that an open file had been written over
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
+- [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back

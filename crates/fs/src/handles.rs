@@ -189,8 +189,7 @@ impl FileSystem {
         state.observe(site, &rows);
         // This node may have saved and closed the file since `rows`.
         state.observe(site, &site.view());
-        let is_anothers = ![0, state.item.attrs.uid].contains(&caller.uid);
-        if is_anothers && !access.truncate && site.view().tree().is_withheld(&state.item) {
+        if caller.uid != 0 && !access.truncate && self.is_withheld_from(caller, &state.item) {
             return Err(if state.shown { Errno::ACCESS } else { Errno::STALE });
         }
         while !access.truncate && state.unsaved.is_none() && !site.keep_within_reach(state.base()).await {

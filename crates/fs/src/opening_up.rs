@@ -8,12 +8,13 @@ use std::pin::Pin;
 
 use hawser_model::{ACCESS_ACL, AttrChange, NodeId};
 use hawser_site::{Family, Lock, Mode};
-use hawser_tree::{At, Call, Ino, Item};
+use hawser_tree::{At, Call, Ino, Item, Reader};
 
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
+use crate::process::groups_of;
 use crate::progress::Change;
-use crate::{Errno, FileSystem, Result};
+use crate::{Caller, Errno, FileSystem, Result};
 
 const READABLE_TO_ALL: u16 = 0o044;
 
@@ -34,21 +35,20 @@ impl FileSystem {
             true => before.loses_barrier(&after),
             false => after.no_wider_than(before) != after,
         };
-        if opens_up { self.save_before_exposing(&item, after.uid).await } else { Ok(()) }
+        if opens_up { self.save_before_exposing(&item).await } else { Ok(()) }
     }
 
     pub(crate) async fn save_before_moving(&self, from: &At, into: Ino) -> Result<()> {
         let item = self.0.site.view().tree().lookup(from.dir, &from.name);
         match item {
             Ok(item) if self.0.site.view().tree().is_way_out(from.dir, into) => {
-                self.save_before_exposing(&item, item.attrs.uid).await
+                self.save_before_exposing(&item).await
             }
             _ => Ok(()),
         }
     }
 
-    /// `owner` is whose the item is going to be.
-    async fn save_before_exposing(&self, item: &Item, owner: u32) -> Result<()> {
+    async fn save_before_exposing(&self, item: &Item) -> Result<()> {
         self.save_rewrites(item.ino).await?;
         let has_bytes = |item: &Item| item.body.bytes_apart().is_some();
         let may_expose = item.body.is_directory() || has_bytes(item);
@@ -63,16 +63,10 @@ impl FileSystem {
         for (file, _) in
             overwritten.into_iter().filter(|(file, node)| silent.contains(node) && is_within(*file))
         {
-            // Nothing is withheld from a file's owner.
-            let is_given_away = file == item.ino && ![0, item.attrs.uid].contains(&owner);
-            if !is_given_away {
-                site.call(item.attrs.uid, Call::Withhold(file)).await.map_err(Cause::errno)?;
-            }
+            site.call(item.attrs.uid, Call::Withhold(file)).await.map_err(Cause::errno)?;
             // What that node has saved but still holds is not in the log, and only the log can conceal.
             let rows = site.view();
-            if is_given_away
-                || rows.tree().stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it))
-            {
+            if rows.tree().stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it)) {
                 tracing::warn!(
                     ino = file.0,
                     "not opened up: a node that cannot save is writing over this file"
@@ -81,6 +75,19 @@ impl FileSystem {
             }
         }
         Ok(())
+    }
+
+    /// Whether the version that a file shows is withheld, and the caller could not have read it before.
+    pub(crate) fn is_withheld_from(&self, caller: Caller, file: &Item) -> bool {
+        let rows = self.0.site.view();
+        rows.tree().withheld_version(file).is_some_and(|version| {
+            let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
+            !rows.tree().was_within_reach(
+                &version,
+                file.place.parent,
+                Reader { uid: caller.uid, groups: &groups },
+            )
+        })
     }
 
     /// Saves, as unfinished, what programs on this node have written over a file, or over any beneath a directory.

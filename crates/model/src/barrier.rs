@@ -18,10 +18,15 @@ pub const MAX_BARRIERS: usize = 1024;
 /// The group's and the others' rights to list and enter.
 const OPEN_TO_ALL: u16 = 0o055;
 
-/// A hash of the permissions of a directory that not everybody may list and enter. Directories that
-/// admit the same people in the same way are the same barrier.
+/// Something that keeps people from a file's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Barrier([u8; 8]);
+pub enum Barrier {
+    /// A hash of the permissions of a directory that not everybody may list and enter. Directories that
+    /// admit the same people in the same way are the same barrier.
+    Directory([u8; 8]),
+    /// The file's own permissions, which are taken to admit only the user who then owned it.
+    Owner(u32),
+}
 
 /// A set of barriers.
 pub type Barriers = BTreeSet<Barrier>;
@@ -55,11 +60,13 @@ impl Barrier {
     /// Whether it is known to admit this user. Of a directory with an access list, the hash does not tell.
     pub fn surely_admits(self, uid: u32, groups: &[u32]) -> bool {
         let shared = groups.iter().map(|group| Attrs::new(0o750, uid, *group));
-        shared.chain([Attrs::new(0o700, uid, 0)]).any(|directory| directory.barrier() == Some(self))
+        self == Self::Owner(uid)
+            || shared.chain([Attrs::new(0o700, uid, 0)]).any(|directory| directory.barrier() == Some(self))
     }
 
     fn hash(what: &impl Serialize) -> Self {
-        Self(*blake3::hash(&codec::encode(what)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        let hash = blake3::hash(&codec::encode(what));
+        Self::Directory(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 

@@ -117,12 +117,11 @@ impl Spot {
 
 pub(crate) fn may_have(caller: &Caller, view: &View, Remains { branch, by, .. }: &Remains) -> bool {
     let (reader, involved) = (caller.as_reader(), [branch.head.by.uid, by.uid]);
-    let is_theirs = caller.uid == branch.attrs.uid || involved.contains(&caller.uid);
     let is_allowed = match branch.head.body {
         Body::Directory => caller.may_browse(&branch.attrs),
         _ => reader.may_recover(&branch.attrs, &involved),
     };
-    is_allowed && (is_theirs || view.was_within_reach(&branch.head, branch.place.parent, reader))
+    is_allowed && view.was_within_reach(&branch.head, branch.place.parent, reader)
 }
 
 impl Node {

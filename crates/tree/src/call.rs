@@ -104,7 +104,7 @@ pub enum Call {
         /// If the record is of a file that has been lost from the directory `ino`, that file's name.
         lost: Option<Name>,
     },
-    /// Keeps the file's present version [for its owner and root](crate::View::is_withheld). It is about to be
+    /// [Withholds](crate::View::is_withheld) the file's present version from all but root, and its owner if they can reach it. It is about to be
     /// opened up, and has been written over on a node that cannot save.
     Withhold(Ino),
 }

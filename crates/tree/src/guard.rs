@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::face::Face;
 use crate::object::{Branch, Version};
 use crate::sketch::Slot;
-use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Tree, View};
+use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Reader, Tree, View};
 
 /// How many of the barriers that a thing has been moved out of are remembered. Forgetting one can only
 /// make a guard take the thing back needlessly.
@@ -155,11 +155,26 @@ impl View<'_> {
     }
 
     /// Whether the version that a file shows has been saved over behind a barrier which no longer protects it.
-    /// Only its owner and root may open such a file, until the newer version has landed.
+    /// Only those who [could reach it before](Self::was_within_reach) may open such a file, until the newer version has landed.
     pub fn is_withheld(&self, file: &Item) -> bool {
-        let object = file.body.bytes_apart().and_then(|_| self.object(file.seen.object));
-        let found = object.and_then(|object| self.find(&object, file.seen));
-        found.is_some_and(|found| !self.fallen_barriers(&found.version, file.place.parent).is_empty())
+        self.withheld_version(file).is_some()
+    }
+
+    /// The version that a file shows, if that [is withheld](Self::is_withheld).
+    pub fn withheld_version(&self, file: &Item) -> Option<Version> {
+        let object = file.body.bytes_apart().and_then(|_| self.object(file.seen.object))?;
+        let version = self.find(&object, file.seen)?.version;
+        (!self.fallen_barriers(&version, file.place.parent).is_empty()).then_some(version)
+    }
+
+    /// Whether a reader who can enter `directory` now could also pass what protected a version there when it was
+    /// deleted or saved over. To own it proves nothing: it may have been given away since, or been out of its owner's reach.
+    pub fn was_within_reach(&self, version: &Version, directory: ObjectId, reader: Reader) -> bool {
+        let has_passed = |barrier: &Barrier| {
+            matches!(barrier, Barrier::Directory(_)) && reader.uid == version.by.uid
+                || barrier.surely_admits(reader.uid, reader.groups)
+        };
+        reader.uid == 0 || self.fallen_barriers(version, directory).iter().all(has_passed)
     }
 
     /// The barriers behind which a version was deleted or saved over, and which are not above `directory`.
@@ -171,13 +186,25 @@ impl View<'_> {
         }
     }
 
-    /// The attributes with which the bytes of `version`, which had `attrs`, may be saved again in `directory`. Nothing
+    /// The attributes with which somebody who may read `version`, which had `attrs`, restores it in `directory`. Nothing
     /// withholds the new version, so if a barrier has fallen, it is for its owner alone.
-    pub fn attrs_for_reuse(&self, version: &Version, mut attrs: Attrs, directory: ObjectId) -> Attrs {
+    pub fn attrs_for_restore(&self, version: &Version, mut attrs: Attrs, directory: ObjectId) -> Attrs {
         if version.body.kind() == Kind::File && !self.fallen_barriers(version, directory).is_empty() {
             attrs.mode &= !0o077;
         }
         attrs
+    }
+
+    /// Likewise, where the bytes go on as another version without such a reader's word. If they are withheld
+    /// from their owner too, they go to whoever saved them, or else to root.
+    pub fn attrs_for_reuse(&self, version: &Version, attrs: Attrs, directory: ObjectId) -> Attrs {
+        let attrs = self.attrs_for_restore(version, attrs, directory);
+        let may_have =
+            |uid: &u32| self.was_within_reach(version, directory, Reader { uid: *uid, groups: &[] });
+        if version.body.kind() != Kind::File || may_have(&attrs.uid) {
+            return attrs;
+        }
+        Attrs { uid: Some(version.by.uid).filter(may_have).unwrap_or(0), mode: attrs.mode & 0o700, ..attrs }
     }
 
     /// Whether moving something from one directory to the other takes it from behind a barrier.

@@ -137,23 +137,12 @@ impl View<'_> {
                 || is_involved
                 || matches!(standing, Standing::Current | Standing::Incoming);
             let directory = if standing == Standing::Current { branch.place.parent } else { old.parent };
-            let is_readable = is_readable
-                && (is_owner || is_involved || self.was_within_reach(&old.version, directory, reader));
+            let is_readable = is_readable && self.was_within_reach(&old.version, directory, reader);
             if is_reachable && (is_owner || read_all_since) {
                 versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
             }
         }
         versions
-    }
-
-    /// Whether a reader who can enter `directory` now could also pass what was above a version there when it was
-    /// deleted or saved over.
-    pub fn was_within_reach(&self, version: &Version, directory: ObjectId, reader: Reader) -> bool {
-        reader.uid == 0
-            || self
-                .fallen_barriers(version, directory)
-                .iter()
-                .all(|it| it.surely_admits(reader.uid, reader.groups))
     }
 
     /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy

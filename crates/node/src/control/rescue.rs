@@ -43,11 +43,11 @@ async fn send_archive(
         let item: Item = item.map_err(|_: crate::access::PathError| {
             "the tree changed meanwhile\nhint: have people stop working, and run this again".to_owned()
         })?;
-        let is_withheld = block_in_place(|| rows.tree().is_withheld(&item));
-        let Item { body, mtime, mut attrs, .. } = item;
+        let withheld = block_in_place(|| rows.tree().withheld_version(&item));
+        let Item { body, mtime, mut attrs, place, .. } = item;
         // Nothing withholds the imported file.
-        if is_withheld {
-            attrs.mode &= !0o077;
+        if let Some(version) = withheld {
+            attrs = block_in_place(|| rows.tree().attrs_for_reuse(&version, attrs, place.parent));
         }
         if let Some(content) = body.bytes_apart()
             && !is_readable(&node.site, content).await

@@ -101,9 +101,7 @@ pub(super) fn contents(
     let sources: BTreeSet<_> = members.chain(predecessors.iter().copied()).collect();
     // Not even the name of what was deleted while the directory was closed to the caller.
     let is_known = |it: &Remains| {
-        let was_within_reach =
-            || view.was_within_reach(&it.branch.head, it.branch.place.parent, caller.as_reader());
-        line.admits(it) && (may_have(caller, view, it) || was_within_reach())
+        line.admits(it) && view.was_within_reach(&it.branch.head, it.branch.place.parent, caller.as_reader())
     };
     let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
     for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(is_known) {
@@ -256,7 +254,7 @@ pub(super) fn is_directory(remains: &Remains) -> bool {
 /// A file whose directory has been opened up since it was deleted comes back for its owner alone.
 pub(super) fn goods(view: &View, remains: &Remains) -> Imported {
     let Branch { head, attrs, place, .. } = &remains.branch;
-    let attrs = view.attrs_for_reuse(head, attrs.clone(), place.parent);
+    let attrs = view.attrs_for_restore(head, attrs.clone(), place.parent);
     Imported { name: remains.name().clone(), body: head.body.clone(), mtime: head.mtime, attrs }
 }
 

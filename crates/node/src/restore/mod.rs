@@ -121,7 +121,7 @@ impl Restorer<'_> {
                     return self.replace(shown.as_ref().ok_or("it has just changed")?, past).await;
                 };
                 let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
-                let attrs = self.read(|view| view.attrs_for_reuse(&version, attrs, parent.dir.seen.object));
+                let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, parent.dir.seen.object));
                 (Imported { name, body: version.body, mtime: version.mtime, attrs }, parent)
             }
             (_, Some(shown), _) if !shown.body.is_directory() => {
@@ -186,7 +186,7 @@ impl Restorer<'_> {
         // Programs that go by modification times must notice.
         let mtime = SystemTime::now().into();
         let mut plan = Plan { premises: vec![(at.clone(), shown.clone())], ..Plan::default() };
-        let attrs = self.read(|view| view.attrs_for_reuse(&version, attrs, shown.place.parent));
+        let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, shown.place.parent));
         // Saved in place, the old bytes would be open to whoever may read the present file.
         let is_as_private = admits_no_more(&shown.attrs, &attrs);
         if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, is_as_private) {

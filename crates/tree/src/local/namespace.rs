@@ -1,6 +1,6 @@
 //! The calls that make, move and remove names.
 
-use hawser_model::{Action, Attrs, Body, NodeId, ObjectId, Op, Place, Seen};
+use hawser_model::{Action, Attrs, Barrier, Body, NodeId, ObjectId, Op, Place, Seen};
 
 use super::Journal;
 use super::edit::{Edit, Inode, Source};
@@ -33,16 +33,17 @@ impl Tree<'_> {
         edit.finish(journal);
     }
 
-    /// See [`Call::Withhold`]. It conceals the version behind a barrier that no directory is.
+    /// See [`Call::Withhold`]. It conceals the version behind its owner and the directories that are above it now.
     pub(super) fn withhold(&mut self, uid: u32, ino: Ino, journal: &mut dyn Journal) {
         let version = |tree: &Self| tree.view().stat(ino).ok().map(|file| file.seen);
         let draft = version(self).and_then(|seen| self.view().record(seen.object).draft());
         if let Some(draft) = draft.filter(|id| self.view().draft(*id).is_some_and(|draft| !draft.is_stuck)) {
             self.seal(draft, journal);
         }
-        if let Some(seen) = version(self).filter(|seen| self.view().branch_of(*seen).is_some()) {
-            let nowhere = Attrs::new(0, u32::MAX, u32::MAX).barrier().into_iter().collect();
-            journal.append(self, uid, vec![Op { seen, action: Action::Conceal(nowhere) }]);
+        if let Some(file) = self.view().stat(ino).ok().filter(|it| self.view().branch_of(it.seen).is_some()) {
+            let mut barriers = self.view().barriers(file.place.parent);
+            barriers.insert(Barrier::Owner(file.attrs.uid));
+            journal.append(self, uid, vec![Op { seen: file.seen, action: Action::Conceal(barriers) }]);
         }
     }
 }
