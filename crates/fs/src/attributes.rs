@@ -297,9 +297,10 @@ impl FileSystem {
         let names = item
             .attrs
             .xattrs
-            .into_keys()
-            .filter(|name| name != UNFINISHED_XATTR)
-            .filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
+            .keys()
+            .filter(|name| *name != UNFINISHED_XATTR)
+            .filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."))
+            .cloned();
         Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
     }
 

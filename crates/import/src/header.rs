@@ -30,7 +30,7 @@ pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io:
     if let Body::Symlink(target) = body {
         records.extend(record(b"linkpath", target));
     }
-    for (name, value) in &attrs.xattrs {
+    for (name, value) in attrs.xattrs.iter() {
         let escaped = name.iter().flat_map(|byte| match byte {
             b'=' => b"%3D".to_vec(),
             b'%' => b"%25".to_vec(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bulky::Bulky;
 use crate::nt_acl::{NT_ACL, without_time};
 use crate::{ACCESS_ACL, DEFAULT_ACL, Time, codec};
 
@@ -22,7 +23,7 @@ pub struct Attrs {
     /// The group.
     pub gid: u32,
     /// Extended attributes, by name.
-    pub xattrs: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub xattrs: Bulky<BTreeMap<Vec<u8>, Vec<u8>>>,
 }
 
 /// A change to one field, so that changes to different fields never compete.
@@ -50,7 +51,7 @@ pub enum AttrChange {
 impl Attrs {
     /// Attributes with no extended ones.
     pub fn new(mode: u16, uid: u32, gid: u32) -> Self {
-        Self { mode, uid, gid, xattrs: BTreeMap::new() }
+        Self { mode, uid, gid, xattrs: Bulky::default() }
     }
 
     /// The size of the extended attributes, with their names.
@@ -133,7 +134,7 @@ impl Attrs {
 
     /// Adds those extended attributes of `other`, which has the [same access](Self::same_access), whose names are not here yet.
     pub fn merge_xattrs(&mut self, other: &Self) {
-        for (name, value) in &other.xattrs {
+        for (name, value) in other.xattrs.iter() {
             self.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
         }
     }

@@ -7,6 +7,7 @@ mod acl;
 mod attrs;
 mod barrier;
 mod body;
+pub mod bulky;
 pub mod codec;
 mod entry;
 mod fleet;

@@ -125,6 +125,7 @@ pub enum Command {
 
 /// What a command returns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most replies are items")]
 pub enum Reply {
     /// Nothing.
     Done,

@@ -8,7 +8,7 @@
 //! "Securing Update Propagation with Homomorphic Hashing", 2019).
 
 use bytes::Bytes;
-use hawser_model::{ObjectId, Origin, codec};
+use hawser_model::{ObjectId, Origin, bulky, codec};
 use hawser_tree::Object;
 use hawser_tree::storage::{Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,12 @@ impl Sum {
 
 fn lanes_of(addend: &Addend) -> [u16; LANES] {
     let mut bytes = [0; 2 * LANES];
-    blake3::Hasher::new().update(&codec::encode(addend)).finalize_xof().fill(&mut bytes);
+    let encoded = match addend {
+        // The hashes of its large values are known already.
+        Addend::Object(_, object) if object.has_forked() => bulky::split(addend).0,
+        _ => codec::encode(addend),
+    };
+    blake3::Hasher::new().update(&encoded).finalize_xof().fill(&mut bytes);
     lanes(&bytes)
 }
 

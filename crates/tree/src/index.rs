@@ -11,7 +11,7 @@ use crate::depth::parent_of;
 use crate::face::Face;
 use crate::object::Branch;
 use crate::record::{Landed, Record};
-use crate::storage::{Key, Table, load};
+use crate::storage::{Forked, Key, Table, load};
 use crate::{At, Digest, Event, Forsaken, Ino, Totals, Tree, View, conflict_name};
 
 /// One of the faces that want a place: enough to list it without reading its record.
@@ -56,10 +56,14 @@ impl Tree<'_> {
         // A draft shows what it has, and the object is frozen anew when that is sealed.
         new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
         let (was, is) = (old.faces(id), new.faces(id));
+        // Most entries change nothing that is shown until their bytes land, and the others one fork of many.
+        let (gone, come) = (without(&was, &is), without(&is, &was));
         let differs =
             |face: &Face, others: &[Face]| !others.iter().any(|o| o.ino == face.ino && o.looks_like(face));
-        for face in
-            was.iter().filter(|face| differs(face, &is)).chain(is.iter().filter(|face| differs(face, &was)))
+        for face in gone
+            .iter()
+            .filter(|face| differs(face, &is))
+            .chain(come.iter().filter(|face| differs(face, &was)))
         {
             self.touched.add(Event::Inode(face.ino));
             new.ctime = self.now;
@@ -77,9 +81,7 @@ impl Tree<'_> {
         self.touched.awaited.exchange(&old, &new);
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
-        // Most entries change nothing that is shown until their bytes land, and hashing a face takes time.
-        let (gone, come) = if was == is { (&[][..], &[][..]) } else { (&was[..], &is[..]) };
-        let (old_share, new_share) = (share(id, &old, gone), share(id, &new, come));
+        let (old_share, new_share) = (share(id, &old, &gone), share(id, &new, &come));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
@@ -111,11 +113,9 @@ impl Tree<'_> {
             self.touched.files.entry(id).or_insert_with(|| was.clone());
         }
 
-        if new.object.is_none() && new.sketch.is_none() && new.frozen.is_none() && !new.tentative {
-            self.txn.delete(Table::Objects, Key::of(id));
-        } else {
-            self.txn.put(Table::Objects, Key::of(id), &new);
-        }
+        let is_needed = new.object.is_some() || new.sketch.is_some() || new.frozen.is_some() || new.tentative;
+        let forked = Forked { before: old.has_forked(), after: new.has_forked() };
+        self.txn.set_object_row(Table::Objects, id, is_needed.then_some(&new), forked);
         if parent_of(&was) != parent_of(&is) {
             self.count_height(id, &was, false);
             self.count_height(id, &is, true);
@@ -215,12 +215,17 @@ pub(crate) fn name_key(parent: ObjectId, name: &[u8]) -> Key {
     Key::of(parent).bytes(name)
 }
 
+/// The `faces` that are not among `others`.
+fn without<'a>(faces: &'a [Face], others: &[Face]) -> Vec<&'a Face> {
+    faces.iter().filter(|face| !others.contains(face)).collect()
+}
+
 /// One object's part of the totals, with only `faces` shown.
-fn share(id: ObjectId, record: &Record, faces: &[Face]) -> Totals {
+fn share(id: ObjectId, record: &Record, faces: &[&Face]) -> Totals {
     let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
     let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));
     Totals {
-        digest: Digest(faces.iter().map(Face::hash).fold(0, u128::wrapping_add)),
+        digest: Digest(faces.iter().map(|face| face.hash()).fold(0, u128::wrapping_add)),
         items: faces.len() as u64,
         incoming_files: record.incoming().count() as u64,
         incoming_bytes: record.incoming().map(size).fold(0, u64::wrapping_add),

@@ -8,6 +8,7 @@
 use std::mem::discriminant;
 use std::ops::Range;
 
+use hawser_model::bulky::Bulky;
 use hawser_model::{
     AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin, Place, SiteId,
     Time, VersionId,
@@ -94,7 +95,7 @@ pub struct LateChange {
     /// It is only for those of them that have this owner.
     pub owner: u32,
     /// What changed.
-    pub changes: Vec<AttrChange>,
+    pub changes: Bulky<Vec<AttrChange>>,
 }
 
 /// One site's word that it lacks a version whose author has lost it.

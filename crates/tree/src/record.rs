@@ -75,6 +75,12 @@ impl Record {
         }
     }
 
+    /// Whether it has several branches, in the log or in its draft.
+    pub fn has_forked(&self) -> bool {
+        self.object.as_ref().is_some_and(Object::has_forked)
+            || self.sketch.as_ref().is_some_and(|sketch| sketch.slots.len() > 1)
+    }
+
     /// The draft that it is in.
     pub fn draft(&self) -> Option<DraftId> {
         self.sketch.as_ref()?.draft

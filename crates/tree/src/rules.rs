@@ -530,7 +530,7 @@ fn set_attrs(object: &mut Object, changes: &[AttrChange], seen: &OldVersion, mut
             branch.attrs.apply_all(&changes);
         }
         let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
-        note_late_change(branch, LateChange { depths, owner, changes: changes.clone() });
+        note_late_change(branch, LateChange { depths, owner, changes: changes.clone().into() });
     }
     Outcome::ChangedLate
 }
@@ -543,7 +543,7 @@ fn note_late_change(branch: &mut Branch, new: LateChange) {
     };
     if let Some(last) = branch.late_changes.last_mut().filter(is_alike) {
         last.changes.retain(|old| !new.changes.iter().any(|change| change.is_of_same_field(old)));
-        last.changes.extend(new.changes);
+        last.changes.extend_from_slice(&new.changes);
     } else if !new.depths.is_empty() {
         branch.late_changes.push(new);
     }

@@ -2,7 +2,7 @@
 
 use hawser_model::{Action, Lamport, ObjectId, Op, Origin};
 use hawser_tree::rules::Outcome;
-use hawser_tree::storage::{Key, Rows, Table, load};
+use hawser_tree::storage::{Rows, Table, load_object_row};
 use hawser_tree::{Arrival, Object};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ impl Base {
     }
 
     pub fn load(rows: &dyn Rows, id: ObjectId) -> Option<Self> {
-        load(rows, Table::Bases, Key::of(id))
+        load_object_row(rows, Table::Bases, id)
     }
 
     /// A directory's parent before any tentative move.

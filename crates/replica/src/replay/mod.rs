@@ -24,7 +24,7 @@ mod queue;
 use foldhash::HashMap;
 use hawser_model::{Action, ObjectId, Op, Seen};
 use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
-use hawser_tree::storage::{Key, Rows, Table};
+use hawser_tree::storage::{Forked, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
 
 pub(crate) use adopter::{Adopter, Queued, TakenBack};
@@ -188,10 +188,10 @@ impl Replay {
         work.sort_by_cached_key(|(id, _)| *id);
         for (id, work) in work {
             assert!(!work.stale, "{id} has not been folded");
-            match &work.base {
-                Some(base) => tree.txn().put(Table::Bases, Key::of(id), base),
-                None if work.had_base => tree.txn().delete(Table::Bases, Key::of(id)),
-                None => {}
+            if work.had_base || work.base.is_some() {
+                let after = work.base.iter().flat_map(|base| &base.object).any(Object::has_forked);
+                let forked = Forked { before: work.had_base, after };
+                tree.txn().set_object_row(Table::Bases, id, work.base.as_ref(), forked);
             }
             sum.add(Addend::object(id, work.committed().filter(|_| work.is_committed)));
             replace(tree, id, work.shown, work.base.is_some());

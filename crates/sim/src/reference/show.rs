@@ -117,7 +117,7 @@ impl Reference {
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
         let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());
-        for (name, value) in members.iter().flat_map(|member| &self.versions[member].attrs.xattrs) {
+        for (name, value) in members.iter().flat_map(|member| self.versions[member].attrs.xattrs.iter()) {
             attrs.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
         }
         Thing {

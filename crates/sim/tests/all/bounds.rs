@@ -16,7 +16,8 @@ fn call(site: &mut Replica, call: Call) -> Reply {
 }
 
 fn create(site: &mut Replica, name: &str, xattr_bytes: usize, held_by: Option<NodeId>) -> Reply {
-    let xattrs = ["user.a", "user.b"].map(|name| (name.into(), vec![0; xattr_bytes / 2])).into();
+    let xattrs = ["user.a", "user.b"].map(|name| (name.into(), vec![0; xattr_bytes / 2]));
+    let xattrs = std::collections::BTreeMap::from(xattrs).into();
     let (attrs, body) = (Attrs { xattrs, ..Attrs::default() }, Body::File(Content::EMPTY));
     call(site, Call::Create { at: at(name), body, attrs, held_by, basis: None })
 }

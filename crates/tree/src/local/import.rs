@@ -1,5 +1,7 @@
 //! Making many files at once. They are whole when they arrive, so they need no drafts.
 
+use std::collections::BTreeMap;
+
 use hawser_model::{Action, Attrs, Body, Name, ObjectId, Op, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use super::Journal;
 use super::namespace::require;
 use super::save::check_attrs;
 use crate::record::{Landed, Record};
-use crate::storage::{Key, Table};
+use crate::storage::{Forked, Table};
 use crate::view::Directory;
 use crate::{Call, CallError, Ino, MAX_DEPTH, Tree};
 
@@ -46,7 +48,7 @@ impl Protection {
 /// The attributes of a directory that `owner` makes for the sake of what is in it. It is closed to everybody else until the
 /// source describes it, in this import or a later one. Once anybody has changed or renamed it, it is a directory like any other.
 pub fn placeholder(owner: (u32, u32), name: &Name) -> Attrs {
-    let xattrs = [(PLACEHOLDER.to_vec(), name.as_bytes().to_vec())].into();
+    let xattrs = BTreeMap::from([(PLACEHOLDER.to_vec(), name.as_bytes().to_vec())]).into();
     Attrs { xattrs, ..Attrs::new(0o700, owner.0, owner.1) }
 }
 
@@ -164,10 +166,12 @@ impl Loader<'_, '_> {
         // Landed before they exist, so each is indexed once and is never incoming. Such a record shows nothing.
         for Op { seen, .. } in &self.ops {
             let landed = Landed { version: seen.version, ino: self.tree.header.next_ino(), superseded: None };
-            self.tree.txn.put(
+            let record = Record { landed: vec![landed], ..Record::default() };
+            self.tree.txn.set_object_row(
                 Table::Objects,
-                Key::of(seen.object),
-                &Record { landed: vec![landed], ..Record::default() },
+                seen.object,
+                Some(&record),
+                Forked { before: false, after: false },
             );
         }
         if !self.ops.is_empty() {

@@ -1,5 +1,7 @@
 //! The calls that change a file's content or attributes.
 
+use std::collections::BTreeMap;
+
 use hawser_model::{Action, AttrChange, Attrs, Body, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time};
 
 use super::edit::{Edit, Inode, Source};
@@ -324,7 +326,7 @@ fn attrs_through_handle(opened: Option<Attrs>, newer: &Attrs) -> Attrs {
     }
     let is_users = |(name, _): &(&Vec<u8>, &Vec<u8>)| name.starts_with(b"user.");
     let xattrs = newer.xattrs.iter().filter(is_users).chain(opened.xattrs.iter().filter(|it| !is_users(it)));
-    let xattrs = xattrs.map(|(name, value)| (name.clone(), value.clone())).collect();
+    let xattrs = BTreeMap::from_iter(xattrs.map(|(name, value)| (name.clone(), value.clone()))).into();
     Attrs { mode: newer.mode & (opened.mode | !0o6066), xattrs, ..opened }
 }
 

@@ -164,13 +164,17 @@ impl Tree<'_> {
                         emit(before.seen, Action::Keep);
                     }
                 }
-                let mut changes = before.attrs.changes_to(&attrs);
-                changes.extend(before.attrs.limit_without_list(&attrs));
-                if !before.attrs.same_access(&attrs)
-                    && before.attrs.uid == attrs.uid
-                    && view.may_change_owner(before.seen)
-                {
-                    changes.push(AttrChange::Uid(attrs.uid));
+                let mut changes = Vec::new();
+                // Every fork of the file comes here, and equal attributes are told without decoding them.
+                if before.attrs != attrs {
+                    changes = before.attrs.changes_to(&attrs);
+                    changes.extend(before.attrs.limit_without_list(&attrs));
+                    if !before.attrs.same_access(&attrs)
+                        && before.attrs.uid == attrs.uid
+                        && view.may_change_owner(before.seen)
+                    {
+                        changes.push(AttrChange::Uid(attrs.uid));
+                    }
                 }
                 if before.seen != seen {
                     emit(before.seen, write);

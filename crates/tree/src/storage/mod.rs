@@ -5,6 +5,7 @@
 
 mod key;
 mod memory;
+mod parts;
 mod reads;
 mod remembered;
 mod txn;
@@ -16,6 +17,8 @@ use serde::de::DeserializeOwned;
 
 pub use key::Key;
 pub use memory::MemoryRows;
+pub use parts::{Forked, load_object_row};
+pub(crate) use parts::{decode_object_row, object_row_bytes};
 pub use reads::Reads;
 pub use remembered::Remembered;
 pub use txn::{Changed, Changes, Txn};
@@ -100,11 +103,13 @@ pub enum Table {
     Stamps = 36,
     /// Like `Staged`, for `Stamps`.
     StagedStamps = 37,
+    /// (Object, hash) → a large value that has been taken out of its row in `Objects` or `Bases`.
+    Parts = 38,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 38] = {
+    pub const ALL: [Self; 39] = {
         use Table::*;
         [
             Meta,
@@ -145,6 +150,7 @@ impl Table {
             Locked,
             Stamps,
             StagedStamps,
+            Parts,
         ]
     };
 }
@@ -156,6 +162,11 @@ pub type Scan<'a> = Box<dyn Iterator<Item = (Vec<u8>, Vec<u8>)> + 'a>;
 pub trait Rows: Sync {
     /// The value of one row.
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Likewise, for a large row. [`Remembered`] gives it again without a copy.
+    fn get_shared(&self, table: Table, key: &[u8]) -> Option<Arc<[u8]>> {
+        self.get(table, key).map(Arc::from)
+    }
 
     /// Says that these rows will be wanted soon. Only [`Remembered`] acts on it.
     fn expect(&self, _keys: Vec<(Table, Key)>) {}

@@ -18,6 +18,7 @@ pub struct Remembered<'a> {
 
 enum Known {
     Read(Option<Vec<u8>>),
+    Shared(Option<Arc<[u8]>>),
     /// Which of the expected reads, and which row of those.
     Expected(usize, usize),
 }
@@ -34,6 +35,7 @@ impl Rows for Remembered<'_> {
         let known = &mut self.known.lock()[table as usize];
         match known.get(key) {
             Some(Known::Read(value)) => value.clone(),
+            Some(Known::Shared(value)) => value.as_deref().map(Vec::from),
             Some(&Known::Expected(reads, row)) => self.expected.lock()[reads].get(row, self.rows),
             None => {
                 let value = self.rows.get(table, key);
@@ -41,6 +43,16 @@ impl Rows for Remembered<'_> {
                 value
             }
         }
+    }
+
+    fn get_shared(&self, table: Table, key: &[u8]) -> Option<Arc<[u8]>> {
+        let known = &mut self.known.lock()[table as usize];
+        if let Some(Known::Shared(value)) = known.get(key) {
+            return value.clone();
+        }
+        let value = self.rows.get_shared(table, key);
+        known.insert(key.into(), Known::Shared(value.clone()));
+        value
     }
 
     fn expect(&self, keys: Vec<(Table, Key)>) {

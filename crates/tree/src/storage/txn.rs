@@ -78,7 +78,11 @@ impl<'a> Txn<'a> {
 
     /// Encodes and puts one row.
     pub fn put<T: Serialize>(&mut self, table: Table, key: impl AsRef<[u8]>, value: &T) {
-        self.changes.0[table as usize].insert(key.as_ref().into(), Some(codec::encode(value)));
+        self.put_bytes(table, key, codec::encode(value));
+    }
+
+    pub(super) fn put_bytes(&mut self, table: Table, key: impl AsRef<[u8]>, value: Vec<u8>) {
+        self.changes.0[table as usize].insert(key.as_ref().into(), Some(value));
     }
 
     /// Deletes one row, if it is there.
@@ -108,6 +112,13 @@ impl<C: Borrow<Changes> + Sync> Rows for Changed<'_, C> {
             .get(key)
             .cloned()
             .unwrap_or_else(|| self.below.get(table, key))
+    }
+
+    fn get_shared(&self, table: Table, key: &[u8]) -> Option<Arc<[u8]>> {
+        match self.changes.borrow().0[table as usize].get(key) {
+            Some(changed) => changed.as_deref().map(Arc::from),
+            None => self.below.get_shared(table, key),
+        }
     }
 
     fn expect(&self, keys: Vec<(Table, Key)>) {

@@ -21,7 +21,9 @@ use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::index::{Tenant, name_key};
 use crate::object::{Object, OldVersion};
 use crate::record::Record;
-use crate::storage::{Key, Rows, Table, decode_row, load};
+use crate::storage::{
+    Key, Rows, Table, decode_object_row, decode_row, load, load_object_row, object_row_bytes,
+};
 use crate::tree::member_key;
 use crate::{Ascent, At, Call, CallError, Ino, Totals};
 
@@ -206,8 +208,9 @@ impl<'a> View<'a> {
         first: ObjectId,
     ) -> impl Iterator<Item = (ObjectId, Option<Object>, bool)> {
         rows.scan(Table::Objects, &[], Key::of(first).as_ref()).map(|(key, value)| {
-            let Record { object, tentative, .. } = decode_row(Table::Objects, &value);
-            (Key::split_object(&key).0, object, tentative)
+            let id = Key::split_object(&key).0;
+            let Record { object, tentative, .. } = decode_object_row(rows, Table::Objects, id, &value);
+            (id, object, tentative)
         })
     }
 
@@ -259,7 +262,7 @@ impl<'a> View<'a> {
 
     /// An unknown object has an empty record.
     pub(crate) fn record(&self, id: ObjectId) -> Record {
-        load(self.rows, Table::Objects, Key::of(id)).unwrap_or_default()
+        load_object_row(self.rows, Table::Objects, id).unwrap_or_default()
     }
 
     /// The object that shows an inode number.
@@ -267,7 +270,7 @@ impl<'a> View<'a> {
         load(self.rows, Table::Inodes, Key::new().number(ino.0))
     }
 
-    /// The length of the longest record that `call` is about. It reads and writes each as a whole, with all its forks.
+    /// The length of the longest record that `call` is about. It reads each as a whole, with all its forks.
     pub fn longest_record_for(&self, call: &Call) -> usize {
         let named = |at: &At| self.lookup(at.dir, &at.name).ok().map(|item| item.seen.object);
         let objects = match call {
@@ -280,9 +283,12 @@ impl<'a> View<'a> {
             | Call::Dismiss { ino, .. }
             | Call::Withhold(ino) => [self.owner_of(*ino), None],
         };
-        let records =
-            objects.into_iter().filter_map(|id| self.rows.get(Table::Objects, Key::of(id?).as_ref()));
-        records.map(|record| record.len()).max().unwrap_or(0)
+        objects
+            .into_iter()
+            .flatten()
+            .map(|id| object_row_bytes(self.rows, Table::Objects, id))
+            .max()
+            .unwrap_or(0)
     }
 
     pub(crate) fn holds_anything(&self, directory: ObjectId) -> bool {

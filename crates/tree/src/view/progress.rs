@@ -8,7 +8,7 @@ use crate::local::Draft;
 use crate::object::Position;
 use crate::record::Record;
 use crate::sketch::Hold;
-use crate::storage::{Key, Table, decode_row};
+use crate::storage::{Key, Table, decode_object_row};
 use crate::{DraftId, Ino, Writing};
 
 /// A version whose bytes this site should fetch.
@@ -178,7 +178,8 @@ impl View<'_> {
     }
 
     pub(super) fn records(&self, after: Option<ObjectId>) -> impl Iterator<Item = (ObjectId, Record)> {
-        self.scan_after(Table::Objects, after).map(|(id, value)| (id, decode_row(Table::Objects, &value)))
+        self.scan_after(Table::Objects, after)
+            .map(|(id, value)| (id, decode_object_row(self.rows, Table::Objects, id, &value)))
     }
 
     /// Where an object is shown with this content, if it is.
@@ -192,8 +193,7 @@ impl View<'_> {
         &self,
         after: Option<ObjectId>,
     ) -> impl Iterator<Item = (ObjectId, Vec<(Seen, Content)>)> {
-        let records = self.scan_after(Table::Objects, after);
-        records.map(|(id, value)| (id, readable(id, &decode_row(Table::Objects, &value))))
+        self.records(after).map(|(id, record)| (id, readable(id, &record)))
     }
 
     /// The logged versions of an object that this site shows, with their bytes, which are here.

@@ -122,7 +122,8 @@ fn damaged_columns_are_refused_or_read_as_some_batch_and_never_panic() {
 #[test]
 fn a_batch_that_is_short_only_in_columns_is_refused() {
     let mut maker = Maker(StdRng::seed_from_u64(3));
-    let attrs = Attrs { xattrs: [(b"user.a".to_vec(), vec![0; 60_000])].into(), ..Attrs::default() };
+    let mut attrs = Attrs::default();
+    attrs.xattrs.insert(b"user.a".to_vec(), vec![0; 60_000]);
     let action = Action::Create { place: maker.place(), body: Body::Directory, mtime: Time(0), attrs };
     let mut batch = maker.batch();
     batch.tentative[0].entries[0].ops = vec![Op { action, ..maker.op() }; 100];
