@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
-use hawser_model::{Attrs, Body, Name, Special, Time};
+use hawser_model::{ACCESS_ACL, Attrs, Body, Name, Special, Time};
 use tar::{Builder, EntryType, Header};
 
 /// A tar stream is made of these, and ends with two that are all zeros.
@@ -30,7 +30,10 @@ pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io:
     if let Body::Symlink(target) = body {
         records.extend(record(b"linkpath", target));
     }
-    for (name, value) in attrs.xattrs.iter() {
+    // The stored list may be from before a `chmod`.
+    let mut xattrs = attrs.xattrs.clone();
+    xattrs.extend(attrs.acl().map(|list| (ACCESS_ACL.to_vec(), list.encode())));
+    for (name, value) in xattrs.iter() {
         let escaped = name.iter().flat_map(|byte| match byte {
             b'=' => b"%3D".to_vec(),
             b'%' => b"%25".to_vec(),

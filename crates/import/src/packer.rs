@@ -157,7 +157,11 @@ impl Packer {
     }
 
     /// Adds something whose content is at hand.
-    pub fn add(&mut self, found: Found, body: Body) -> Result<(), Error> {
+    pub fn add(&mut self, mut found: Found, body: Body) -> Result<(), Error> {
+        // The two were read at different moments.
+        if !found.attrs.limit_mode_to_list() {
+            return self.problem(found.path, "its access control list is damaged");
+        }
         let mut directory = match self.names(found.path) {
             Ok(names) => names,
             Err(reason) => return self.problem(found.path, reason),

@@ -96,6 +96,14 @@ impl Attrs {
         Some(Acl::decode(self.xattrs.get(ACCESS_ACL)?)?.with_mode(self.mode))
     }
 
+    /// Clears the rights in the mode that the stored access list does not give. That is for attributes from
+    /// elsewhere, where a `chmod` changes both. Returns false if the list is not valid.
+    #[must_use]
+    pub fn limit_mode_to_list(&mut self) -> bool {
+        let Some(bytes) = self.xattrs.get(ACCESS_ACL) else { return true };
+        Acl::decode(bytes).map(|list| self.mode &= list.mode() | !RIGHTS).is_some()
+    }
+
     /// Narrows the mode that a program asked for: by the parent's default list, or else by the umask.
     pub fn inherit(&mut self, parent: &Self, umask: u16, is_directory: bool) {
         let Some(default) = parent.xattrs.get(DEFAULT_ACL).and_then(|bytes| Acl::decode(bytes)) else {
