@@ -190,9 +190,16 @@ impl Blob {
             .ok_or(Error::Invalid { blob: self.id, reason: "it is too long, or does not decompress" })
     }
 
+    /// Its length when it is not compressed, by its own word.
+    pub(crate) fn plain_len(&self) -> Option<u64> {
+        match self.compressed {
+            true => zstd::zstd_safe::get_frame_content_size(&self.data).ok()?,
+            false => Some(self.data.len() as u64),
+        }
+    }
+
     fn decompress(&self) -> Option<Bytes> {
-        let size = zstd::zstd_safe::get_frame_content_size(&self.data).ok()??;
-        let size = usize::try_from(size).ok().filter(|&size| size <= MAX_BLOB_BYTES)?;
+        let size = usize::try_from(self.plain_len()?).ok().filter(|&size| size <= MAX_BLOB_BYTES)?;
         DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&self.data, size)).ok().map(Bytes::from)
     }
 }

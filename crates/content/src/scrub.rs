@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use hawser_model::Content;
 
 use crate::blob::Node;
+use crate::list::Child;
 use crate::read::Step;
 use crate::{BlobId, Error, Result, Store, list};
 
@@ -57,19 +58,26 @@ impl Store {
 
     /// Reads the records of a content that is held, and returns the blobs that are bad. They are among
     /// [`Self::damaged`] too. It leaves alone what has moved to a bucket, which may not answer.
+    ///
+    /// It fails with [`Error::Invalid`] if a blob has another size than the content, or a list, claims for it.
     pub fn find_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
-        let (mut bad, mut lists) = (Vec::new(), HashSet::new());
-        let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| BlobId::from(content)));
-        while let Some(id) = stack.pop() {
+        let (mut bad, mut opened) = (Vec::new(), HashSet::new());
+        let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| Child::from(content)));
+        while let Some(child @ Child { id, size }) = stack.pop() {
             let is_sound = match self.locate(id)? {
-                _ if list::zeros(id).is_some() => true,
+                _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
                 None => false,
                 Some(location) if self.0.packs.is_remote(location.at.pack) => true,
-                Some(location) if location.level == 0 => self.has_sound_copy(id)?,
-                Some(_) if !lists.insert(id) => true,
-                Some(_) => match self.load(id) {
+                Some(location)
+                    if location.level == 0
+                        && self.sound_copy(id)?.is_some_and(|it| it.plain_len() == Some(size)) =>
+                {
+                    true
+                }
+                Some(_) if !opened.insert((id, size)) => true,
+                Some(_) => match self.node_once(child) {
                     Ok(Node::List(list)) => {
-                        stack.extend(list.children().iter().rev().map(|child| child.id));
+                        stack.extend(list.children().iter().rev());
                         true
                     }
                     Ok(Node::Chunk(_)) => true,

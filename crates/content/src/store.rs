@@ -292,6 +292,10 @@ impl Store {
 
     /// Reads the record, because a save must not come to rest on a copy that has rotted.
     pub(crate) fn has_sound_copy(&self, id: BlobId) -> Result<bool> {
+        Ok(self.sound_copy(id)?.is_some())
+    }
+
+    pub(crate) fn sound_copy(&self, id: BlobId) -> Result<Option<Blob>> {
         let was_damaged = self.0.damaged.lock().contains(&id);
         let blob = match self.without_waiting().get(id) {
             Ok(blob) => Some(blob),
@@ -300,11 +304,11 @@ impl Store {
             Err(error) => return Err(error),
         };
         // A disk that misread it once may read it well now.
-        let is_sound = blob.is_some_and(|blob| !was_damaged || blob.open().is_ok());
-        if is_sound && was_damaged {
+        let sound = blob.filter(|blob| !was_damaged || blob.open().is_ok());
+        if sound.is_some() && was_damaged {
             self.0.damaged.lock().remove(&id);
         }
-        Ok(is_sound)
+        Ok(sound)
     }
 
     /// Stores a few blobs that the caller has checked and pinned.

@@ -156,3 +156,16 @@ async fn a_neighbour_does_not_vouch_for_a_save_with_a_copy_that_has_rotted() {
     soon(group.site(0).secure(&group.site(0).content().save(&bytes).unwrap())).await.unwrap();
     assert_eq!(group.site(1).content().verify(content).unwrap(), []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_vouches_for_bytes_that_another_site_names_with_a_wrong_size() {
+    let group = Group::start(1).await;
+    let site = group.site(0);
+    for (name, size) in [("chunk", 9_000), ("list", 6 << 20)] {
+        let (content, _) = save(&site, name, size).await;
+        assert_eq!(soon(site.secure_all(&[content], Purpose::Incoming)).await, Ok(()));
+        let claim = [Content { size: content.size + 1, ..content }];
+        assert_eq!(soon(site.secure_all(&claim, Purpose::Incoming)).await, Err(BytesError::Lost));
+        assert_eq!(site.content().damaged(), []);
+    }
+}

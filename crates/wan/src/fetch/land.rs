@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_content::{Purpose, Store};
+use hawser_content::{Error, Purpose, Store};
 use hawser_site::{BytesError, blocking};
 use tokio::sync::mpsc;
 
@@ -48,12 +48,16 @@ pub async fn run(shared: Arc<Shared>, mut arrivals: mpsc::UnboundedReceiver<Arri
 }
 
 /// Takes out the versions that reuse a blob which has turned out to be damaged. They wait for its repair
-/// without holding the others up.
+/// without holding the others up. So do those that claim a wrong size for their bytes, which no repair will mend.
 async fn put_off_the_damaged(shared: &Arc<Shared>, batch: &mut Vec<Arrival>) {
     let is_damaged = async |store: Store, content| blocking(move || store.has_damage_in(content)).await;
     for arrival in std::mem::take(batch) {
         let (store, content) = (shared.site.content().clone(), arrival.wanted.content);
-        if !is_damaged(store, content).await.unwrap_or(false) {
+        let is_false = {
+            let store = store.clone();
+            matches!(blocking(move || store.find_damage_in(content)).await, Err(Error::Invalid { .. }))
+        };
+        if !is_false && !is_damaged(store, content).await.unwrap_or(false) {
             batch.push(arrival);
             continue;
         }
@@ -62,7 +66,8 @@ async fn put_off_the_damaged(shared: &Arc<Shared>, batch: &mut Vec<Arrival>) {
             loop {
                 tokio::time::sleep(RETRY_PAUSE).await;
                 let Some(shared) = shared.upgrade() else { return };
-                let is_waiting = is_damaged(shared.site.content().clone(), content).await.unwrap_or(false);
+                let is_waiting =
+                    is_false || is_damaged(shared.site.content().clone(), content).await.unwrap_or(false);
                 if !is_waiting || began.elapsed() > REPAIR_PATIENCE {
                     return shared.tell(Input::Landed(vec![arrival.wanted]));
                 }
