@@ -9,4 +9,4 @@ sent to the site's other nodes five times a second. A record that comes late can
 **Cost.** A user who has ever read a file, and copies another over a newer version without reading that, now leaves a conflict copy. One more table of up to a million names, its file, and a message between nodes.
 **Limits.** On a new connection a version counts as seen if the same account has read it on any machine. The file is not synced, so a lone node's power cut forgets the last half minute's reads.
 **Review.** Run through other nodes than the one that was read: a save by renames, a delete and a create on two connections, and a renamed folder all left the copy. Saves that go from node to node, and a new file
-under a deleted name, left none. A node with a new disk broke it: [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md). From reading only: what a node has yet to send to a neighbour that is down is lost if it stops too.
+under a deleted name, left none. A node with a new disk broke it: [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md). So did [a neighbour that was down](returning-node-misses-samba-editor.md).

@@ -194,7 +194,12 @@ impl FileSystem {
 
     /// Takes in any number of another node's [`Self::take_sightings`], joined.
     pub fn add_sightings(&self, records: &[u8]) {
-        self.0.editors.lock().samba_users.add(records);
+        self.0.editors.lock().samba_users.add(records, true);
+    }
+
+    /// Takes in a batch of another node's [`Self::all_sightings`]. What this node knows of a name may be newer, and stays.
+    pub fn fill_in_sightings(&self, records: &[u8]) {
+        self.0.editors.lock().samba_users.add(records, false);
     }
 }
 
@@ -216,17 +221,19 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     /// Takes over what the node's last process left in the file, and keeps the table there from now on.
     pub fn keep_in(&mut self, file: Opened) {
         let (file, records) = EditorsFile::start(file);
-        self.add(&records);
+        self.add(&records, true);
         self.sweep();
         self.file = Some(file);
         self.rewrite_file();
     }
 
-    fn add(&mut self, mut records: &[u8]) {
+    fn add(&mut self, mut records: &[u8], replaces: bool) {
         while let Ok((reader, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
             // Later records may never have come.
             let basis = Basis { seen, may_be_outdated: true, removed, renamed: None };
-            self.note(reader, NameKey(dir, hash), Sighting { basis, made });
+            if replaces || self.get(reader, NameKey(dir, hash)).is_none() {
+                self.note(reader, NameKey(dir, hash), Sighting { basis, made });
+            }
         }
     }
 

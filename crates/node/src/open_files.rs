@@ -2,7 +2,7 @@
 //!
 //! Only a file's own node knows of its unsaved writes, so the nodes ask each other.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,16 @@ enum Question {
     SaveRewrites(Ino),
     /// Samba's users have read these versions here, and may come to you next.
     Sightings(Vec<u8>),
+    /// They have read these at some time, here or elsewhere. You may have missed that.
+    EarlierSightings(Vec<u8>),
+}
+
+/// What a neighbour has yet to be told of Samba's users.
+#[derive(Default)]
+struct Unsent {
+    news: Vec<u8>,
+    /// What is left of the whole table. `None` if that is to be sent anew.
+    earlier: Option<Vec<Vec<u8>>>,
 }
 
 /// When each neighbour last said farewell.
@@ -95,6 +105,10 @@ impl Node {
                         fs.add_sightings(&records);
                         Vec::new()
                     }
+                    (Ok(Question::EarlierSightings(records)), _) => {
+                        fs.fill_in_sightings(&records);
+                        Vec::new()
+                    }
                     _ => fs.unsaved().await,
                 };
                 Bytes::from(codec::encode(&unsaved))
@@ -103,28 +117,39 @@ impl Node {
     }
 
     /// A Windows machine keeps its drawing loaded when its server fails, and then saves it through another.
+    ///
+    /// A neighbour also gets the whole table when either has started, or it has been down: whoever had news for it may have gone.
     pub(crate) async fn pass_on_sightings(&self) {
-        let mut unsent: HashMap<NodeId, VecDeque<Vec<u8>>> =
-            self.site.nodes().iter().map(|node| (node.member.id, VecDeque::new())).collect();
+        let mut unsent = HashMap::<NodeId, Unsent>::new();
         loop {
             sleep(SIGHTINGS_EVERY).await;
-            let (news, nodes) =
-                (self.fs.get().map_or(Vec::new(), FileSystem::take_sightings), self.site.nodes());
+            let Some(fs) = self.fs.get() else { continue };
+            let (latest, nodes) = (fs.take_sightings(), self.site.nodes());
             unsent.retain(|id, _| nodes.iter().any(|node| node.member.id == *id));
             for node in nodes.into_iter().filter(|node| node.member.id != self.identity.node) {
-                // A node that has just joined, as after a new disk, knows nothing yet.
-                let all = || self.fs.get().map_or(Vec::new(), FileSystem::all_sightings).into();
-                let batches = unsent.entry(node.member.id).or_insert_with(all);
-                match batches.back_mut() {
-                    Some(last) if last.len() < MAX_UNSENT_BYTES => last.extend(&news),
-                    None if !news.is_empty() => batches.push_back(news.clone()),
-                    _ => {}
+                let Unsent { news, earlier } = unsent.entry(node.member.id).or_default();
+                match news.len() < MAX_UNSENT_BYTES {
+                    true => news.extend(&latest),
+                    false => *earlier = None,
                 }
-                let Some(records) = batches.front().filter(|_| node.role != Role::Down) else { continue };
+                if node.role == Role::Down {
+                    *earlier = None;
+                    continue;
+                }
                 let to = NodeAddr { id: node.member.id, address: node.member.address };
-                let question = Bytes::from(codec::encode(&Question::Sightings(records.clone())));
-                if let Ok(Ok(_)) = timeout(ANSWER_LIMIT, self.net.call(&to, Service::Mount, question)).await {
-                    batches.pop_front();
+                let tell = async |question: Question| {
+                    let call = self.net.call(&to, Service::Mount, codec::encode(&question).into());
+                    matches!(timeout(ANSWER_LIMIT, call).await, Ok(Ok(_)))
+                };
+                if !news.is_empty() && !tell(Question::Sightings(news.clone())).await {
+                    continue;
+                }
+                news.clear();
+                let earlier = earlier.get_or_insert_with(|| fs.all_sightings());
+                if let Some(batch) = earlier.last()
+                    && tell(Question::EarlierSightings(batch.clone())).await
+                {
+                    earlier.pop();
                 }
             }
         }
