@@ -58,6 +58,9 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - The close of a written file reads one file in `/proc`. A program that closes a duplicate in the middle of a rewrite, and then pauses for 20 s, [shows other sites that state](bugs/open-file-withholds-its-save.md).
 - A retired site refuses changes once it is told. A handover to a site that has just lost a node waits for a pass over its tree.
 - A node that was restored while its bucket was down needs a restart after the outage. A bucket that cannot be listed counts as down.
+- Each node that starts or returns is sent [all that Samba's users have read](bugs/returning-node-misses-samba-editor.md).
+- On a full disk, files whose large attributes compress well [can be refused a rename or a delete](bugs/compressible-attributes-wedge-node.md), like other such files.
+- A batch of incoming files that cannot be landed is [read once more](bugs/wrong-size-lands-unreadable-version.md).
 - Calls on files whose records have over 64 KiB [go one at a time](bugs/large-forks-stall-site.md).
 - Nodes tell each other [what Samba's users have read](bugs/samba-reconnect-forgets-stale-editor.md), and keep that in a file. Copying over a newer version than one last read leaves a copy, also on a later day.
 - A delivery from superseded nodes has three more kinds of message, and each call looks for one more row, [about drafts in doubt](bugs/restored-site-copies-draft-that-it-overwrites.md). The formats have changed.

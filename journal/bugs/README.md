@@ -24,6 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (301)
 ## Fixed (294)
 ## Fixed (284)
+## Fixed (288)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -65,6 +66,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [commit-between-renames-shows-version-twice](commit-between-renames-shows-version-twice.md): A commit between the steps of a save showed one version twice
 - [committed-on-a-damaged-copy](committed-on-a-damaged-copy.md): A file was `committed` on a copy that had rotted
 - [compaction-deletes-what-it-could-not-read](compaction-deletes-what-it-could-not-read.md): Compaction deleted a pack with a blob that it had not copied
+- [compressible-attributes-wedge-node](compressible-attributes-wedge-node.md): Deleting files whose large attributes compress well stopped a full node
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
@@ -119,6 +121,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-stops-silently-at-zero-block](import-stops-silently-at-zero-block.md): An import ended with success at a block of zeros
 - [import-takes-forged-file-for-real](import-takes-forged-file-for-real.md): A crafted attribute in a tar stream put a user's bytes in place of root's script
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
+- [import-widens-access-list](import-widens-access-list.md): `import` gave a file the wider of its mode and its access list
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
@@ -255,6 +258,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
+- [returning-node-misses-samba-editor](returning-node-misses-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that was down when it read the file
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [revived-version-called-committed](revived-version-called-committed.md): A version that the primary lacked was called committed
 - [revoked-site-signs-entries-in-a-bundle](revoked-site-signs-entries-in-a-bundle.md): A stolen node's changes got in through a bundle, after its keys were revoked
@@ -325,5 +329,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wal-reader-waits-a-minute](wal-reader-waits-a-minute.md): A reader of a database waited for up to a minute while another node had it open
 - [withheld-version-escapes](withheld-version-escapes.md): A withheld version became readable as a backup, or by settling a conflict
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
+- [wrong-size-lands-unreadable-version](wrong-size-lands-unreadable-version.md): A site took a version whose size was not that of its bytes
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes
 - [yielding-threads-stall-node](yielding-threads-stall-node.md): On a busy machine a node did nothing for up to ten seconds

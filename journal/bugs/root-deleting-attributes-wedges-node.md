@@ -9,5 +9,5 @@ Status: fixed
 
 **Test.** `tests/defects/nodes/root-deleting-attributes-wedges-node.sh` failed before, and passes now. So does the first story, `wrong-answers/roots-deletes-wedge-full-node.sh`, in 26 of 26 runs.
 
-**Cost.** In that state even root must first make room in some other way. Attributes that compress well are not counted at a rename or a delete, and by reading could still fill that memory.
+**Cost.** In that state even root must first make room in some other way. Attributes that compress well [were missed](compressible-attributes-wedge-node.md).
 **Review.** Run: the story that had stopped the node in five of eight runs held in six of six. So did one run with renames and deletes of files whose attributes compress well.

@@ -255,7 +255,7 @@ impl FileSystem {
             site.admit((attrs.xattr_bytes() - before) as u64).await.map_err(Cause::errno)?;
         }
         site.admit_change(uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
-        site.admit_rewrite(uid, attrs.xattr_bytes()).await.map_err(Cause::errno)
+        site.admit_rewrite(uid, attrs.xattr_bytes(), attrs.xattr_bytes()).await.map_err(Cause::errno)
     }
 
     /// A program that is about to change must not keep the rights that were given to the old one.

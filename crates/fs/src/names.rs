@@ -178,7 +178,9 @@ impl FileSystem {
             attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
         }
         site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
-        site.admit_rewrite(caller.uid, attrs.xattr_bytes()).await.map_err(Cause::errno)?;
+        site.admit_rewrite(caller.uid, attrs.xattr_bytes(), attrs.xattr_bytes())
+            .await
+            .map_err(Cause::errno)?;
         let name = self.address(&at);
         let editor = Editor::new(process, caller.uid);
         let basis = self.0.editors.lock().basis(editor, name);
@@ -287,8 +289,9 @@ impl FileSystem {
         let site = &self.0.site;
         let Ok(item) = site.view().tree().lookup(at.dir, &at.name) else { return Ok(()) };
         let compressed = |(name, value): (&Vec<u8>, &Vec<u8>)| name.len() + lz4_flex::compress(value).len();
-        let bytes = item.attrs.xattr_bytes().min(item.attrs.xattrs.iter().map(compressed).sum());
-        site.admit_rewrite(caller.uid, bytes).await.map_err(Cause::errno)
+        let bytes = item.attrs.xattr_bytes();
+        let stored_bytes = bytes.min(item.attrs.xattrs.iter().map(compressed).sum());
+        site.admit_rewrite(caller.uid, bytes, stored_bytes).await.map_err(Cause::errno)
     }
 
     /// The site takes a file that has just been saved for half-written until its release. If it left its name before

@@ -123,7 +123,8 @@ impl FileSystem {
         if stage.size(0) == 0 && state.base().size == 0 {
             site.admit_change(uid, state.item.attrs.xattr_bytes()).map_err(Cause::errno)?;
         }
-        site.admit_rewrite(uid, state.item.attrs.xattr_bytes()).await.map_err(Cause::errno)?;
+        let attrs_bytes = state.item.attrs.xattr_bytes();
+        site.admit_rewrite(uid, attrs_bytes, attrs_bytes).await.map_err(Cause::errno)?;
         let built_on = state.base();
         let (base, tail) = match spared {
             Spared::Tail(from) => (built_on, from),

@@ -71,9 +71,14 @@ impl Site {
 
     /// Waits until a file with `attrs_bytes` of extended attributes may be changed, saved or deleted. Large ones may use the
     /// first quarter of the reserve. After that it fails, except for root, who may go on with one file at a time
-    /// for as long as the rows can be written.
-    pub async fn admit_rewrite(&self, uid: u32, attrs_bytes: usize) -> Result<(), BytesError> {
-        let (allowances, bytes) = (&self.0.keeper.allowances, COPIES * attrs_bytes as u64);
+    /// for as long as the rows can be written. On the disk they take `stored_bytes`, but in memory they are not compressed.
+    pub async fn admit_rewrite(
+        &self,
+        uid: u32,
+        attrs_bytes: usize,
+        stored_bytes: usize,
+    ) -> Result<(), BytesError> {
+        let (allowances, bytes) = (&self.0.keeper.allowances, COPIES * stored_bytes as u64);
         if attrs_bytes <= SMALL_ATTRS_BYTES {
             return Ok(());
         }
@@ -81,6 +86,8 @@ impl Site {
             let space = self.content().space()?;
             if space.free_bytes == 0 && self.view().rows.is_far_behind() {
                 return Err(BytesError::Full);
+            } else if stored_bytes <= SMALL_ATTRS_BYTES {
+                return Ok(());
             }
             let room_bytes = match allowances.is_low_on_majority.load(Relaxed) {
                 true => 0,
