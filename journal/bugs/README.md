@@ -13,7 +13,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 ## Open, and not reached (8)
 
-- [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasts a pause of its node ends as a conflict copy
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
 - [slow-editor-on-full-disk-leaves-no-copy](slow-editor-on-full-disk-leaves-no-copy.md): A slow stale editor leaves no copy of a version that a nearly full disk gives up during its pause
@@ -25,6 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (294)
 ## Fixed (284)
 ## Fixed (288)
+## Fixed (300)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -86,6 +86,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
+- [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
 - [editor-is-taken-to-have-read-new-version](editor-is-taken-to-have-read-new-version.md): An editor was taken to have seen a version that it had only renamed, or that another program had patched
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
