@@ -38,3 +38,10 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The checker counts a slow save that keeps no backup as a delete (054910b) | Stricter than at db3f671, but **less strict than e11c6d3**, after a failing run. It hides `slow-editor-of-reclaimed-version-leaves-no-copy`, also on a disk with room, and should go when that is fixed. |
 | The checker knows that a disaster also kills the node that it loses | **One outcome is added, after a failing run, and accepted because the check was wrong.** A call on any other node that it kills may already fail in any way. This allows only `EPERM`, at that site, during the disaster. In the record the read overlaps the kill. |
 | `bad-sector-stops-node.sh` is quiet for up to 8 s after each save while it waits for a sweep | The script was wrong, and is as strict as before. On a disk with over a quarter free, sweeps spare a pack that was written within the retention, and its own saves kept the pack young. It failed 25 of 25 runs there, 24 of them with a shorter deadline, and now passes 20 of 20. |
+| The simulator takes the first of a site's sealed authorities (23688f4) | Accepted. The function was renamed and returns a list. The simulator asks only whether there is one, as before. |
+| The simulator's POSIX model expects `Withhold` to change no name or byte (e712278) | Accepted. It is a new call, and the model demands that it shows nowhere. The simulator did not make that call then, so this tested nothing. |
+| The simulator allows a copy of the version that a slow editor had removed unseen (277f8f7, 6504bfb) | **One outcome is added, after failing runs, and accepted because the check was wrong.** P4 demands that copy. It must be one new file, equal to that very version, in that directory. It counts as concurrent only if the version was another site's. |
+| The simulator takes no delete of an unlogged file for the settling of a conflict (336aec5) | **Less strict, after a failing run, and accepted because the check was wrong.** No other site knew that file, and the copy was deleted by somebody who saw it. It asks the rows under test whether the file was logged. |
+| The simulator lets a delete give way once a takeover has reordered its file's commits (bcd43b6) | **Less strict, after a failing run, and accepted because the check was wrong.** `docs/fleet.md` says that a takeover cannot keep the places of later commits. It excuses only that file's bytes, and only at the next settling. |
+| The checker knows what a stop leaves of a file that is being written (001d275) | **Two outcomes are added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave both before. Half a new file passes only if a clean stop broke off its `write`, and half an editor's file only as a copy. Each has a test that the nearest guilty history fails. |
+| The tests of a damaged site log take its mirror away too | Accepted. The fault is larger, so that they reach the same code, and no assertion has changed. |
