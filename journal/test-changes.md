@@ -45,3 +45,4 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator lets a delete give way once a takeover has reordered its file's commits (bcd43b6) | **Less strict, after a failing run, and accepted because the check was wrong.** `docs/fleet.md` says that a takeover cannot keep the places of later commits. It excuses only that file's bytes, and only at the next settling. |
 | The checker knows what a stop leaves of a file that is being written (001d275) | **Two outcomes are added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave both before. Half a new file passes only if a clean stop broke off its `write`, and half an editor's file only as a copy. Each has a test that the nearest guilty history fails. |
 | The tests of a damaged site log take its mirror away too | Accepted. The fault is larger, so that they reach the same code, and no assertion has changed. |
+| The audit lets a secret show if the writes that covered it went with their node (9e41f92) | **Refused at first:** it also excused a node that went down after the file was opened up. Accepted once the node must have been stopped, removed or restarted before that. |

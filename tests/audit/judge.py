@@ -22,7 +22,7 @@ STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, 
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
          "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"},
          "stale-slow-recreate": {"part", "empty", "missing"}, "stale-previous": {"missing"}, "stale-attic": {"missing"}, "stale-folder": set(),
-         "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}}
+         "stale-in-folder": {"part", "empty"}, "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36,
             "rekey": 37}
@@ -400,9 +400,15 @@ class Judge:
                 alarms = [line for line in alarms if "this site has been retired" not in line]
             self.expect(16, not alarms, f"{log.node} logged {alarms[:1]}")
 
+    def was_undone(self, opening):
+        """Whether its unsaved writes had gone with their node before it let anybody in. The secret was then the file's content again."""
+        end = opening.opened_up or opening.t1
+        starts = [call.t0 for call in self.of["lab"] if call.args[0] == "start" and call.args[1] in (opening.node, site_of(opening.node))]
+        return not opening.ok and any(fault.kind in ("stop", "replace-node") or any(fault.t0 < start < end for start in starts)
+                                      for fault in self.faults("down", opening.node, opening.t0, end))
+
     def secrets(self):
-        """Writes that were never saved go with their node. What they had covered is then the file's content, and is opened up with it."""
-        undone = tuple(call.doc for call in self.of["open-up"] if not call.ok and self.faults("down", call.node, call.t0, call.t1))
+        undone = tuple(opening.doc for opening in self.of["open-up"] if self.was_undone(opening))
         for snoop in [snoop for snoop in self.of["snoop"] if snoop.learnt]:
             leaks = [way for way, docs in snoop.learnt.items() if "secret" in docs and not way.startswith(undone)]
             self.expect(26, not leaks, f"another user learnt a secret from {snoop.path} by {leaks}", snoop)
