@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from clients import get, put
+from clients import STYLES, get, put, store
 from content import fresh, make
 from fleet import SITES, address_of, nodes_of, site_of
 from judge import GONE, RESTORES
@@ -36,12 +36,12 @@ class Finales:
         places = {"primary-away": others, "lost-majority": offices, "two-cuts": offices, "lost-site": others, "retire": others,
                   "busy-backup": backed_up, "cut-off-backup": backed_up, "new-authority": [self.primary],
                   "revoke": [site for site in SITES if site not in self.trouble.entrusted]}
-        for choice in [[kind] for kind in HARMLESS] + [RESTORES, KEYS, LOSSES]:
+        for choice in [[kind] for kind in HARMLESS] + [RESTORES] * (4 if "edit-after-restore" in self.trouble.kinds else 1) + [KEYS, LOSSES]:
             if choice := [kind for kind in choice if kind in self.trouble.kinds and places.get(kind, SITES)]:
                 kind = self.dice.choice(choice)
                 site = self.dice.choice(places.get(kind, list(SITES)))
                 with self.trouble.recorder.call("finale", kind=kind, site=site, primary=self.primary) as self.got:
-                    self.got.update(changes={}, shown=[], resolved=[], flaws=[])
+                    self.got.update(changes={}, shown=[], resolved=[], flaws=[], edits={})
                     getattr(self, kind.replace("-", "_").replace("import", "bring_in"))(site)
                 self.lab("heal")
                 yield kind, [other for other in SITES if (kind, other) != ("retire", site)]
@@ -160,7 +160,17 @@ class Finales:
         """A backup from when the site had one node may be superseded, and is then recovered."""
         self.lab("roll-back", site, backup)
         self.lab("start", site)
-        self.note(self.recover_if_superseded(site))
+        self.note(node := self.recover_if_superseded(site))
+        if "edit-after-restore" in self.trouble.kinds and self.dice.random() < 0.5:
+            self.edit_documents(node)
+
+    def edit_documents(self, node):
+        """Some of those that its own site had been saving, and perhaps has saved again since the backup."""
+        mount = self.fleet.mount(node)
+        for path in [f"own/{author}/{style}/doc" for author in nodes_of(site_of(node)) for style in STYLES if self.dice.random() < 0.5]:
+            read, data = self.hash_at(node, path), make(path, fresh(), 2)
+            store(str(mount / path), self.dice.choice(["truncate", "rename", "recreate"]) if read else "rename", data, True)
+            self.got["edits"][path] = {"read": read, "saved": digest(data)}
 
     def recover_if_superseded(self, site):
         node, deadline = self.node(site), now() + 15

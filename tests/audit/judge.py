@@ -76,6 +76,11 @@ def plain_name(path):
     return re.sub(r" \(conflict from [^)]*\)", "", os.path.basename(path))
 
 
+def take_versions(hashes, path):
+    """Removes a file and its conflict copies from a tree of hashes, and returns theirs."""
+    return {hashes.pop(name) for name in list(hashes) if name == path or name.startswith(path + " (conflict")}
+
+
 class Judge:
     def __init__(self, calls):
         self.calls, self.of = calls, grouped(calls, lambda call: call.op)
@@ -352,17 +357,24 @@ class Judge:
             return {path: entry.get("hash") for path, entry in survey.tree.items()}
 
         before = self.surveys[0] if self.surveys else None
-        for finale, settle in zip(self.of["finale"], self.of["resettle"]) if before else []:
+        ends = [finale.t0 for finale in self.of["finale"][1:]] + [math.inf]
+        for finale, settle, end in zip(self.of["finale"], self.of["resettle"], ends) if before else []:
             promise = 29 if finale.primary == finale.site and finale.kind in RESTORES else FINALES[finale.kind]
-            what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if survey.finale == finale.kind]
+            what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if finale.t0 < survey.t0 < end]
             self.expect(promise, finale.ok and not settle.failures and all(survey.ok for survey in after),
                         f"{what}: {finale.error or settle.failures or 'a tree could not be read'}", finale)
             self.expect(37 if finale.kind == "retire" else promise, not finale.flaws, f"during {finale.kind}: {finale.flaws}", finale)
             for shown in finale.shown or []:
                 self.expect(promise, shown["hash"] == finale.changes[shown["path"]], f"during {finale.kind}, {shown}", finale)
             wanted = {path: hash for path, hash in (hashes(before) | (finale.changes or {})).items() if hash != GONE}
+            # An edit of a version that has been replaced since leaves both, under either name.
+            edited = {path: (take_versions(wanted, path) - {edit["read"]}) | {edit["saved"]} for path, edit in (finale.edits or {}).items()}
             for survey in [survey for survey in after if survey.ok]:
                 found = hashes(survey)
+                for path, versions in edited.items():
+                    kept = take_versions(found, path)
+                    self.expect(promise, versions <= kept, f"{what}, {survey.node} lacks the versions {versions - kept} of {path}", finale)
+                    self.expect(20, kept <= versions, f"{what}, {survey.node} has the versions {kept - versions} of {path} again", finale)
                 wrong, extra = [path for path in wanted if found.get(path, GONE) != wanted[path]], sorted(set(found) - set(wanted))
                 self.expect(promise, not wrong, f"{what}, {len(wrong)} paths are missing or changed at {survey.node}: {wrong[:3]}", finale)
                 self.expect(promise if finale.kind == "resolve" else 20, not extra, f"{what}, {survey.node} has {len(extra)} more paths: {extra[:3]}", finale)
