@@ -46,3 +46,7 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The checker knows what a stop leaves of a file that is being written (001d275) | **Two outcomes are added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave both before. Half a new file passes only if a clean stop broke off its `write`, and half an editor's file only as a copy. Each has a test that the nearest guilty history fails. |
 | The tests of a damaged site log take its mirror away too | Accepted. The fault is larger, so that they reach the same code, and no assertion has changed. |
 | The audit lets a secret show if the writes that covered it went with their node (9e41f92) | **Refused at first:** it also excused a node that went down after the file was opened up. Accepted once the node must have been stopped, removed or restarted before that. |
+| A disk that is to fail a sync waits for one that has something to write (b3fb273) | Accepted. The fault could be used up without failing anything, and the script was then not tried. It still fails exactly one sync. |
+| The simulator's users say which file they renamed away (9895f17) | Accepted. They do as a node does, and no check has changed. |
+| The simulator follows a slow editor's unseen version into a revived directory (1c5c920) | Accepted. It finds the same version by its id, wherever it was. |
+| The simulator stalls nodes and retires living sites (f6f1d7c) | Stricter. The old seeds keep their histories. Only a site that has been retired is left out of a check. |
