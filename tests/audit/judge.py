@@ -416,7 +416,7 @@ class Judge:
         """Whether its unsaved writes had gone with their node before it let anybody in. The secret was then the file's content again."""
         end = opening.opened_up or opening.t1
         starts = [call.t0 for call in self.of["lab"] if call.args[0] == "start" and call.args[1] in (opening.node, site_of(opening.node))]
-        return not opening.ok and any(fault.kind in ("stop", "replace-node") or any(fault.t0 < start < end for start in starts)
+        return not opening.ok and any(fault.kind in ("stop", "replace-node", "swap-node", "shrink") or any(fault.t0 < start < end for start in starts)
                                       for fault in self.faults("down", opening.node, opening.t0, end))
 
     def secrets(self):
