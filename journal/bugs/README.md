@@ -11,7 +11,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): A slow stale editor leaves no copy of a version whose bytes are reclaimed during its pause
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (6)
+## Open, and not reached (7)
 
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasts a pause of its node ends as a conflict copy
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
@@ -19,6 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-editor-with-unknown-backup-leaves-no-copy](slow-editor-with-unknown-backup-leaves-no-copy.md): A slow stale editor leaves no copy if Hawser does not know its backup's name for one
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor leaves no copy if it keeps its backup in another directory, under the file's own name
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gives zeros
 
 ## Fixed (307)
 
