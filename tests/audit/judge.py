@@ -361,7 +361,7 @@ class Judge:
         for finale, settle, end in zip(self.of["finale"], self.of["resettle"], ends) if before else []:
             promise = 29 if finale.primary == finale.site and finale.kind in RESTORES else FINALES[finale.kind]
             what, after = f"after {finale.kind} at {finale.site}", [survey for survey in self.of["resurvey"] if finale.t0 < survey.t0 < end]
-            self.expect(promise, finale.ok and not settle.failures and all(survey.ok for survey in after),
+            self.expect(promise, finale.ok and not settle.failures and after and all(survey.ok for survey in after),
                         f"{what}: {finale.error or settle.failures or 'a tree could not be read'}", finale)
             self.expect(37 if finale.kind == "retire" else promise, not finale.flaws, f"during {finale.kind}: {finale.flaws}", finale)
             for shown in finale.shown or []:
