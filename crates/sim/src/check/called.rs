@@ -165,7 +165,10 @@ impl Called<'_> {
             .within(at.dir)
             .map(|(_, node)| node)
             .filter(|it| it.item.ino != gone.item.ino && !it.item.body.is_directory());
-        files.filter(|file| original(file).as_ref() == Some(&name)).min_by_key(|file| file.item.is_copy)
+        let key = |name: &str| self.before.rules.key(name.as_bytes()).into_owned();
+        files
+            .filter(|file| original(file).is_some_and(|it| key(&it) == key(&name)))
+            .min_by_key(|file| file.item.is_copy)
     }
 
     /// For a save through an old handle, the version that had taken its name with the very bytes that it read.
