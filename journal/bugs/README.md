@@ -22,6 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gives zeros
 
 ## Fixed (307)
+## Fixed (303)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -191,6 +192,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md): Opening a folder showed other sites the bytes that an open file had been written over
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
+- [own-save-hidden-by-fork-or-draft](own-save-hidden-by-fork-or-draft.md): A site's own save was out of sight for a while, in two more ways
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
@@ -250,6 +252,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
 - [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
 - [restored-site-moves-drawing-to-its-backup](restored-site-moves-drawing-to-its-backup.md): A site that is restored from the middle of a save moves the committed drawing to its backup's name
+- [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
 - [restored-site-repeats-draft-while-catching-up](restored-site-repeats-draft-while-catching-up.md): A restored site with its links up took its own saves for lost, and repeated its drafts
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing

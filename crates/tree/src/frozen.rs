@@ -26,6 +26,7 @@ use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
+use crate::object::Position;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
@@ -204,9 +205,10 @@ impl Tree<'_> {
         for (id, was) in changed.iter().filter(|(_, was)| !was.is_empty()) {
             let is = view.record(*id).faces(*id);
             for old in was.iter().filter(|old| is.iter().all(|face| face.line != old.line)) {
-                let Some(branch) = view.branch_of(old.seen) else { continue };
-                let deletion = branch.deletion().filter(|_| branch.head.body != old.body);
-                gone.extend(deletion.map(|it| ((it.lamport, it.by.site, branch.head.body), old.clone())));
+                for branch in view.branches_from(old.seen).into_iter().filter(|it| it.head.body != old.body) {
+                    let deletion = branch.deletion();
+                    gone.extend(deletion.map(|it| ((it.lamport, it.by.site, branch.head.body), old.clone())));
+                }
             }
         }
         let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
@@ -354,6 +356,16 @@ impl View<'_> {
             at = left_at;
         }
         at == end
+    }
+
+    /// The branch that a version is on, and the forks that descend from it.
+    fn branches_from(&self, seen: Seen) -> Vec<Branch> {
+        let Some(object) = self.object(seen.object) else { return Vec::new() };
+        let Some(found) = self.find(&object, seen) else { return Vec::new() };
+        let descends = |(branch, it): &(usize, &Branch)| {
+            object.descends(Position { branch: *branch, depth: it.head.depth }, found.position())
+        };
+        object.branches.iter().enumerate().filter(descends).map(|(_, branch)| branch.clone()).collect()
     }
 
     /// Whether nothing has a place, and no program here may be about to refill it.

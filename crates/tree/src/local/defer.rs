@@ -76,7 +76,7 @@ impl View<'_> {
         })
     }
 
-    fn hidden_bodies(&self) -> HashMap<Body, DraftId> {
+    pub(super) fn hidden_bodies(&self) -> HashMap<Body, DraftId> {
         let mut hidden = HashMap::new();
         for (key, _) in self.rows.scan(Table::Hiding, &[], &[]) {
             let id = Key::split_object(&key).0;

@@ -147,9 +147,15 @@ impl View<'_> {
         }
     }
 
-    /// Nothing is swapped under a lock, and a file must not go back to how it was before the draft.
+    /// Nothing is swapped under a lock, a file must not go back to how it was before the draft, and the version
+    /// that has a draft's bytes now may be behind a newer draft.
     fn may_drop(&self, draft: &Draft) -> bool {
+        let hidden = self.hidden_bodies();
+        let is_hidden = |face: Face| {
+            hidden.get(&face.body).and_then(|id| self.draft(*id)).is_some_and(|other| !other.is_in_doubt)
+        };
         !self.has_open_files(draft)
+            && !draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_hidden)
             && draft
                 .objects
                 .iter()

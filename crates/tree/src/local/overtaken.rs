@@ -102,7 +102,8 @@ impl Tree<'_> {
         let Some(old) = returned.into_iter().find(|face| face.body == body) else { return };
         match &newer[..] {
             [] if !is_refilled => {
-                let delete = Op::delete(old.seen, &old.place, &old.keepers);
+                // The program had not seen that anybody kept it.
+                let delete = Op::delete(old.seen, &old.place, &[]);
                 let ops = view.concealment(&old).into_iter().chain(delete).collect();
                 journal.append(self, uid, ops);
             }
