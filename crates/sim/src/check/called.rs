@@ -166,9 +166,11 @@ impl Called<'_> {
             .map(|(_, node)| node)
             .filter(|it| it.item.ino != gone.item.ino && !it.item.body.is_directory());
         let key = |name: &str| self.before.rules.key(name.as_bytes()).into_owned();
-        files
-            .filter(|file| original(file).is_some_and(|it| key(&it) == key(&name)))
-            .min_by_key(|file| file.item.is_copy)
+        // The original may itself be a copy of another name.
+        let has_name =
+            |file: &Node| file.at.as_ref().is_some_and(|at| key(&at.name.to_string()) == key(&name));
+        let is_copy_of_it = |file: &Node| original(file).is_some_and(|it| key(&it) == key(&name));
+        files.filter(|file| has_name(file) || is_copy_of_it(file)).min_by_key(|file| !has_name(file))
     }
 
     /// For a save through an old handle, the version that had taken its name with the very bytes that it read.
