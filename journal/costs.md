@@ -62,6 +62,7 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - On a full disk, files whose large attributes compress well [can be refused a rename or a delete](bugs/compressible-attributes-wedge-node.md), like other such files.
 - A batch of incoming files that cannot be landed is [read once more](bugs/wrong-size-lands-unreadable-version.md).
 - The large attributes of a file with conflict copies have [rows of their own](bugs/each-large-fork-slows-site.md). The formats have changed.
+- Following a symbolic link walks up to the root, [to know an editor's file by the path that it gave](bugs/stale-editor-behind-changed-link-leaves-no-copy.md).
 - Calls on files whose records have over 64 KiB [go one at a time](bugs/large-forks-stall-site.md).
 - Nodes tell each other [what Samba's users have read](bugs/samba-reconnect-forgets-stale-editor.md), and keep that in a file. Copying over a newer version than one last read leaves a copy, also on a later day.
 - A delivery from superseded nodes has three more kinds of message, and each call looks for one more row, [about drafts in doubt](bugs/restored-site-copies-draft-that-it-overwrites.md). The formats have changed.

@@ -21,7 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gives zeros
 
-## Fixed (309)
+## Fixed (310)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -296,6 +296,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-wal-reader-loses-commits](sqlite-wal-reader-loses-commits.md): A `SELECT` at another site lost half of a database's commits
 - [staged-write-wipes-later-save](staged-write-wipes-later-save.md): A staged write or hole punch wipes another node's later save
 - [stale-access-list-lets-user-in](stale-access-list-lets-user-in.md): Another node honoured a withdrawn access list
+- [stale-editor-behind-changed-link-leaves-no-copy](stale-editor-behind-changed-link-leaves-no-copy.md): A stale editor left no copy if a symbolic link in its path had changed
 - [stale-editor-in-replaced-directory-leaves-no-copy](stale-editor-in-replaced-directory-leaves-no-copy.md): A stale editor left no copy if its file's directory had been replaced
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work

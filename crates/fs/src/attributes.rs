@@ -120,11 +120,13 @@ impl FileSystem {
     }
 
     /// The target of a symbolic link.
-    pub async fn read_link(&self, ino: Ino) -> Result<Vec<u8>> {
-        match self.item(&self.0.site.fresh().await, ino)?.0.body {
-            Body::Symlink(target) => Ok(target),
-            _ => Err(Errno::INVAL),
+    pub async fn read_link(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
+        let rows = self.0.site.fresh().await;
+        let Body::Symlink(target) = self.item(&rows, ino)?.0.body else { return Err(Errno::INVAL) };
+        if let Some(path) = rows.tree().path(ino) {
+            self.0.links.lock().note(caller.thread, path, &target);
         }
+        Ok(target)
     }
 
     /// A new size through a `handle` is staged, and one by name is saved at once. A new modification

@@ -42,21 +42,28 @@ pub(crate) struct NameKey(u64, u64);
 pub(crate) struct Address {
     in_directory: NameKey,
     by_path: Option<NameKey>,
+    /// The path as the program gave it, if that has [a symbolic link](crate::links) in it.
+    by_link: Option<NameKey>,
 }
 
 impl Address {
-    pub fn new(view: &View, at: &At) -> Self {
+    /// `way_to` gives the program's own path for the real one.
+    pub fn new(view: &View, at: &At, way_to: impl FnOnce(&[Name]) -> Option<Vec<Name>>) -> Self {
         let key = |name: &Name| hash(view.genesis().names.key(name.as_bytes()));
-        let (name, path) = (key(&at.name), view.path(at.dir).filter(|path| !path.is_empty()));
-        Self {
-            in_directory: NameKey(hash(view.owner_of(at.dir)), name),
-            by_path: path.map(|path| NameKey(hash(Vec::from_iter(path.iter().map(key))), name)),
-        }
+        let in_directory = |dir, name| NameKey(hash(view.owner_of(dir)), key(name));
+        let path = view.path(at.dir).map(|above| [above, vec![at.name.clone()]].concat());
+        let way = path.as_deref().and_then(way_to);
+        let [by_path, by_link] = [&path, &way].map(|path| match path.as_ref()?.split_last()? {
+            (name, []) => Some(in_directory(Ino::ROOT, name)),
+            (name, above) => Some(NameKey(hash(Vec::from_iter(above.iter().map(key))), key(name))),
+        });
+        let by_path = by_path.filter(|_| at.dir != Ino::ROOT);
+        Self { in_directory: in_directory(at.dir, &at.name), by_path, by_link }
     }
 
     /// The surest first.
     pub fn keys(self) -> impl Iterator<Item = NameKey> {
-        [self.in_directory].into_iter().chain(self.by_path)
+        [self.in_directory].into_iter().chain(self.by_path).chain(self.by_link)
     }
 }
 

@@ -20,6 +20,7 @@ use crate::editors::Editors;
 use crate::error::Cause;
 use crate::file::OpenFile;
 use crate::handles::{Handle, Handles};
+use crate::links::Links;
 use crate::listing::{DirHandle, ListingMemory};
 use crate::lost_locks::Program;
 use crate::mappings::lock_mappings;
@@ -69,6 +70,7 @@ pub(crate) struct Shared {
     pub listings: ListingMemory,
     pub indexes: IndexMemory,
     pub editors: Mutex<Editors>,
+    pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
@@ -130,6 +132,7 @@ impl FileSystem {
             earlier_holders: Mutex::default(),
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),
+            links: Mutex::new(Links::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
                 tasks.spawn(autosave(shared.clone()));

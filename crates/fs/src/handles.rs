@@ -211,7 +211,7 @@ impl FileSystem {
         let mut way = Way::default();
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
-            let name = Address::new(&view, &at);
+            let name = self.address_in(&view, caller, &at);
             let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
             let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.

@@ -22,6 +22,7 @@ mod fuse;
 mod gate;
 mod handles;
 mod inquiry;
+mod links;
 mod listing;
 mod locate;
 mod lock_files;

@@ -97,7 +97,7 @@ impl FileSystem {
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
-        let way = Way::to_new(self.address(&at));
+        let way = Way::to_new(self.address(caller, &at));
         let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
         let file = self.0.files.get_or_open(site, item, before);
         let _turn = file.turn.lock().await;
@@ -181,7 +181,7 @@ impl FileSystem {
         site.admit_rewrite(caller.uid, attrs.xattr_bytes(), attrs.xattr_bytes())
             .await
             .map_err(Cause::errno)?;
-        let name = self.address(&at);
+        let name = self.address(caller, &at);
         let editor = Editor::new(process, caller.uid);
         let basis = self.0.editors.lock().basis(editor, name);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
@@ -206,7 +206,7 @@ impl FileSystem {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
         self.outwait_release_of(&at).await;
-        let (name, file) = (self.address(&at), self.0.site.view().tree().lookup(dir, &at.name));
+        let (name, file) = (self.address(caller, &at), self.0.site.view().tree().lookup(dir, &at.name));
         // Those hold nobody's work, and are removed unread as a matter of course.
         let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
@@ -254,7 +254,7 @@ impl FileSystem {
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
         self.admit_rewrite_at(caller, &from).await?;
         self.admit_rewrite_at(caller, &to).await?;
-        let (source_name, target_name) = (self.address(&from), self.address(&to));
+        let (source_name, target_name) = (self.address(caller, &from), self.address(caller, &to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
@@ -314,7 +314,11 @@ impl FileSystem {
         Ok(At { dir, name: Name::new(self.name_from(caller, name)).map_err(Cause::errno)? })
     }
 
-    fn address(&self, at: &At) -> Address {
-        Address::new(&self.0.site.view().tree(), at)
+    fn address(&self, caller: Caller, at: &At) -> Address {
+        self.address_in(&self.0.site.view().tree(), caller, at)
+    }
+
+    pub(crate) fn address_in(&self, view: &hawser_tree::View, caller: Caller, at: &At) -> Address {
+        Address::new(view, at, |real| self.0.links.lock().way_to(caller.thread, real))
     }
 }

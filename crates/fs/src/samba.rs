@@ -79,7 +79,7 @@ impl FileSystem {
         let rows = self.0.site.fresh().await;
         let view = rows.tree();
         let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
-        let name = Address::new(&view, at);
+        let name = self.address_in(&view, caller, at);
         let is_displaced =
             |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
         let open = self.0.documents.lock().other_versions((client, name), present.ino);

@@ -373,7 +373,7 @@ impl FileSystem {
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
-            let name = Address::new(&view, &at);
+            let name = Address::new(&view, &at, |_| None);
             writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen));
         }
     }

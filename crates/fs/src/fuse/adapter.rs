@@ -287,8 +287,8 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
-        let fs = self.fs.clone();
-        let work = async move { fs.read_link(ino(id)).await };
+        let (fs, caller) = (self.fs.clone(), caller(req));
+        let work = async move { fs.read_link(caller, ino(id)).await };
         self.run(req, Query, work, reply, move |reply, target| reply.data(&target))
     }
 
