@@ -7,6 +7,7 @@ took 5 s between its renames. That version was in `hull.bak` with no record, and
 **Fix.** The table of editors also notes which version a process has deleted or renamed from a name, and the call that refills the name carries that (`Basis::removed`).
 If the delete has been sealed, and the process had not seen that version, it comes back as a conflict copy (`keep_removed_version`, `tree/src/local/stale.rs`). This also mends
 [the same save by delete and create](slow-stale-delete-and-create-leaves-no-copy.md). It does not come back if a full disk has given up its bytes and [no backup has them](slow-editor-outlasts-the-retention.md), or its directory has been opened up since.
+This has since been replaced by [one rule](slow-editor-of-reclaimed-version-leaves-no-copy.md).
 **Test.** `tests/defects/saves/slow-stale-editor-leaves-no-copy.sh` failed before, and passes. The simulator's users now pass on what they removed, as a node does.
 **Cost.** A process that deletes a version which it has not read, and at any later time makes a file of that name, brings it back as a copy. The data format and the version of records were raised.
 **Review.** Simulator seed 8200000519 found that replacing a version which was still a draft brought back another side of a conflict, which had been deleted earlier. Nothing comes back now if the

@@ -11,8 +11,8 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use hawser_model::{Name, Seen, codec};
-use hawser_tree::{At, Basis, Ino, View};
+use hawser_model::{Name, NodeId, Seen, codec};
+use hawser_tree::{At, Basis, Ino, Remover, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -94,12 +94,13 @@ struct Sighting {
     basis: Basis,
     /// The process made the file under this name, so it may be the temporary file of a save.
     made: bool,
+    /// The version that it has since renamed from there.
+    removed: Option<Seen>,
 }
 
 /// A file just before it was renamed.
 #[derive(Clone, Copy)]
 pub(crate) struct Moved {
-    pub ino: Ino,
     pub seen: Seen,
     /// Another site saved it.
     pub is_foreign: bool,
@@ -126,14 +127,20 @@ impl Editors {
         self.sighting(editor, name).map(|sighting| sighting.basis)
     }
 
+    /// `editor`, on `node`, as it is about to take a file from `name`.
+    pub fn remover(&self, editor: Option<Editor>, node: NodeId, name: Address) -> Option<Remover> {
+        let process = Some(editor?.process).filter(|process| !process.is_samba());
+        Some(Remover { read: self.basis(editor, name)?.seen, node, process: process.map(Process::life) })
+    }
+
     /// The process read or saved `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
-        self.note(editor, name, Sighting { basis: seen.into(), made });
+        self.note(editor, name, Sighting { basis: seen.into(), made, removed: None });
     }
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
-        self.note(editor, name, Sighting { basis: seen.into(), made: true });
+        self.note(editor, name, Sighting { basis: seen.into(), made: true, removed: None });
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the
@@ -142,20 +149,19 @@ impl Editors {
     /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
     pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [Address; 2], source: Moved, seen: Seen) {
         let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
-        let comes_back = at_to.is_some_and(|it| it.basis.removed == Some(source.seen));
+        let comes_back = at_to.is_some_and(|it| it.removed == Some(source.seen));
         let is_known =
             !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
-        self.removed(editor, from, source.seen, Some(source.ino));
+        self.removed(editor, from, source.seen);
         if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
-            self.note(editor, to, Sighting { basis: seen.into(), made: false });
+            self.note(editor, to, Sighting { basis: seen.into(), made: false, removed: None });
         }
     }
 
-    /// The process has deleted `removed`, or has `renamed` its inode away from `name`. That may be the first step of a save.
-    pub fn removed(&mut self, editor: Option<Editor>, name: Address, removed: Seen, renamed: Option<Ino>) {
-        if let Some(mut sighting) = self.sighting(editor, name) {
-            (sighting.basis.removed, sighting.basis.renamed) = (Some(removed), renamed);
-            self.note(editor, name, sighting);
+    /// The process has renamed `removed` away from `name`.
+    fn removed(&mut self, editor: Option<Editor>, name: Address, removed: Seen) {
+        if let Some(sighting) = self.sighting(editor, name) {
+            self.note(editor, name, Sighting { removed: Some(removed), ..sighting });
         }
     }
 
@@ -237,9 +243,9 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn add(&mut self, mut records: &[u8], replaces: bool) {
         while let Ok((reader, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
             // Later records may never have come.
-            let basis = Basis { seen, may_be_outdated: true, removed, renamed: None };
+            let basis = Basis { seen, may_be_outdated: true };
             if replaces || self.get(reader, NameKey(dir, hash)).is_none() {
-                self.note(reader, NameKey(dir, hash), Sighting { basis, made });
+                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed });
             }
         }
     }
@@ -297,6 +303,6 @@ fn put_record(
     NameKey(dir, hash): NameKey,
     sighting: Sighting,
 ) {
-    let Sighting { basis: Basis { seen, removed, .. }, made } = sighting;
+    let Sighting { basis: Basis { seen, .. }, made, removed } = sighting;
     codec::put_field(records, &(reader, dir, hash, seen, removed, made));
 }

@@ -39,6 +39,7 @@ mod progress;
 mod recent;
 mod recovery;
 mod refusals;
+mod removals;
 mod respelling;
 mod samba;
 mod save;

@@ -38,7 +38,7 @@ impl FileSystem {
                 dir.attrs.mode & STICKY == 0 || [0, dir.attrs.uid, copy.attrs.uid].contains(&uid);
             if may_remove && matches!(copy.body, Body::File(content) if content.size <= MAX_BYTES) {
                 // It can fail only if the copy has gone already.
-                drop(self.0.site.call(uid, Call::Unlink(At { dir: at.dir, name })).await);
+                drop(self.0.site.call(uid, Call::Unlink(At { dir: at.dir, name }, None)).await);
             }
         }
     }

@@ -70,7 +70,7 @@ impl FileSystem {
         checked: Option<Vec<Ino>>,
     ) -> Result<Result<Option<Item>, CallError>> {
         let leaves = match &call {
-            Call::Unlink(at) | Call::Rename { from: at, .. } => Some(at),
+            Call::Unlink(at, _) | Call::Rename { from: at, .. } => Some(at),
             _ => None,
         };
         if leaves.is_some_and(|at| self.forget_lost_name(by, at)) {

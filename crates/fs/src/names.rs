@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name};
-use hawser_tree::{At, Call, CallError, Companion, Ino, Item, RenameMode};
+use hawser_tree::{At, Call, CallError, Companion, Ino, Item, Remover, RenameMode};
 
 use crate::attributes::SET_GID;
 use crate::editors::{Address, Editor, Moved};
@@ -206,13 +206,17 @@ impl FileSystem {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
         self.outwait_release_of(&at).await;
-        let (name, file) = (self.address(caller, &at), self.0.site.view().tree().lookup(dir, &at.name));
+        let remover = self.remover(caller, &at, self.address(caller, &at));
+        self.call_for(caller.into(), Call::Unlink(at, remover)).await?.map(drop).map_err(Cause::errno)
+    }
+
+    fn remover(&self, caller: Caller, at: &At, name: Address) -> Option<Remover> {
         // Those hold nobody's work, and are removed unread as a matter of course.
-        let file = file.ok().filter(|_| !is_lock_name(&at.name) && Companion::of(&at.name).is_none());
+        if is_lock_name(&at.name) || Companion::of(&at.name).is_some() {
+            return None;
+        }
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        self.call_for(caller.into(), Call::Unlink(at)).await?.map_err(Cause::errno)?;
-        file.into_iter().for_each(|file| self.0.editors.lock().removed(editor, name, file.seen, None));
-        Ok(())
+        self.0.editors.lock().remover(editor, self.0.site.node(), name)
     }
 
     /// Removes an empty directory.
@@ -260,6 +264,7 @@ impl FileSystem {
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         let basis = self.0.editors.lock().basis(editor, target_name);
+        let remover = self.remover(caller, &from, source_name);
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;
@@ -267,17 +272,18 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
         let moved = self
-            .call_checked(caller.into(), Call::Rename { from, to, mode, basis, just_closed }, checked)
+            .call_checked(
+                caller.into(),
+                Call::Rename { from, to, mode, basis, remover, just_closed },
+                checked,
+            )
             .await?
             // The kernel then looks the names up again.
             .map_err(|error| if error == CallError::Changed { Errno::STALE } else { error.errno() })?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
-            let source = Moved {
-                ino: source.ino,
-                seen: source.seen,
-                is_foreign: source.author != self.0.site.view().tree().site(),
-            };
+            let source =
+                Moved { seen: source.seen, is_foreign: source.author != self.0.site.view().tree().site() };
             self.0.editors.lock().renamed(editor, [source_name, target_name], source, moved.seen);
         }
         Ok(())

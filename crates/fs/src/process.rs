@@ -74,6 +74,11 @@ impl Process {
         self.pid
     }
 
+    /// What tells it from any other process of this boot.
+    pub fn life(self) -> (u32, u64) {
+        (self.pid, self.started_ticks)
+    }
+
     /// Unlike [`Threads::process_of`], this does not wait for a thread that is in `exec`.
     pub fn has_thread(self, thread: u32) -> bool {
         thread == self.pid || Path::new(&format!("/proc/{}/task/{thread}", self.pid)).exists()
@@ -161,6 +166,11 @@ pub(crate) fn groups_of(thread: u32) -> Option<Vec<u32>> {
 
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
+/// Whether a [`Process::life`] is surely over. This can wait for a process in `exec`.
+pub(crate) fn is_over(life @ (pid, _): (u32, u64)) -> bool {
+    has_ended(pid) || Process::of_thread(pid).is_some_and(|process| process.life() != life)
 }
 
 /// The ids of a thread's process, of that one's parent, and so on as far as they can be seen. Empty if it is hidden.

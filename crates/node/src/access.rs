@@ -86,7 +86,7 @@ impl Caller {
     pub(crate) fn may_call(&self, view: &View, call: &Call) -> bool {
         let may = |ino, rights| view.stat(ino).is_ok_and(|item| self.may(&item.attrs, rights));
         match call {
-            Call::Unlink(at) => self.may_take(view, at),
+            Call::Unlink(at, _) => self.may_take(view, at),
             Call::Rename { from, to, .. } => {
                 let Ok(moved) = view.lookup(from.dir, &from.name) else { return false };
                 let changes_parent = moved.body.is_directory() && from.dir != to.dir;

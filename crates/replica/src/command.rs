@@ -121,6 +121,8 @@ pub enum Command {
     Recognise(Claim),
     /// A site to which this one delivers its entries has forgotten these versions, which were moved or kept here.
     SaveForgotten(Vec<Forgotten>),
+    /// The programs that made these removals will not fill the names again.
+    LetGoOfUnseen(Vec<hawser_tree::Removal>),
 }
 
 /// What a command returns.
@@ -308,6 +310,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             }
         }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),
+        Command::LetGoOfUnseen(removals) => tree.let_go_of_unseen(removals),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => {

@@ -198,7 +198,7 @@ fn survive(batch: &Batch) -> bool {
         Replica::new(VICTIM).trade(&mut primary);
     }
     for at in victim.inspect().nodes().filter_map(|node| node.at.clone()).step_by(3) {
-        _ = victim.execute(&Command::Call { uid: 0, call: Call::Unlink(at) });
+        _ = victim.execute(&Command::Call { uid: 0, call: Call::Unlink(at, None) });
     }
     victim.execute(&Command::Seal).expect("sealing cannot fail");
     victim.inspect();

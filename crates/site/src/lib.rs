@@ -219,7 +219,7 @@ impl Site {
         let (began, first_term) = (Instant::now(), term());
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
-        let vacates = matches!(order.call(), Some(Call::Unlink(_) | Call::Rename { .. }));
+        let vacates = matches!(order.call(), Some(Call::Unlink(..) | Call::Rename { .. }));
         let is_long = |call| self.view().tree().longest_record_for(call) > LONG_RECORD_BYTES;
         let turn = match order.command() {
             Some(Command::Call { uid, call }) if is_long(call) => {

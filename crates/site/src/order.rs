@@ -206,7 +206,7 @@ fn breaks_sticky_rule(rows: &dyn Rows, uid: u32, call: &Call) -> bool {
     };
     uid != 0
         && match call {
-            Call::Unlink(at)
+            Call::Unlink(at, _)
             | Call::RemoveDir(at)
             | Call::Rename { from: at, mode: RenameMode::NoReplace, .. } => is_barred(at),
             Call::Rename { from, to, .. } => is_barred(from) || is_barred(to),

@@ -66,7 +66,7 @@ pub enum Call {
         node: NodeId,
     },
     /// Removes anything but a directory.
-    Unlink(At),
+    Unlink(At, Option<Remover>),
     /// Removes an empty directory.
     RemoveDir(At),
     /// Moves or renames.
@@ -79,6 +79,8 @@ pub enum Call {
         mode: RenameMode,
         /// The basis for `to`.
         basis: Option<Basis>,
+        /// Who takes the file from `from`.
+        remover: Option<Remover>,
         /// The caller's node has written the file, and has it open still or has only just closed it.
         /// The tree hears of no close that follows an `fsync`.
         just_closed: bool,
@@ -116,16 +118,23 @@ pub struct Basis {
     pub seen: Seen,
     /// Its node has restarted since, and may have forgotten a later reading. So the new bytes need not come from `seen`.
     pub may_be_outdated: bool,
-    /// The version that it has since deleted or renamed from there, however long ago.
-    pub removed: Option<Seen>,
-    /// The inode of that version, if it was renamed. It may go on as a backup.
-    pub renamed: Option<Ino>,
 }
 
 impl From<Seen> for Basis {
     fn from(seen: Seen) -> Self {
-        Self { seen, may_be_outdated: false, removed: None, renamed: None }
+        Self { seen, may_be_outdated: false }
     }
+}
+
+/// A process that takes a file from a name where it has read or saved one. That may be the first step of a save.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Remover {
+    /// The version that it last read or saved there.
+    pub read: Seen,
+    /// Its node.
+    pub node: NodeId,
+    /// Its id, and when it started. `None` if it acts for a program elsewhere, which may outlive it.
+    pub process: Option<(u32, u64)>,
 }
 
 /// The arguments of [`Call::Save`].

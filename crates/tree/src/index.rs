@@ -113,7 +113,11 @@ impl Tree<'_> {
             self.touched.files.entry(id).or_insert_with(|| was.clone());
         }
 
-        let is_needed = new.object.is_some() || new.sketch.is_some() || new.frozen.is_some() || new.tentative;
+        let is_needed = new.object.is_some()
+            || new.sketch.is_some()
+            || new.frozen.is_some()
+            || new.unseen.is_some()
+            || new.tentative;
         let forked = Forked { before: old.has_forked(), after: new.has_forked() };
         self.txn.set_object_row(Table::Objects, id, is_needed.then_some(&new), forked);
         if parent_of(&was) != parent_of(&is) {

@@ -43,8 +43,8 @@ mod view;
 
 pub use ascent::Ascent;
 pub use call::{
-    At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, RenameMode, Save,
-    UNFINISHED_XATTR, Writing,
+    At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Remover, RenameMode,
+    Save, UNFINISHED_XATTR, Writing,
 };
 pub use choice::{Forgotten, Forsaken};
 pub use companion::Companion;
@@ -54,8 +54,8 @@ pub use frozen::Frozen;
 pub use header::{Digest, Totals};
 pub use history::{PastVersion, Reader, Remains, Standing};
 pub use local::{
-    DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Shipment, Stopwatch,
-    placeholder,
+    DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Removal, Shipment,
+    Stopwatch, placeholder,
 };
 pub use object::{
     Arrival, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::choice::Choice;
 use crate::face::Face;
+use crate::local::Unseen;
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::{Sketch, Slot};
 use crate::{DraftId, Ino, LastSaves};
@@ -35,6 +36,8 @@ pub(crate) struct Record {
     pub adopted: Option<Adopted>,
     /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
+    /// A version that has been removed unseen, and may yet become a conflict copy. Such a record has nothing else.
+    pub unseen: Option<Box<Unseen>>,
     pub ctime: Time,
     pub atime: Option<Time>,
 }

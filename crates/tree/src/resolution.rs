@@ -80,8 +80,14 @@ impl View<'_> {
         }
         let item = self.lookup(at.dir, &at.name)?;
         let mut premises = vec![(at.clone(), item.clone())];
-        let rename =
-            |to: At, mode| Call::Rename { from: at.clone(), to, mode, basis: None, just_closed: false };
+        let rename = |to: At, mode| Call::Rename {
+            from: at.clone(),
+            to,
+            mode,
+            basis: None,
+            remover: None,
+            just_closed: false,
+        };
         let rename_to_free = |to: At| match self.lookup(to.dir, &to.name) {
             Ok(_) => Err(Unfit::Taken),
             Err(_) => Ok(rename(to, RenameMode::NoReplace)),
@@ -94,7 +100,7 @@ impl View<'_> {
                 let holder = holder.ok_or(Unfit::NoOriginal)?;
                 self.require_disposable(&item)?;
                 premises.push((contested.clone(), holder.clone()));
-                [vec![Call::Unlink(at)], self.reaffirm(contested, holder)].concat()
+                [vec![Call::Unlink(at, None)], self.reaffirm(contested, holder)].concat()
             }
             (Resolution::KeepCopy, true, _) => match holder {
                 Some(holder) => {
@@ -126,7 +132,7 @@ impl View<'_> {
                 ConflictKind::EditDelete | ConflictKind::MoveDelete | ConflictKind::KeepDelete,
             ) => {
                 self.require_disposable(&item)?;
-                vec![Call::Unlink(at)]
+                vec![Call::Unlink(at, None)]
             }
             (Resolution::Redo, false, ConflictKind::DirectoryKept) => return Err(Unfit::Directory),
             (Resolution::Dismiss, false, _) => vec![dismiss],
@@ -156,7 +162,7 @@ impl View<'_> {
             _ if self.is_withheld(&kept) => Vec::new(),
             Body::File(content) => vec![Call::overwrite(kept.ino, content, kept.mtime)],
             body => vec![
-                Call::Unlink(at.clone()),
+                Call::Unlink(at.clone(), None),
                 Call::Create { at, body, attrs: kept.attrs, held_by: None, basis: None },
             ],
         }

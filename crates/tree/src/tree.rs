@@ -194,6 +194,7 @@ impl<'a> Tree<'a> {
             makers: old.makers.clone(),
             last_saves: old.last_saves.clone(),
             choices: old.choices.clone(),
+            unseen: old.unseen.clone(),
             ..old
         };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);

@@ -99,10 +99,12 @@ impl Desk {
                     files.push(self.create(replica, folders[folder].1, body)?);
                 }
                 (_, 100..150) => self.rename(replica, &mut files[any].0, folders[folder].1)?,
-                (_, 150..190) => drop(
-                    replica
-                        .run(&Command::Call { uid: 1000, call: Call::Unlink(files.swap_remove(any).0) })?,
-                ),
+                (_, 150..190) => {
+                    drop(replica.run(&Command::Call {
+                        uid: 1000,
+                        call: Call::Unlink(files.swap_remove(any).0, None),
+                    })?)
+                }
                 // Each site has its own busy files, scattered over the tree.
                 _ => self.save(replica, files[(offset + rank as usize * 7919) % files.len()].1)?,
             }
@@ -141,7 +143,14 @@ impl Desk {
         let to = At { dir, name: self.name() };
         let from = std::mem::replace(at, to.clone());
         replica
-            .call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false })
+            .call(Call::Rename {
+                from,
+                to,
+                mode: RenameMode::Replace,
+                basis: None,
+                remover: None,
+                just_closed: false,
+            })
             .map(drop)
     }
 }

@@ -139,7 +139,7 @@ impl FileSystem {
             site.secure(saved).await.map_err(Cause::errno)?;
             calls.push(Call::Save(Save { claim, ..Save::new(database.ino, saved.content, now()) }));
         }
-        calls.extend(premises.iter().skip(1).map(|(at, _)| Call::Unlink(at.clone())));
+        calls.extend(premises.iter().skip(1).map(|(at, _)| Call::Unlink(at.clone(), None)));
         let plan = Plan { premises, unlocked: vec![database.ino], calls, clears_up: true, ..Plan::default() };
         match site.execute(Command::CarryOut { uid: database.attrs.uid, plan }).await {
             Err(Refusal::Call(CallError::Changed)) => Err(Errno::AGAIN),

@@ -201,7 +201,7 @@ impl Restorer<'_> {
             let dir = self.read(|view| view.stat(at.dir)).map_err(|error| error.to_string())?;
             let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
             plan.goods.push((at.dir, self.as_callers(&dir, thing)?));
-            plan.calls.push(Call::Unlink(at));
+            plan.calls.push(Call::Unlink(at, None));
         }
         if !self.read(|view| self.caller.may_call(view, &plan.calls[0])) {
             return Err(DENIED.into());

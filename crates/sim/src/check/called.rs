@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use hawser_model::{Body, Content, Seen, SiteId, Time};
 use hawser_tree::{At, Call, CallError, Ino, RenameMode};
 
+use crate::history::User;
 use crate::shown::{Node, Tree};
 
 /// What a site has shown, and what earlier calls there have done.
@@ -22,6 +23,8 @@ pub struct Past {
     pub(super) abandoned: HashSet<Ino>,
     /// The files that they took from a name, as they were then.
     left: Vec<Node>,
+    /// The files that users took from names where they had read another version, and have not replaced.
+    pub unseen: Vec<(User, Seen, Node)>,
     /// What could have been read as each version. A draft's content changes under one version.
     pub(super) read: HashSet<(Seen, Body)>,
     /// The ids that drafted versions had under an earlier leader, each with the one that it has now.
@@ -83,7 +86,7 @@ impl Past {
                 .extend(before.nodes().map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
         }
         let (source, target) = match call {
-            Call::Unlink(at) => (before.holder(at), before.holder(at)),
+            Call::Unlink(at, _) => (before.holder(at), before.holder(at)),
             Call::Rename { mode: RenameMode::Exchange, .. } => (None, None),
             Call::Rename { from, to, .. } => (
                 before.holder(from),
@@ -105,6 +108,7 @@ impl Past {
 /// A call, and what came of it.
 pub struct Called<'a> {
     pub site: SiteId,
+    pub user: User,
     pub now: Time,
     pub call: &'a Call,
     /// The inode in the reply, if there is one.
@@ -125,7 +129,7 @@ impl Called<'_> {
                 (basis.map(|basis| basis.seen), self.before.holder(at))
             }
             Call::Save(save) => (save.basis.map(|basis| basis.seen), self.before.node(save.ino)),
-            Call::Unlink(at) => (None, self.before.holder(at)),
+            Call::Unlink(at, _) => (None, self.before.holder(at)),
             _ => (None, None),
         }
     }
@@ -138,11 +142,52 @@ impl Called<'_> {
         })
     }
 
-    /// The version that the caller had earlier taken, without reading it, from the name that it now fills.
-    pub fn removed_unseen(&self) -> Option<&Node> {
-        let (Call::Create { basis, .. } | Call::Rename { basis, .. }) = self.call else { return None };
-        let removed = basis.and_then(|basis| basis.removed.filter(|removed| *removed != basis.seen))?;
-        self.past.left.iter().rfind(|old| old.item.seen == removed)
+    /// The files that the call takes from names where its caller had read another version, each with that version.
+    fn removes_unseen(&self) -> Vec<(Seen, &Node)> {
+        let mut ends = Vec::new();
+        if let Call::Unlink(at, Some(by)) | Call::Rename { from: at, remover: Some(by), .. } = self.call {
+            ends.push((by.read, at));
+        }
+        if let Call::Rename { to, mode: RenameMode::Exchange, basis: Some(basis), .. } = self.call {
+            ends.push((basis.seen, to));
+        }
+        let files = ends.into_iter().filter_map(|(read, at)| Some((read, self.before.holder(at)?)));
+        files.filter(|(read, file)| file.item.seen != *read && !file.item.body.is_directory()).collect()
+    }
+
+    /// The names that the call has filled with files, each with the version that its caller had read there.
+    fn fills(&self) -> Vec<(Seen, &At)> {
+        let (basis, at) = match self.call {
+            Call::Create { basis, at, .. } | Call::Rename { basis, to: at, .. } => (basis, Some(at)),
+            Call::Save(save) => {
+                (&save.basis, self.result.ok().flatten().and_then(|ino| self.after.node(ino)?.at.as_ref()))
+            }
+            _ => return Vec::new(),
+        };
+        let mut names = Vec::from_iter(basis.map(|basis| basis.seen).zip(at));
+        if let Call::Rename { from, mode: RenameMode::Exchange, remover: Some(by), .. } = self.call {
+            names.push((by.read, from));
+        }
+        names.retain(|(_, at)| self.after.holder(at).is_some_and(|it| !it.item.body.is_directory()));
+        names
+    }
+
+    /// The versions that the caller has taken, without reading them, from the names that it now fills.
+    pub fn removed_unseen(&self) -> Vec<(Seen, &Node, &At)> {
+        let earlier = self.past.unseen.iter().filter(|(user, ..)| *user == self.user);
+        let removed = earlier.map(|(_, read, file)| (*read, file)).chain(self.removes_unseen());
+        let refill = |(read, file)| Some((read, file, self.fills().iter().find(|it| it.0 == read)?.1));
+        removed.filter_map(refill).collect()
+    }
+
+    /// What users have removed unseen after the call, and may yet replace.
+    pub fn still_unseen(&self) -> Vec<(User, Seen, Node)> {
+        let mut unseen = self.past.unseen.clone();
+        unseen.extend(self.removes_unseen().into_iter().map(|(read, file)| (self.user, read, file.clone())));
+        // If other sites' changes are mixed into the call, it may not have found the name as it is now.
+        let is_refilled = |read: &Seen| !self.unmasked && self.fills().iter().any(|it| it.0 == *read);
+        unseen.retain(|(user, read, _)| *user != self.user || !is_refilled(read));
+        unseen
     }
 
     /// The files that the call may overwrite or remove: the one named, and the caller's own last save.
@@ -152,7 +197,7 @@ impl Called<'_> {
 
     /// If the call unlinks one side of a conflict, a side that it leaves: the original if it can, or else a copy.
     pub fn other_side(&self) -> Option<&Node> {
-        let Call::Unlink(at) = self.call else { return None };
+        let Call::Unlink(at, _) = self.call else { return None };
         let original = |node: &Node| {
             let name = node.at.as_ref()?.name.to_string();
             let Some((stem, tail)) = name.rsplit_once(" (conflict from ") else { return Some(name) };

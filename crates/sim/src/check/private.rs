@@ -187,7 +187,7 @@ fn is_permitted(tree: &Tree, user: User, call: &Call) -> bool {
     };
     match call {
         _ if user == ROOT => true,
-        Call::Create { at, .. } | Call::Unlink(at) | Call::RemoveDir(at) => may_change(at),
+        Call::Create { at, .. } | Call::Unlink(at, _) | Call::RemoveDir(at) => may_change(at),
         Call::Rename { from, to, .. } => may_change(from) && may_change(to),
         Call::SetAttrs { ino, changes, .. } => tree.node(*ino).is_some_and(|node| {
             let is_allowed = |change: &AttrChange| match change {

@@ -86,7 +86,7 @@ impl Created {
                 age.into_iter().for_each(|age| (age.since_saved_ms, age.since_closed_ms) = (0, None));
                 false
             }
-            Call::Rename { from, to, mode, basis, just_closed } => {
+            Call::Rename { from, to, mode, basis, just_closed, .. } => {
                 let (source, target) = (called.before.holder(from), called.before.holder(to));
                 let source = source.expect("the call succeeded");
                 if target.is_some_and(|target| target.item.ino == source.item.ino) {
@@ -182,7 +182,7 @@ impl Vacated {
             Call::Rename { from, to, mode: RenameMode::Replace, basis, .. } => {
                 (Some(from), (is_new && basis.is_none()).then_some(to))
             }
-            Call::Unlink(at) => (Some(at), None),
+            Call::Unlink(at, _) => (Some(at), None),
             _ => (None, None),
         };
         let file = |at: &At| {
@@ -216,7 +216,7 @@ impl Vacated {
         let waits = |object| view.drafts().iter().any(|draft| draft.timed && draft.objects.contains(&object));
         // The name of a locked database's companion waits for nothing once that has been removed.
         let is_exempt =
-            |item: &Item| matches!(called.call, Call::Unlink(_)) && view.is_companion_in_use(&item.place);
+            |item: &Item| matches!(called.call, Call::Unlink(..)) && view.is_companion_in_use(&item.place);
         let known = known.filter(|(_, item)| waits(item.seen.object) && !is_exempt(item));
         let stalled_ms = must_wait.then_some(0);
         self.0 = known.map(|(at, &Item { ino, seen, .. })| Vacancy {

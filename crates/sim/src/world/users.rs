@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use hawser_model::{Acl, AttrChange, Body, Content, Kind, NodeId, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
 use hawser_tree::{
-    Basis, Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, RenameMode, Resolution, Save, View,
+    Basis, Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, Remover, RenameMode, Resolution, Save,
+    View,
 };
 
 use super::World;
 use super::oracle::held_back;
 use crate::check::{Checked, Promise, ensure};
 use crate::history::{Act, Path, SiteIndex, User};
-use crate::shown::{Node, content};
+use crate::shown::content;
 
 /// What one user's process remembers.
 #[derive(Default)]
@@ -37,6 +38,8 @@ impl World {
     pub(super) fn act(&mut self, site: SiteIndex, user: User, act: &Act) -> Checked {
         let tree = &self.sites[site].shown;
         let basis = |path: &Path| self.sites[site].processes.get(&user)?.loaded.get(path).copied();
+        let remover =
+            |path: &Path| Some(Remover { read: basis(path)?.seen, node: node_of(user), process: None });
         let create = |path: &Path, body: Body, held_by| {
             let attrs = self.privacy.attrs_for_new(user, if body.is_directory() { 0o755 } else { 0o644 });
             Some(Call::Create { at: tree.resolve(path)?, body, attrs, held_by, basis: basis(path) })
@@ -44,8 +47,8 @@ impl World {
         let rename = |from: &Path, to: &Path, mode| {
             let open = self.sites[site].processes.get(&user).and_then(|process| process.open.as_ref());
             let just_closed = open.zip(tree.find(from)).is_some_and(|(open, it)| open.0.ino == it.item.ino);
-            let (from, basis) = (tree.resolve(from)?, basis(to));
-            Some(Call::Rename { from, to: tree.resolve(to)?, mode, basis, just_closed })
+            let (remover, from, basis) = (remover(from), tree.resolve(from)?, basis(to));
+            Some(Call::Rename { from, to: tree.resolve(to)?, mode, basis, remover, just_closed })
         };
         let set = |path: &Path, changes: &[AttrChange]| {
             Some(Call::SetAttrs { ino: tree.find(path)?.item.ino, changes: changes.to_vec(), atime: None })
@@ -55,7 +58,7 @@ impl World {
             Act::Symlink(path, target) => create(path, Body::Symlink(format!("to {target}").into()), None),
             Act::Mkfifo(path) => create(path, Body::Special(Special::Fifo), None),
             Act::Rmdir(path) => tree.resolve(path).map(Call::RemoveDir),
-            Act::Unlink(path) => tree.resolve(path).map(Call::Unlink),
+            Act::Unlink(path) => tree.resolve(path).map(|at| Call::Unlink(at, remover(path))),
             Act::Rename(from, to) => rename(from, to, RenameMode::Replace),
             Act::RenameNew(from, to) => rename(from, to, RenameMode::NoReplace),
             Act::Swap(from, to) => rename(from, to, RenameMode::Exchange),
@@ -87,20 +90,7 @@ impl World {
             }
         };
         let Some(call) = call.filter(|call| self.privacy.lets_call(tree, user, call)) else { return Ok(()) };
-        let leaving = match act {
-            Act::Unlink(path) | Act::Rename(path, _) | Act::RenameNew(path, _) => {
-                let renamed = |node: &Node| (!matches!(act, Act::Unlink(_))).then_some(node.item.ino);
-                tree.find(path).map(|node| (path, (Some(node.item.seen), renamed(node))))
-            }
-            _ => None,
-        };
         let result = self.call(site, user, call)?;
-        if let Some((path, left)) = leaving.filter(|(path, _)| self.shown(site).find(path).is_none()) {
-            self.process(site, user)
-                .loaded
-                .entry(path.clone())
-                .and_modify(|it| (it.removed, it.renamed) = left);
-        }
         if let (Some(item), Act::Rename(from, to) | Act::RenameNew(from, to)) = (result, act) {
             let process = self.process(site, user);
             process.saved(to, &item);

@@ -287,7 +287,7 @@ impl World {
         let site = &mut self.sites[index];
         let inode = result.map(|item| item.map(|item| item.ino));
         let (after, past) = (&site.shown, &site.disk.past);
-        let called = Called { site: site.id, now, call, result: inode, before, after, unmasked, past };
+        let called = Called { site: site.id, user, now, call, result: inode, before, after, unmasked, past };
         called.check()?;
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
@@ -303,9 +303,10 @@ impl World {
         self.ledger.record(index, &called, &View::new(&site.disk.rows));
         self.overwrites.record(&called, &self.archive, &site.disk.held);
         self.privacy.record(user, call, item.map(|item| item.ino), before, after);
-        let stale =
-            called.is_stale() || called.removed_unseen().is_some_and(|old| old.item.author != called.site);
+        let stale = called.is_stale()
+            || called.removed_unseen().iter().any(|(_, old, _)| old.item.author != called.site);
         let own_copy = called.own_copy().map(|node| node.item.ino);
+        site.disk.past.unseen = called.still_unseen();
         site.disk.past.record_kept(call, before, after);
         site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
         self.tally.count_if(stale, "call: stale editor");

@@ -87,7 +87,14 @@ fn a_draft_too_large_for_one_message_is_sealed_as_several_entries() {
         let (from, to) = (at("open-0"), at(&format!("open-{n}")));
         call(
             &mut vessel,
-            Call::Rename { from, to, mode: RenameMode::Exchange, basis: None, just_closed: false },
+            Call::Rename {
+                from,
+                to,
+                mode: RenameMode::Exchange,
+                basis: None,
+                remover: None,
+                just_closed: false,
+            },
         );
     }
     files.into_iter().for_each(|ino| _ = call(&mut vessel, Call::Release { ino, node }));
@@ -109,7 +116,7 @@ fn mkdir(site: &mut Replica, at: At) -> Result<Reply, Refusal> {
 fn rename(site: &mut Replica, from: At, to: At, mode: RenameMode) -> Result<Reply, Refusal> {
     site.execute(&Command::Call {
         uid: 0,
-        call: Call::Rename { from, to, mode, basis: None, just_closed: false },
+        call: Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false },
     })
 }
 

@@ -29,12 +29,19 @@ fn reads(files: usize) -> Vec<u64> {
         site.execute(&Command::Seal).unwrap();
     }
     let rename = |from, to| {
-        call(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false })
+        call(Call::Rename {
+            from,
+            to,
+            mode: RenameMode::Replace,
+            basis: None,
+            remover: None,
+            just_closed: false,
+        })
     };
     let mut commands = vec![
         create("temporary"),
         rename(at(big, "temporary"), at(big, "file 3")),
-        call(Call::Unlink(at(big, "file 4"))),
+        call(Call::Unlink(at(big, "file 4"), None)),
         rename(at(Ino::ROOT, "a"), at(Ino::ROOT, "moved")),
         Command::Seal,
     ];
@@ -120,7 +127,14 @@ fn a_large_command_gives_the_same_on_many_threads_as_on_one_and_as_its_batches_d
             vec![Call::Create { at: at(Ino::ROOT, &name), body, attrs, held_by: None, basis: None }];
         if n % 7 == 6 {
             let (from, to) = (at(Ino::ROOT, &format!("new {}", n - 3)), at(Ino::ROOT, &format!("moved {n}")));
-            calls.push(Call::Rename { from, to, mode: RenameMode::Replace, basis: None, just_closed: false });
+            calls.push(Call::Rename {
+                from,
+                to,
+                mode: RenameMode::Replace,
+                basis: None,
+                remover: None,
+                just_closed: false,
+            });
         }
         calls.into_iter().for_each(|call| _ = primary.execute(&Command::Call { uid: 0, call }).unwrap());
         primary.execute(&Command::Seal).unwrap();

@@ -53,7 +53,7 @@ impl Desk {
 
     fn rename(&mut self, from: &str, to: &str, just_closed: bool) {
         let mode = RenameMode::Replace;
-        self.call(Call::Rename { from: at(from), to: at(to), mode, basis: None, just_closed });
+        self.call(Call::Rename { from: at(from), to: at(to), mode, basis: None, remover: None, just_closed });
     }
 
     /// Time passes for the site, and the node does not answer.
@@ -173,7 +173,7 @@ fn a_save_by_delete_and_create_that_gets_no_further_leaves_the_last_whole_versio
         desk.work_on(if is_sealed { 2_000 } else { 0 });
         match backup {
             Some(backup) => desk.rename("plan", backup, false),
-            None => desk.call(Call::Unlink(at("plan"))),
+            None => desk.call(Call::Unlink(at("plan"), None)),
         }
         let ino = desk.begin("plan");
         desk.execute(match has_crashed {
@@ -199,7 +199,7 @@ fn that_is_never_half_of_a_rewrite() {
     let (held_by, writing) = (Some(node), Writing { is_unasked: true, fate: Fate::SetAside });
     let save = Save::new(desk.item("plan").ino, content("half"), Time(0));
     desk.call(Call::Save(Save { held_by, writing, ..save }));
-    desk.call(Call::Unlink(at("plan")));
+    desk.call(Call::Unlink(at("plan"), None));
     let ino = desk.begin("plan");
     desk.call(Call::Break { ino, node });
     assert_eq!(desk.item("plan").body, Body::File(content("new")));
@@ -212,7 +212,7 @@ fn a_crash_brings_back_no_rotated_log_journal_or_temporary_file() {
     desk.create("tmp");
     desk.work_on(500);
     desk.rename("tmp", "plan", true);
-    desk.call(Call::Unlink(at("db-journal")));
+    desk.call(Call::Unlink(at("db-journal"), None));
     ["log", "db-journal", "tmp"].iter().for_each(|name| _ = desk.begin(name));
     desk.execute(Command::NodeGone(desk.stopwatch.node));
     for name in ["log", "db-journal", "tmp"] {
@@ -223,10 +223,10 @@ fn a_crash_brings_back_no_rotated_log_journal_or_temporary_file() {
 #[test]
 fn nor_a_file_that_was_deleted_under_another_name_or_before_an_earlier_crash() {
     let mut desk = Desk::with(&["plan", "sheet"]);
-    desk.call(Call::Unlink(at("plan")));
+    desk.call(Call::Unlink(at("plan"), None));
     desk.execute(Command::NodeGone(desk.stopwatch.node));
     desk.rename("sheet", "cover", false);
-    desk.call(Call::Unlink(at("cover")));
+    desk.call(Call::Unlink(at("cover"), None));
     ["plan", "sheet"].iter().for_each(|name| _ = desk.begin(name));
     desk.execute(Command::NodeGone(desk.stopwatch.node));
     for name in ["plan", "sheet"] {

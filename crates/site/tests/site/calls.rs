@@ -79,7 +79,7 @@ async fn a_new_leader_seals_the_drafts_that_fall_due() {
     site.execute(hawser_replica::Command::Seal).await.unwrap();
     group.stop(leader).await;
 
-    soon(site.call(0, Call::Unlink(at("a")))).await.unwrap();
+    soon(site.call(0, Call::Unlink(at("a"), None))).await.unwrap();
     assert_eq!(site.view().tree().drafts().len(), 1);
     until("the draft is sealed", async || site.view().tree().drafts().is_empty()).await;
 }

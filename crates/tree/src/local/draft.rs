@@ -295,6 +295,7 @@ impl Tree<'_> {
     /// Shows the log alone. This loses saves, so it is only for a copy of the rows that is to be another site's.
     pub fn forget_drafts(&mut self) {
         self.header.last_change = None;
+        self.let_go_of_unseen(&self.view().removals());
         for (id, _) in self.view().all_drafts() {
             for object in self.take_draft(id).objects {
                 self.store(object, Record { sketch: None, ..self.view().record(object) });

@@ -37,6 +37,8 @@ pub(super) struct Edit<'t, 'a> {
     pub unlinked: Vec<Ino>,
     /// The files that were brought back to a name to be replaced there, each by the number that it had left with.
     pub recalled: Vec<(Ino, Seen)>,
+    /// The bytes that the call has kept as conflict copies.
+    pub displaced: Vec<Body>,
 }
 
 /// What a save was made from. It may replace no other version that its caller has not seen.
@@ -72,7 +74,7 @@ pub(super) struct Inode {
 impl<'t, 'a> Edit<'t, 'a> {
     pub fn new(tree: &'t mut Tree<'a>, uid: u32) -> Self {
         let by = Stamp { site: tree.header.origin.site, uid, seconds: tree.now.parts().0 };
-        let (records, follows, source, unlinked, recalled) = Default::default();
+        let (records, follows, source, unlinked, recalled, displaced) = Default::default();
         Self {
             tree,
             by,
@@ -85,6 +87,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             source,
             unlinked,
             recalled,
+            displaced,
         }
     }
 

@@ -19,6 +19,7 @@ mod save;
 mod seal;
 mod stale;
 mod stall;
+mod unseen;
 
 use hawser_model::Op;
 
@@ -28,6 +29,8 @@ pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
 pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
+pub use unseen::Removal;
+pub(crate) use unseen::Unseen;
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
@@ -55,10 +58,13 @@ impl Tree<'_> {
         }
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
+        self.hold_unseen(uid, call);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.mark_unlinked();
+        let displaced = std::mem::take(&mut edit.displaced);
         edit.finish(journal);
+        ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))
@@ -76,12 +82,12 @@ impl Edit<'_, '_> {
                 let basis = self.work_from(save.basis);
                 self.save(&Save { basis, ..save.clone() })?
             }
-            Call::Rename { from, to, mode, basis, just_closed } => {
+            Call::Rename { from, to, mode, basis, just_closed, .. } => {
                 let basis = self.work_from(*basis);
                 self.rename([from, to], *mode, basis, *just_closed)?
             }
             Call::SetAttrs { ino, changes, atime } => self.set_attrs(*ino, changes, *atime)?,
-            Call::Unlink(at) | Call::RemoveDir(at) => {
+            Call::Unlink(at, _) | Call::RemoveDir(at) => {
                 self.remove(at, matches!(call, Call::RemoveDir(_)))?;
                 return Ok(None);
             }
@@ -104,7 +110,6 @@ impl Edit<'_, '_> {
         if basis.may_be_outdated {
             self.source = Source::Nothing;
         }
-        let removed = basis.removed.map(|removed| view.reissued(removed));
-        Some(Basis { seen: view.reissued(basis.seen), removed, ..basis })
+        Some(Basis { seen: view.reissued(basis.seen), ..basis })
     }
 }

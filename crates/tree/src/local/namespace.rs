@@ -16,7 +16,7 @@ impl Tree<'_> {
     /// or closes its record. Otherwise it would vanish with its last file.
     pub(super) fn keep_directories(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let dirs = match call {
-            Call::Create { at, .. } | Call::Unlink(at) | Call::RemoveDir(at) => vec![at.dir],
+            Call::Create { at, .. } | Call::Unlink(at, _) | Call::RemoveDir(at) => vec![at.dir],
             Call::Rename { from, to, .. } => vec![from.dir, to.dir],
             Call::Dismiss { ino, kind: ConflictKind::DirectoryKept, .. } => vec![*ino],
             _ => return,
@@ -67,7 +67,6 @@ impl Edit<'_, '_> {
         let ino = self.tree.header.next_ino();
         let hold = held_by.map(|node| Hold::new(node, ino, false));
         let inode = Inode { ino, body: body.clone(), mtime: self.tree.now, attrs: attrs.clone(), hold };
-        self.keep_removed_version(&dir, &at.name, &inode, basis);
         let left = self.vacancies(&dir, &at.name, !body.is_directory());
         if left.is_empty() {
             let place = Place { parent: dir.members[0], name: at.name.clone() };
@@ -157,7 +156,6 @@ impl Edit<'_, '_> {
         // A rename is durable when it returns, and so then is the file that it names.
         moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(Hold::call_saved));
         let inode = self.inode(&moving);
-        self.keep_removed_version(&to_dir, &to.name, &inode, basis);
         let replaced = if let Some(target) = target {
             // However old its file, an editor may not remove a version that it has not seen.
             let slots = self.slots_of(&target);

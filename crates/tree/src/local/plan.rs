@@ -44,7 +44,7 @@ impl Tree<'_> {
             let is_premise = |item: Item| plan.premises.iter().any(|(_, then)| then.ino == item.ino);
             let still_meant = match call {
                 Call::Save(save) => self.view().stat(save.ino).is_ok(),
-                Call::Unlink(at) => self.view().lookup(at.dir, &at.name).is_ok_and(is_premise),
+                Call::Unlink(at, _) => self.view().lookup(at.dir, &at.name).is_ok_and(is_premise),
                 _ => true,
             };
             require(still_meant, CallError::Changed)?;

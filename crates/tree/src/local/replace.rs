@@ -56,7 +56,7 @@ impl Edit<'_, '_> {
         let as_it_was = |&(slot, vacancy): &Left| (slot, self.slot(slot).vacancies[vacancy].face.clone());
         let (were, slots) = (Vec::from_iter(left.iter().map(as_it_was)), self.slots_of(file));
         let inode = self.inode(&slots);
-        self.is_unseen(&were, &inode, basis)
+        basis.is_some_and(|basis| self.is_unseen(&were, Some(&inode), basis))
     }
 
     /// Whether the files that have `left` a name were deleted, or given a backup's name.

@@ -1,17 +1,14 @@
 //! Saves by an editor that has not seen the file's current version.
 
-use std::cmp::Reverse;
-
 use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
-use super::replace::is_backup_of;
+use crate::Manner;
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
 use crate::record::Adopted;
 use crate::view::{Directory, Thing};
-use crate::{Basis, Ino, Manner};
 
 impl Edit<'_, '_> {
     /// Makes `inode` the next version of the file in `slots`, which is called `name` from now on, unless that
@@ -70,7 +67,7 @@ impl Edit<'_, '_> {
     /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
     pub fn stale_basis(&mut self, slots: &[SlotRef], inode: &Inode, basis: Option<Seen>) -> Option<Seen> {
         let file = Vec::from_iter(slots.iter().map(|slot| (*slot, self.face(*slot).clone())));
-        basis.filter(|_| self.is_unseen(&file, inode, basis))
+        basis.filter(|basis| self.is_unseen(&file, Some(inode), *basis))
     }
 
     /// Call it before the file in `slots` passes for this site's own. An editor that loaded it before another site's
@@ -83,84 +80,14 @@ impl Edit<'_, '_> {
         }
     }
 
-    /// Call it before `inode` takes `name`. A save that is slow comes after its own first step has been sealed as a delete.
-    /// If that took away a version which the caller had not seen, this brings it back as a conflict copy.
-    pub fn keep_removed_version(
-        &mut self,
-        dir: &Directory,
-        name: &Name,
-        inode: &Inode,
-        basis: Option<Basis>,
-    ) {
-        let Some(Basis { seen, removed: Some(removed), renamed, .. }) = basis else { return };
-        if removed == seen {
-            return;
-        }
-        let backup = renamed.and_then(|ino| self.backup_of_lost(removed, ino, name));
-        let Some(face) =
-            backup.or_else(|| self.deleted_here(removed, name)).filter(|face| self.wants(face, dir, name))
-        else {
-            return;
-        };
-        if !inode.body.is_directory() && self.is_new_to_caller(std::slice::from_ref(&face), true, inode, seen)
-        {
-            let copy_name = self.tree.view().free_copy_name(dir, &face, &[]);
-            let (ino, Face { place, body, mtime, attrs, .. }) = (self.tree.header.next_ino(), face);
-            let slot = self.add(place, Inode { ino, body, mtime, attrs, hold: None }, None);
-            self.pin(&[slot], &copy_name);
-        }
-    }
-
-    /// Another site's version as it was under `name`, if it is forgotten or a full disk has given it up, and the backup `ino` has its bytes.
-    fn backup_of_lost(&self, seen: Seen, ino: Ino, name: &Name) -> Option<Face> {
-        let (view, site) = (self.tree.view(), seen.version.origin.site);
-        let record = view.record(seen.object);
-        let is_known = record.object.as_ref().is_some_and(|object| view.find(object, seen).is_some());
-        let is_here = record.sketch.is_some()
-            || record.landed_versions().any(|(here, _)| here.version.id == seen.version);
-        if site == self.by.site || is_known && is_here {
-            return None;
-        }
-        let mut face = view.thing(ino).ok()?.leader().clone();
-        let is_backup = face.seen.object != seen.object && is_backup_of(name, &face.place.name);
-        (face.place.name, face.author.site) = (name.clone(), site);
-        (is_backup && view.writing(ino).is_none() && !view.is_withheld(&view.stat(ino).ok()?)).then_some(face)
-    }
-
-    /// The last version of the branch that `seen` is on, if this site has deleted it and still has its bytes.
-    /// Bytes that were deleted before their directory was opened up are not to be shown there.
-    fn deleted_here(&self, seen: Seen, name: &Name) -> Option<Face> {
-        let view = self.tree.view();
-        let record = view.record(seen.object);
-        let object = record.object.as_ref()?;
-        let mut vacancies = record.sketch.iter().flat_map(|it| &it.slots).flat_map(|slot| &slot.vacancies);
-        let branch = match view.find(object, seen) {
-            Some(found) => &object.branches[found.branch],
-            // Its removal has not been sealed, so whatever is deleted is another side of a conflict.
-            None if vacancies.any(|left| left.face.seen == seen) => return None,
-            // A version that was deleted as a draft took the one before it along. Of several that went together, that had the name.
-            None => object.branches.iter().max_by_key(|it| {
-                let has_name = view.header.names.same(&it.place.name, name);
-                Some((it.deletion()?.lamport, has_name, it.head.claim, Reverse(it.arrival.rank())))
-            })?,
-        };
-        let (head, ino) = record.landed_versions().find(|(here, _)| here.version.id == branch.head.id)?;
-        let is_shown_as_before = view.fallen_barriers(&branch.head, branch.place.parent).is_empty();
-        (branch.deletion()?.by.site == self.by.site && is_shown_as_before)
-            .then(|| Face::new(seen.object, object, &head, ino))
-    }
-
-    /// Like [`Self::stale_basis`], for a file whose slots need not show these faces any more.
-    pub fn is_unseen(&mut self, file: &[(SlotRef, Face)], inode: &Inode, basis: Option<Seen>) -> bool {
+    /// Whether a caller that works from `basis` would lose a concurrent version by removing `file`, or by putting `inode` in
+    /// its place. The slots need not show these faces any more.
+    pub fn is_unseen(&mut self, file: &[(SlotRef, Face)], inode: Option<&Inode>, basis: Seen) -> bool {
         // A version that is still a draft may be half-written, and its writers share its inode.
         let is_sealed = file
             .iter()
             .all(|(slot, face)| self.slot(*slot).shown_before().map(|before| before.seen) == Some(face.seen));
-        let faces = Vec::from_iter(file.iter().map(|(_, face)| face.clone()));
-        basis.is_some_and(|basis| self.is_new_to_caller(&faces, is_sealed, inode, basis))
-    }
-
-    fn is_new_to_caller(&self, file: &[Face], is_sealed: bool, inode: &Inode, basis: Seen) -> bool {
+        let file = &Vec::from_iter(file.iter().map(|(_, face)| face.clone()));
         let (site, view) = (self.by.site, self.tree.view());
         let is_unread = |Adopted { seen, serial }| {
             basis != seen && (basis.version.origin.site != site || basis.version.serial <= serial)
@@ -223,7 +150,7 @@ impl Edit<'_, '_> {
     pub fn has_seen(&mut self, slots: &[SlotRef], basis: Seen, inode: &Inode) -> bool {
         let file = Vec::from_iter(slots.iter().map(|slot| self.face(*slot).clone()));
         let body = &file[0].body;
-        self.loses_nothing(&file, basis, inode) && (inode.body == *body || self.may_be_made_from(body))
+        self.loses_nothing(&file, basis, Some(inode)) && (inode.body == *body || self.may_be_made_from(body))
     }
 
     fn may_be_made_from(&self, body: &Body) -> bool {
@@ -234,12 +161,12 @@ impl Edit<'_, '_> {
         }
     }
 
-    fn loses_nothing(&self, file: &[Face], basis: Seen, inode: &Inode) -> bool {
+    fn loses_nothing(&self, file: &[Face], basis: Seen, inode: Option<&Inode>) -> bool {
         let view = self.tree.view();
         let read = view.object(basis.object).and_then(|object| view.find(&object, basis));
         let body = &file[0].body;
         // An open file's content is not final, so that it matches says nothing.
-        (inode.hold.is_none() && inode.body == *body)
+        inode.is_some_and(|inode| inode.hold.is_none() && inode.body == *body)
             || read.is_some_and(|read| read.version.body == *body)
             || file.iter().any(|face| face.seen == basis)
     }
@@ -272,6 +199,7 @@ impl Edit<'_, '_> {
     fn displace(&mut self, dir: &Directory, slots: &[SlotRef], inode: &Inode) -> Place {
         let faces: Vec<Face> = slots.iter().map(|slot| self.face(*slot).clone()).collect();
         let face = faces.iter().min_by_key(|face| face.precedence()).expect("a thing has a face");
+        self.displaced.push(face.body.clone());
         if faces.iter().any(is_draft) {
             let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
             let taken: Vec<Name> = shown.map(|face| face.place.name).collect();

@@ -274,7 +274,7 @@ impl<'a> View<'a> {
     pub fn longest_record_for(&self, call: &Call) -> usize {
         let named = |at: &At| self.lookup(at.dir, &at.name).ok().map(|item| item.seen.object);
         let objects = match call {
-            Call::Create { at, .. } | Call::Unlink(at) | Call::RemoveDir(at) => [named(at), None],
+            Call::Create { at, .. } | Call::Unlink(at, _) | Call::RemoveDir(at) => [named(at), None],
             Call::Rename { from, to, .. } => [named(from), named(to)],
             Call::Save(save) => [self.owner_of(save.ino), save.last_shown.as_ref().map(|it| it.seen.object)],
             Call::Release { ino, .. }

@@ -39,6 +39,8 @@ pub enum Need {
     Fallback,
     /// It is deleted, and could be revived. [`crate::Tree::discard`] gives it up.
     Revivable,
+    /// It was [removed](crate::Removal) by a program that had not seen it, and may yet become a conflict copy.
+    Unseen,
 }
 
 /// A draft, as whoever waits for it needs to know it.
@@ -220,6 +222,7 @@ impl View<'_> {
             needs.extend(faces.chain(vacated).map(|face| (face.body, Need::Shown)));
         }
         needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));
+        needs.extend(record.unseen.iter().map(|unseen| (unseen.face.body.clone(), Need::Unseen)));
         if let Some(object) = &record.object {
             needs.extend(record.landed_versions().map(|(here, _)| {
                 let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };

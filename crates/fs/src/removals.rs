@@ -1,0 +1,59 @@
+//! Tells the site when a program that has [removed a version unseen](Removal) can no longer be in the middle of a save.
+//!
+//! Until then the bytes stay, whatever the retention, and even on a full disk.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use hawser_model::{NodeId, Time};
+use hawser_replica::Command;
+use hawser_site::Site;
+use hawser_tree::Removal;
+
+use crate::file_system::now;
+use crate::process::is_over;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const MOST_AT_ONCE: usize = 256;
+
+/// How long a program has whose end no node can see: it is behind Samba, or its node has left the site.
+const LONGEST_SAVE_SECONDS: u64 = 86_400;
+/// A clock may jump, so this node must also have known of the removal for this long.
+const LEAST_WATCH: Duration = Duration::from_secs(600);
+
+pub(crate) async fn let_go_of_removals(site: Site) {
+    site.ready().await;
+    let mut watched_since = HashMap::new();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let (rows, own) = (site.view(), site.node());
+        let nodes = Vec::from_iter(site.nodes().iter().map(|node| node.member.id));
+        let over;
+        (over, watched_since) = hawser_site::blocking(move || {
+            let since =
+                |removal| (removal, watched_since.get(&removal).copied().unwrap_or_else(Instant::now));
+            let watched: HashMap<Removal, Instant> = rows.tree().removals().into_iter().map(since).collect();
+            let over = watched.iter().filter(|(it, since)| is_past(it, since.elapsed(), now(), own, &nodes));
+            (Vec::from_iter(over.map(|(removal, _)| *removal)), watched)
+        })
+        .await;
+        for removals in over.chunks(MOST_AT_ONCE) {
+            // What is refused is found again.
+            drop(site.execute(Command::LetGoOfUnseen(removals.to_vec())).await);
+        }
+    }
+}
+
+fn is_past(
+    Removal { by, at, .. }: &Removal,
+    watched: Duration,
+    now: Time,
+    own: NodeId,
+    nodes: &[NodeId],
+) -> bool {
+    match by.process {
+        Some(process) if by.node == own => is_over(process),
+        Some(_) if nodes.contains(&by.node) => false,
+        _ => watched >= LEAST_WATCH && now.parts().0.abs_diff(at.parts().0) >= LONGEST_SAVE_SECONDS,
+    }
+}

@@ -1,0 +1,183 @@
+//! Versions that a program has taken from a name without having seen them.
+//!
+//! Most editors save in steps: the file leaves its name, and another takes it. Any time may pass between those, and nothing
+//! tells the first from a plain delete or move. So when a program that has read one version of a file removes a later one,
+//! the site holds on to that one, with its bytes. If the program fills the name again, it becomes a conflict copy. If the
+//! program ends first, its node [lets go](Tree::let_go_of_unseen).
+//!
+//! That depends on no backup and no history, and not on where the version went.
+
+use hawser_model::{Barriers, Body, ObjectId, Seen, Time};
+use serde::{Deserialize, Serialize};
+
+use super::edit::{Edit, Inode};
+use super::{Journal, is_backup_of};
+use crate::face::Face;
+use crate::record::Record;
+use crate::storage::{Key, Table, decode_row, load};
+use crate::view::{Directory, Thing};
+use crate::{At, Call, Ino, NO_NODE, Remover, RenameMode, Tree, View};
+
+/// This begins the rows of `Table::Meta` that list the removals by [`Remover::read`].
+const ROW: &[u8] = b"unseen";
+
+/// A version as it was when it left its name. It has a record of its own, since its object may be forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Unseen {
+    pub face: Face,
+    /// Those that it was behind.
+    barriers: Barriers,
+}
+
+/// A program has removed a version that it had not seen, and has not filled the name since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Removal {
+    /// The record that has the version.
+    record: ObjectId,
+    uid: u32,
+    /// The program.
+    pub by: Remover,
+    /// When.
+    pub at: Time,
+}
+
+impl View<'_> {
+    /// All that the site is holding on to.
+    pub fn removals(&self) -> Vec<Removal> {
+        let rows = self.rows.scan(Table::Meta, ROW, ROW);
+        rows.flat_map(|(_, row)| decode_row::<Vec<Removal>>(Table::Meta, &row)).collect()
+    }
+
+    fn removals_after(&self, read: Seen) -> Vec<Removal> {
+        load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
+    }
+
+    /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
+    fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
+        let has_successor = self.branch_of(version.seen).is_some_and(|it| {
+            it.head.id != version.seen.version
+                && it.head.by.site != self.site()
+                && it.removal().is_none()
+                && it.place == version.place
+        });
+        has_successor
+            || self.copies(dir, &file.name).iter().chain([file]).any(|it| it.leader().body == version.body)
+    }
+}
+
+impl Tree<'_> {
+    /// Call it before `call` is made.
+    pub(super) fn hold_unseen(&mut self, uid: u32, call: &Call) {
+        if let Call::Unlink(at, Some(by)) | Call::Rename { from: at, remover: Some(by), .. } = call {
+            self.hold_if_unseen(uid, at, *by);
+        }
+        // The same call fills that name, so nobody will have to let go.
+        if let Call::Rename { to, mode: RenameMode::Exchange, basis: Some(basis), .. } = call {
+            self.hold_if_unseen(uid, to, Remover { read: basis.seen, node: NO_NODE, process: None });
+        }
+    }
+
+    fn hold_if_unseen(&mut self, uid: u32, at: &At, by: Remover) {
+        let view = self.view();
+        let file = view.directory(at.dir).ok().and_then(|dir| view.thing_named(&dir, &at.name));
+        let Some(file) = file.filter(|file| !file.is_directory()) else { return };
+        let (read, mut removals) = (view.reissued(by.read), view.removals_after(by.read));
+        let face = Face { ino: file.ino(), attrs: file.attrs(), ..file.leader().clone() };
+        if face.seen == read {
+            return;
+        }
+        let mut barriers = view.barriers(face.place.parent);
+        let logged = view.object(face.seen.object).and_then(|object| view.find(&object, face.seen));
+        barriers.extend(logged.into_iter().flat_map(|it| it.version.concealed_by));
+        // This edit only looks.
+        let mut edit = Edit::new(self, uid);
+        let slots = Vec::from_iter(file.faces.iter().map(|face| (edit.slot_of(face), face.clone())));
+        if edit.is_unseen(&slots, None, read) {
+            let record = ObjectId(self.header.next_version());
+            self.store(
+                record,
+                Record { unseen: Some(Box::new(Unseen { face, barriers })), ..Record::default() },
+            );
+            removals.push(Removal { record, uid, by, at: self.now });
+            self.txn.put(Table::Meta, key_of(by.read), &removals);
+        }
+    }
+
+    /// Call it after `call` has made, saved or moved the file `ino`. If it came soon enough to make the copy itself,
+    /// those bytes are among the `displaced`.
+    pub(super) fn copy_unseen(
+        &mut self,
+        uid: u32,
+        call: &Call,
+        ino: Ino,
+        displaced: &[Body],
+        journal: &mut dyn Journal,
+    ) {
+        let is_backup = matches!(call, Call::Rename { from, to, .. } if is_backup_of(&from.name, &to.name));
+        for (read, at) in filled_by(call) {
+            for removal in self.view().removals_after(read).into_iter().filter(|it| it.uid == uid) {
+                let view = self.view();
+                let Some(at) = at.cloned().or_else(|| view.locate_original(ino)) else { break };
+                let Ok(dir) = view.directory(at.dir) else { break };
+                let Some(file) = view.thing_named(&dir, &at.name).filter(|it| !it.is_directory()) else {
+                    break;
+                };
+                let Some(unseen) = view.record(removal.record).unseen else { continue };
+                let (face, author) = (&unseen.face, file.leader().author);
+                // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
+                let is_save = (author.site, author.uid) == (view.site(), uid)
+                    || !is_backup && view.thing(face.ino).is_err();
+                if is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file) {
+                    self.add_copy(uid, *unseen, &dir, &file, journal);
+                }
+                self.let_go_of_unseen(&[removal]);
+            }
+        }
+    }
+
+    fn add_copy(&mut self, uid: u32, unseen: Unseen, dir: &Directory, of: &Thing, journal: &mut dyn Journal) {
+        let (Unseen { mut face, barriers }, view) = (unseen, self.view());
+        face.place = of.leader().place.clone();
+        if !barriers.is_subset(&view.barriers(face.place.parent)) {
+            face.attrs.mode &= !0o077;
+        }
+        let name = view.free_copy_name(dir, &face, &[]);
+        let (ino, Face { place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
+        let mut edit = Edit::new(self, uid);
+        let slot = edit.add(place, Inode { ino, body, mtime, attrs, hold: None }, None);
+        edit.pin(&[slot], &name);
+        edit.finish(journal);
+    }
+
+    /// Takes `removals` for the plain deletes and moves that they seemed to be.
+    pub fn let_go_of_unseen(&mut self, removals: &[Removal]) {
+        for removal in removals {
+            let (key, mut others) = (key_of(removal.by.read), self.view().removals_after(removal.by.read));
+            let Some(position) = others.iter().position(|other| other == removal) else { continue };
+            others.remove(position);
+            match others.is_empty() {
+                true => self.txn.delete(Table::Meta, key),
+                false => self.txn.put(Table::Meta, key, &others),
+            }
+            self.store(removal.record, Record::default());
+        }
+    }
+}
+
+/// The names that a call fills, each with what its caller last read there. A save fills the name that its file has.
+fn filled_by(call: &Call) -> Vec<(Seen, Option<&At>)> {
+    let ends = match call {
+        Call::Create { at, basis, .. } => [(basis.map(|it| it.seen), Some(at)), (None, None)],
+        Call::Rename { from, to, mode, basis, remover, .. } => {
+            let swapper = remover.filter(|_| *mode == RenameMode::Exchange);
+            [(basis.map(|it| it.seen), Some(to)), (swapper.map(|it| it.read), Some(from))]
+        }
+        Call::Save(save) => [(save.basis.map(|it| it.seen), None), (None, None)],
+        _ => return Vec::new(),
+    };
+    ends.into_iter().filter_map(|(read, at)| Some((read?, at))).collect()
+}
+
+fn key_of(read: Seen) -> Key {
+    Key::new().bytes(ROW).version(read.object.0).version(read.version)
+}
