@@ -10,4 +10,4 @@ and `stalls::a_crash_brings_back_no_rotated_log_journal_or_temporary_file` are i
 **Review.** The fix also undid a delete that had outlived an earlier crash, and a move whose end had since been deleted. Now a file notes as it leaves its name whether it
 makes way for a save, and the death of a node ends that (`stalls::nor_a_file_that_was_deleted_under_another_name_or_before_an_earlier_crash`).
 **Cost.** The delete had returned, and the crash undoes it: a delete and a create of one name within 2 s are one save, as they already were when a full disk or a stop broke it off. Two tests
-demanded the opposite, and were changed. If the node was only paused, its save then comes as a conflict copy, since the old version has the name again.
+demanded the opposite, and were changed. If the node was only paused, its save then [takes the name again](paused-save-by-delete-and-create-loses-its-name.md).

@@ -116,6 +116,10 @@ impl Edit<'_, '_> {
         self.slot(slot).hold = Some(hold);
         let whole = self.slot(slot).public();
         self.slot(slot).hold = None;
+        if !has_closed {
+            let ino = self.face(slot).ino;
+            self.note_interrupted(ino, whole.as_ref());
+        }
         let Some(mut whole) = whole else { return self.give_name_back(slot) };
         if whole.body == self.face(slot).body {
             return;

@@ -15,6 +15,7 @@ mod namespace;
 mod overtaken;
 mod plan;
 mod replace;
+mod resume;
 mod save;
 mod seal;
 mod stale;

@@ -20,7 +20,7 @@ const MAX_XATTR_BYTES: usize = 128 * 1024;
 
 /// How many unlinked inode numbers are remembered. A save to one that has been forgotten is taken
 /// for a save to a file that another site deleted, which errs on the side of keeping it.
-const UNLINKED_SLOTS: u64 = 1 << 16;
+pub(super) const UNLINKED_SLOTS: u64 = 1 << 16;
 
 impl Edit<'_, '_> {
     pub fn save(&mut self, save: &Save) -> Result<Ino, CallError> {
@@ -79,7 +79,7 @@ impl Edit<'_, '_> {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
             self.keep_both(&dir, &slots, inode, None);
-        } else {
+        } else if stale.is_some() || !self.resume(save, Some(file), &inode) {
             self.save_over(file, inode, stale, self.may_reclaim(file, save));
         }
         self.keep_new(save.ino, false);
@@ -98,6 +98,11 @@ impl Edit<'_, '_> {
         require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
+        if last.is_some_and(|last| self.resume(save, None, &brought_back(save.ino, last.attrs.clone(), save)))
+        {
+            return Ok(save.ino);
+        }
+        let view = self.tree.view();
         let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {
@@ -153,7 +158,7 @@ impl Edit<'_, '_> {
 
     /// Whether a save through a handle on one file may take the name of another, `holder`. The handle proves
     /// only that its user could write a file with the attributes that it was opened with.
-    fn may_displace(&self, holder: &Thing, save: &Save) -> bool {
+    pub fn may_displace(&self, holder: &Thing, save: &Save) -> bool {
         let attrs = &holder.leader().attrs;
         [0, attrs.uid].contains(&self.by.uid)
             || save
@@ -292,7 +297,7 @@ impl Edit<'_, '_> {
     }
 
     /// Takes `ino` from a hidden version that might otherwise be revived with it.
-    fn reclaim_number(&mut self, basis: Seen, ino: Ino) {
+    pub fn reclaim_number(&mut self, basis: Seen, ino: Ino) {
         if self.tree.view().object(basis.object).is_none() {
             return;
         }

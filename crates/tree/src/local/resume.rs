@@ -1,0 +1,84 @@
+//! A rewrite that goes on after its node was taken for dead.
+//!
+//! The site [gives the name back](super::hold) to the last whole version. But the node may only have been paused, and its
+//! program then finishes the save. That replaces the version which it had set out to replace, and keeps any other as a copy.
+
+use hawser_model::{Attrs, Body, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use super::edit::{Edit, Inode};
+use super::save::UNLINKED_SLOTS;
+use crate::face::Face;
+use crate::storage::{Key, Table, load};
+use crate::view::Thing;
+use crate::{Ino, Save};
+
+#[derive(Serialize, Deserialize)]
+struct Interrupted {
+    /// The file that was being written.
+    ino: Ino,
+    /// What got its name back, if the program had meant to replace that.
+    replaced: Option<(ObjectId, Body, Attrs)>,
+}
+
+impl Edit<'_, '_> {
+    /// Notes that the file `ino` has lost its name with its node. `whole` is the version that it was to replace.
+    pub fn note_interrupted(&mut self, ino: Ino, whole: Option<&Face>) {
+        let replaced = whole.map(|face| (face.seen.object, face.body.clone(), face.attrs.clone()));
+        self.tree.txn.put(Table::Unlinked, key_of(ino), &Interrupted { ino, replaced });
+    }
+
+    /// Gives `inode` its name again, if `save` goes on with such a rewrite, and says whether it has.
+    /// What was durable of the rewrite is shown as the conflict copy `unfinished`.
+    pub fn resume(&mut self, save: &Save, unfinished: Option<&Thing>, inode: &Inode) -> bool {
+        let view = self.tree.view();
+        let interrupted = load::<Interrupted>(view.rows, Table::Unlinked, key_of(save.ino));
+        let Some(Interrupted { replaced, .. }) = interrupted.filter(|it| it.ino == save.ino && save.reclaim)
+        else {
+            return false;
+        };
+        let place = match unfinished {
+            Some(copy) => copy.original_name().map(|name| (copy.leader().place.parent, name)),
+            None => save.last_shown.as_ref().map(|last| (last.place.parent, &last.place.name)),
+        };
+        let holder = place.and_then(|(parent, name)| view.thing_named(&view.directory_of(parent)?, name));
+        self.tree.txn.delete(Table::Unlinked, key_of(save.ino));
+        let Some(holder) = holder.filter(|it| !it.is_directory() && it.ino() != save.ino) else {
+            return false;
+        };
+        let is_it = |(object, body, attrs): &_| {
+            holder
+                .faces
+                .iter()
+                .any(|face| (&face.seen.object, &face.body, &face.attrs) == (object, body, attrs))
+        };
+        let is_unchanged = replaced.as_ref().is_some_and(is_it);
+        // A conflict copy takes its name back from any other version as it always does.
+        if !is_unchanged && (unfinished.is_some() || !self.may_displace(&holder, save)) {
+            return false;
+        }
+
+        let (dir, mut inode) = (self.directory_of(&holder), inode.clone());
+        let slots = self.slots_to_save(&dir, &holder);
+        if let Some(copy) = unfinished {
+            let copy = self.slots_to_return(&dir, copy);
+            self.take(&copy);
+        }
+        self.reclaim_number(holder.leader().seen, save.ino);
+        if is_unchanged {
+            let Face { body, mtime, attrs, .. } = holder.leader().clone();
+            if let Some(hold) = &mut inode.hold {
+                (hold.public, hold.public_attrs) = (Some((body, mtime)), Some(attrs));
+            }
+            self.put(&dir, &slots, &inode);
+        } else {
+            self.keep_both(&dir, &slots, inode, None);
+        }
+        true
+    }
+}
+
+/// The row is soon of no use, so a bounded number will do.
+fn key_of(ino: Ino) -> Key {
+    Key::new().number(2 * UNLINKED_SLOTS + ino.0 % UNLINKED_SLOTS)
+}
