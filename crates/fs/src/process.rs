@@ -164,6 +164,15 @@ pub(crate) fn groups_of(thread: u32) -> Option<Vec<u32>> {
     groups.split_whitespace().map(|group| group.parse().ok()).collect()
 }
 
+/// Whether a thread has had a signal that it will not survive. The kernel marks any such as `SIGKILL`.
+pub(crate) fn is_being_killed(thread: u32) -> bool {
+    let status = std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let pending =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigPnd:")?.trim(), 16).ok());
+    pending.is_some_and(|signals| signals & (1 << (libc::SIGKILL - 1)) != 0)
+}
+
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
 }

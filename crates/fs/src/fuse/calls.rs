@@ -3,7 +3,7 @@
 //! The kernel reports every signal that a waiting process handles, down to a timer's tick, and most
 //! programs treat `EINTR` from `open` or `close` as fatal. So, as on a local disk, a signal does not
 //! cut short a call that the site is working on. It ends only a wait for a lock, or for a site that
-//! has gone silent.
+//! has gone silent. A query may also wait for one silent node, so it ends if its process is being killed.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::process::is_being_killed;
 use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.
@@ -75,7 +76,7 @@ impl Calls {
         let (calls, signal) = (self.clone(), Arc::new(Notify::new()));
         self.waiting.lock().insert(id, signal.clone());
         self.runtime.spawn(async move {
-            let mut given_up = pin!(calls.given_up(nature, &signal));
+            let mut given_up = pin!(calls.given_up(nature, thread, &signal));
             if !begun {
                 let mut stragglers = calls.stragglers.subscribe();
                 begun = tokio::select! {
@@ -116,7 +117,7 @@ impl Calls {
         self.waiting.lock().get(&id).inspect(|signal| signal.notify_one()).is_some()
     }
 
-    async fn given_up(&self, nature: Nature, signal: &Notify) {
+    async fn given_up(&self, nature: Nature, thread: u32, signal: &Notify) {
         let patient_until = Instant::now() + PATIENCE;
         signal.notified().await;
         if nature == Nature::LockWait {
@@ -126,6 +127,9 @@ impl Calls {
             .await
             .is_ok()
         {
+            if nature == Nature::Query && patient_until <= Instant::now() && is_being_killed(thread) {
+                return;
+            }
             tokio::time::sleep(SILENCE / 4).await;
         }
     }
