@@ -33,3 +33,9 @@ in 3, and so did every other program up to `site`. We stopped it there, so those
 On 18 cores at a load of over 300, two tests of full disks hung on a mount, where no timeout inside a test can reach. `scripts/run-tests` now watches from
 outside. It ended those two, named them, and left no mount behind. nextest would have given each test a process, and so a fleet, of its own. The other
 programs took 6 minutes in all, and now run beside the fleet tests, which took 8.
+
+## Again, at 9e4d292
+
+The root was made in the same way, and got only `make`, and this machine's certificates. From a fresh clone, `make demo` installed `rustc-web` 1.96, built, and played its story to the end.
+`make demo-stop` left no mount and no changed file. Of `make test`, the set-up, the outside suites' build, the lists, the judge's own test and the format check passed there.
+So did nine reproductions that were chosen for their outside programs, among them Ceph, Samba, SQLite and a C compiler. No package was missing. Clippy and the Rust tests were not run there.

@@ -50,3 +50,5 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator's users say which file they renamed away (9895f17) | Accepted. They do as a node does, and no check has changed. |
 | The simulator follows a slow editor's unseen version into a revived directory (1c5c920) | Accepted. It finds the same version by its id, wherever it was. |
 | The simulator stalls nodes and retires living sites (f6f1d7c) | Stricter. The old seeds keep their histories. Only a site that has been retired is left out of a check. |
+| `each-large-fork-slows-site.sh` measures the node's work, and not another user's wait (b2e2bb8) | **Refused at first:** its limit had gone from twice a plain file's time to three times. Accepted with the old factor. It takes the least of three rounds, against a file with the same attributes, and adds a limit on bytes written. The old program fails every limit. |
+| The simulator finds a copy's original where names fold, and one that is itself a copy (8013c52, 020ea81) | Accepted. It had taken the wrong file for the one that was kept. It demands the same of the right one. |
