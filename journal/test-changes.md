@@ -52,3 +52,5 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator stalls nodes and retires living sites (f6f1d7c) | Stricter. The old seeds keep their histories. Only a site that has been retired is left out of a check. |
 | `each-large-fork-slows-site.sh` measures the node's work, and not another user's wait (b2e2bb8) | **Refused at first:** its limit had gone from twice a plain file's time to three times. Accepted with the old factor. It takes the least of three rounds, against a file with the same attributes, and adds a limit on bytes written. The old program fails every limit. |
 | The simulator finds a copy's original where names fold, and one that is itself a copy (8013c52, 020ea81) | Accepted. It had taken the wrong file for the one that was kept. It demands the same of the right one. |
+| The simulator knows who gets a backup of bytes that are withheld from their owner | **One outcome is added, and accepted as the cost of a fix.** Only the same concealed bytes, closed to group and others, may go to root or to whoever saved them. |
+| The simulator knows that a colleague's save may carry another site's unseen work | **Less strict, after a failing run, and accepted because the check was wrong.** `docs/conflicts.md` says that such work is new to the editor too. It needs another site's later version of that very file. |
