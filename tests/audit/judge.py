@@ -76,6 +76,15 @@ def plain_name(path):
     return re.sub(r" \(conflict from [^)]*\)", "", os.path.basename(path))
 
 
+def is_unfinished(call, path, entry):
+    """Whether a file is a copy with just what that call had written. A clean stop must keep that, and may not give it the name."""
+    if not is_copy(path) or f"{os.path.dirname(path)}/{plain_name(path)}" != call.doc:
+        return False
+    if call.op == "count":
+        return str(call.found).isdigit() and entry.get("lines") == ["%12d" % (int(call.found) + 1)]
+    return call.version in entry.get("seen", MISSING)["versions"]
+
+
 def take_versions(hashes, path):
     """Removes a file and its conflict copies from a tree of hashes, and returns theirs."""
     return {hashes.pop(name) for name in list(hashes) if name == path or name.startswith(path + " (conflict")}
@@ -429,6 +438,8 @@ class Judge:
         failures = self.of["settle"][-1].failures
         self.expect(18, not failures, f"the fleet did not settle: {failures}")
         self.expect(18, len(self.surveys) == len(self.of["begin"][0].nodes), f"only {[survey.node for survey in self.surveys]} could be read")
+        stopped = [call for call in self.of["save"] + self.of["count"]
+                   if not call.ok and any(fault.kind == "stop" for fault in self.faults("down", call.node, call.t0, call.t1))]
         for survey in self.surveys:
             first, node = self.surveys[0], survey.node
             differing = sorted(path for path in {*first.tree, *survey.tree} if first.tree.get(path) != survey.tree.get(path))
@@ -443,6 +454,8 @@ class Judge:
             moved = {f"{save.doc}@{save.version}" for save in self.of["save"] if save.ok}
             needless = [path for path, entry in survey.tree.items() if path.startswith(("own/", "names/", "logs/", "counters/")) and (
                 is_copy(path) or "/tmp" in path and any(f"{doc}@{version}" in moved for doc in entry.get("seen", MISSING)["docs"] for version in entry["seen"]["versions"]))]
+            for call in stopped:
+                needless = sorted(set(needless) - set([path for path in needless if is_unfinished(call, path, survey.tree[path])][:1]))
             self.expect(20, not needless, f"{node} has {needless[:3]}, which one site alone changed")
         quiet = [survey.status for survey in self.surveys if survey.status and not survey.status["tentative_entries"] and not survey.status["incoming_files"]]
         for csn, statuses in grouped(quiet, lambda status: status["committed_csn"]).items():
