@@ -54,3 +54,5 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator finds a copy's original where names fold, and one that is itself a copy (8013c52, 020ea81) | Accepted. It had taken the wrong file for the one that was kept. It demands the same of the right one. |
 | The simulator knows who gets a backup of bytes that are withheld from their owner | **One outcome is added, and accepted as the cost of a fix.** Only the same concealed bytes, closed to group and others, may go to root or to whoever saved them. |
 | The simulator knows that a colleague's save may carry another site's unseen work | **Less strict, after a failing run, and accepted because the check was wrong.** `docs/conflicts.md` says that such work is new to the editor too. It needs another site's later version of that very file. |
+| The checker judges a slow save though it keeps no backup, or meets a full disk | Stricter. The excuse of 054910b has gone. |
+| The simulator follows the hold on a version that a program removes unseen | Accepted. The rule changed, and the model with it, in one commit. It allows one copy for each removal, of that very version, which may be closed to all but its owner. This check allows the copy and does not demand it: scripts and the audit do. |
