@@ -105,7 +105,7 @@ impl Created {
                 let is_going = |left: &&Node| {
                     let now = called.before.node(left.item.ino);
                     let may_be_unseen =
-                        basis.is_some_and(|basis| !is_own_successor(view, &left.item, basis.seen));
+                        basis.is_some_and(|basis| !is_own_successor(view, called, &left.item, basis.seen));
                     target.is_none() && ages[0].is_some() && now.is_none_or(is_backup) && may_be_unseen
                 };
                 let mut targets = target.into_iter().chain(called.predecessors().filter(is_going));
@@ -128,14 +128,19 @@ impl Created {
     }
 }
 
-/// Whether this site has saved `item` in its present life, and not on another side of a conflict than `basis`.
-fn is_own_successor(view: &View, item: &Item, basis: Seen) -> bool {
-    let descends = || {
-        let object = view.object(basis.object).filter(|_| item.seen.object == basis.object)?;
-        let (later, read) = (view.find(&object, item.seen)?, view.find(&object, basis)?);
+/// Whether this site has saved `item` in its present life, and not on another side of a conflict than `basis`,
+/// nor on top of a newer version from another site.
+fn is_own_successor(view: &View, called: &Called, item: &Item, basis: Seen) -> bool {
+    let descends = |seen: Seen| {
+        let object = view.object(basis.object).filter(|_| seen.object == basis.object)?;
+        let (later, read) = (view.find(&object, seen)?, view.find(&object, basis)?);
         Some(object.descends(later.position(), read.position()))
     };
-    item.seen.version.origin == view.origin() && item.author == view.site() && descends() == Some(true)
+    let mut foreign = called.past.read.iter().filter(|(seen, _)| seen.version.origin.site != view.site());
+    item.seen.version.origin == view.origin()
+        && item.author == view.site()
+        && descends(item.seen) == Some(true)
+        && !foreign.any(|(seen, _)| *seen != basis && descends(*seen) == Some(true))
 }
 
 impl Vacated {
