@@ -25,8 +25,8 @@ pub struct Node {
     pub item: Item,
     /// The versions that show as this one thing.
     pub members: Vec<Seen>,
-    /// The log has one of them as saved over or deleted behind a closed directory.
-    pub is_concealed: bool,
+    /// Who saved those of them that the log has as saved over or deleted behind a closed directory.
+    pub concealed: Vec<u32>,
 }
 
 /// What a site shows.
@@ -47,7 +47,7 @@ impl Tree {
             path: Path::new(),
             members: vec![root.seen],
             item: root,
-            is_concealed: false,
+            concealed: Vec::new(),
         }];
         while let Some(node) = unread.pop() {
             let (ino, path) = (node.item.ino, &node.path);
@@ -137,9 +137,10 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
             ensure!(agree, ValidTree, "list and lookup differ on {path}");
             let members =
                 Vec::from_iter(view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen));
-            let mut versions = members.iter().filter_map(|seen| view.find(&view.object(seen.object)?, *seen));
-            let is_concealed = versions.any(|found| !found.version.concealed_by.is_empty());
-            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members, is_concealed });
+            let versions = members.iter().filter_map(|seen| view.find(&view.object(seen.object)?, *seen));
+            let concealed = versions.filter(|found| !found.version.concealed_by.is_empty());
+            let concealed = concealed.map(|found| found.version.by.uid).collect();
+            nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members, concealed });
         }
         cursor = page.next;
         if cursor.is_none() {

@@ -165,14 +165,18 @@ pub fn unchanged(before: &Tree, after: &Tree) -> Checked {
 }
 
 /// Bytes that were saved over in private may be closed to all but their owner when they go on as another version.
+/// If that owner may not have been able to reach them, they go to whoever saved them, or to root.
 fn allow_for_closing(before: &Tree, after: &Tree, expected: &mut Inodes) {
-    for old in before.nodes().filter(|node| node.is_concealed) {
+    for old in before.nodes().filter(|node| !node.concealed.is_empty()) {
         let new = after.node(old.item.ino).map(|node| &node.item);
         if let Some((new, expected)) = new.zip(expected.get_mut(&old.item.ino))
             && !old.members.contains(&new.seen)
             && (&new.body, new.attrs.mode) == (&old.item.body, expected.attrs.mode & !0o077)
         {
             expected.attrs.mode = new.attrs.mode;
+            if new.attrs.uid == 0 || old.concealed.contains(&new.attrs.uid) {
+                expected.attrs.uid = new.attrs.uid;
+            }
         }
     }
 }
