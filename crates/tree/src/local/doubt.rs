@@ -17,10 +17,10 @@
 
 use std::collections::HashSet;
 
-use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Sealed, Seen};
+use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen};
 use serde::{Deserialize, Serialize};
 
-use super::{Draft, Journal};
+use super::{Draft, Journal, is_backup_of};
 use crate::face::Face;
 use crate::record::Record;
 use crate::storage::{Table, load};
@@ -133,17 +133,23 @@ impl View<'_> {
     }
 
     /// Tells whether a file is incoming that a draft may have gone on as: one that this site made or saved in the future
-    /// which it has forgotten, or one with a draft's bytes.
+    /// which it has forgotten, one with a draft's bytes, or a backup beside a draft's file.
     fn may_replace_a_draft(&self) -> impl Fn(ObjectId) -> bool {
         let objects = self.drafts_in_doubt().into_iter().flat_map(|(_, draft)| draft.objects);
-        let bodies: HashSet<Body> =
-            objects.flat_map(|id| self.record(id).faces(id)).map(|face| face.body).collect();
+        let faces = Vec::from_iter(objects.flat_map(|id| self.record(id).faces(id)));
+        let bodies: HashSet<Body> = faces.iter().map(|face| face.body.clone()).collect();
         move |id| {
             let (site, first) = (self.site(), Seen { object: id, version: id.0 });
             let was_made_here = id.0.origin.site == site && self.has_returned(first);
-            self.record(id)
-                .incoming()
-                .any(|it| was_made_here || it.head.by.site == site || bodies.contains(&it.head.body))
+            let is_backup = |Place { parent, name }: &Place| {
+                faces.iter().any(|face| face.place.parent == *parent && is_backup_of(&face.place.name, name))
+            };
+            self.record(id).incoming().any(|it| {
+                was_made_here
+                    || it.head.by.site == site
+                    || bodies.contains(&it.head.body)
+                    || is_backup(&it.place)
+            })
         }
     }
 
