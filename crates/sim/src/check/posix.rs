@@ -54,7 +54,9 @@ impl Called<'_> {
             self.allow_for_stale_editor(written, &mut expected, &shown)?;
         }
         let Self { call, before, after, .. } = self;
-        allow_for_closing(before, after, &mut expected);
+        if !self.unmasked {
+            allow_for_closing(before, after, &mut expected);
+        }
         compare(&expected, &shown)
             .map_err(|fault| Posix.broken(format!("{call:?} turns {before} into {after}: {fault}")))
     }
