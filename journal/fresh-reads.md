@@ -98,8 +98,8 @@ Lending attributes gave wrong answers in three ways. Taking a loan back makes th
 An access list lives as long as the attributes, and a lookup renews those without it. And `sendfile` never asks for them. So now:
 
 - **Nothing is lent.** That is the middle column above.
-- **Reads and writes bypass the cache** on a site of several nodes, from Linux 6.6, so one read is answered from one version. A site of one node keeps its cache, since only
-  its own kernel and its own commands change an open file there.
+- **Reads and writes bypass the cache**, from Linux 6.6, so one read is answered from one version. A site of one node kept its cache
+  [until that gave zeros too](bugs/truncation-on-own-node-reads-as-zeros.md).
 - **What is left is refreshed**: the size, and the pages of mappings and of `sendfile`. FUSE's own messages can grow a file but not shrink it, and they discard answers too.
   A lookup does all that is needed, and an answer that it displaces is older than its own. So the node looks the inode up on its own mount, by number, in a directory whose
   name is secret and too long for a real one. If its user may not enter the root, it has the pages dropped by message.

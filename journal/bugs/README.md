@@ -14,8 +14,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
+- [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gives zeros
 
 ## Fixed (317)
 
@@ -321,6 +321,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
+- [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later

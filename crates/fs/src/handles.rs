@@ -256,8 +256,7 @@ impl FileSystem {
             basis: Mutex::new(basis),
             document,
             unread_bytes: if unread { state.size() } else { 0 }.into(),
-            // The node must hear of the first read, which could be from pages that another program has brought in.
-            bypasses_cache: self.bypasses_cache(access, unread),
+            bypasses_cache: self.bypasses_cache(access),
             has_written: false.into(),
             habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
@@ -272,14 +271,11 @@ impl FileSystem {
         handle
     }
 
-    /// Appends must: through the cache, the kernel would put them where it last saw the file end, and would split
-    /// one at a page boundary, where another node's record could then get in. So must all that another node can
-    /// change: the kernel would put one read together from the size of one version and the pages of another.
-    /// For a handle that only writes it saves a copy, which the kernel would drop on seeing that the file has changed.
-    fn bypasses_cache(&self, access: Access, watches_reads: bool) -> bool {
-        access.write && access.append
-            || self.0.can_bypass.load(Ordering::Relaxed)
-                && (!access.read || watches_reads || self.has_neighbours())
+    /// All do, if the kernel can map a file through such a handle. It would put one read together from the size of one
+    /// version and the pages of another, and would not tell the node who has read. Appends must in any case: it would put them
+    /// where it last saw the file end, and would split one at a page boundary, where another node's record could then get in.
+    fn bypasses_cache(&self, access: Access) -> bool {
+        access.write && access.append || self.0.can_bypass.load(Ordering::Relaxed)
     }
 
     pub(crate) fn has_neighbours(&self) -> bool {
