@@ -18,6 +18,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (317)
+## Fixed (311)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -137,6 +138,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
+- [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
 - [losing-rivals-word-takes-commit-back](losing-rivals-word-takes-commit-back.md): After rival takeovers and a handover, a committed version was tentative again
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record

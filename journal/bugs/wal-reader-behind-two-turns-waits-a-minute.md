@@ -11,3 +11,4 @@ Those failures came with three fleets on ten cores. There each of SQLite's hundr
 **Test.** `tests/defects/locks/wal-reader-behind-two-turns-waits-a-minute.sh` failed before, and passes now. The earlier fix's script is unchanged, and passes.
 
 **Cost.** A program gets `locking protocol` if the second turn ahead of it lasts over 17 s, as it does for the first.
+**Review.** Run: six programs on three nodes with short turns each waited under 3 s. Two turns of 12 s ahead broke it: [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md).

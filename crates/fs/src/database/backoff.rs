@@ -34,7 +34,8 @@ const CUT_SHORT: [u8; 4] = [0, 0, 3, 7];
 const INDEX_ASKS_APART: Duration = Duration::from_millis(150);
 
 /// Those 17 s are for one node's turn. To make up for the time that earlier turns took, an ask waits so much longer.
-const MAKE_UP_PER_ASK: Duration = Duration::from_millis(350);
+/// After a long turn few asks are left.
+const MAKE_UP_PER_ASK: Duration = Duration::from_secs(2);
 
 /// One connection's refusals in a row.
 #[derive(Default)]
