@@ -7,3 +7,4 @@ Status: fixed
 with a record, and the old disk names the file in its alarm. Other errors still end the attempt.
 **Test.** `tests/defects/recovery/damaged-file-holds-up-delivery.sh` failed before, and passes now.
 **Cost.** The version of messages has changed.
+**Review.** Run with the pack deleted, with its end cut off, with the damaged save over a committed file, and over an unsent one. The sound files arrived each time, the earlier version was back, and a record named the loss.

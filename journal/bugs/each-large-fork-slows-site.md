@@ -9,3 +9,4 @@ Such a row is written once, read once in a command, compared by its hash, and de
 **Cost.** The formats have changed. Each record has one more byte.
 **Limit.** A call still reads the rest of every fork, and each distinct set of attributes as bytes. With 200 copies, others' calls took 25 to 95 ms beside 12 ms, and about 35 ms if the file had no attributes.
 Forks with equal bytes merge, and all their attributes are then decoded.
+**Review.** Run for its answers, not its speed: five forks with other large attributes each kept them on all nodes through a truncated log, a wiped node, a reset site, concurrent changes and deletes, and a kill of the site.

@@ -7,3 +7,4 @@ A list that was not valid was stored without a word.
 **Fix.** The mode is cut down to what the list gives, and a file with a damaged list is left out and named. `site rescue` writes the list as the mount shows it, where it wrote one from before the last `chmod`.
 **Test.** `tests/defects/fleet/import-widens-access-list.sh` failed before and passes now. The change to `site rescue` has no test.
 **Cost.** None.
+**Review.** Run with a directory, a pipe and a file of 40 MB, which were all cut down, and with a damaged list on a directory, which was left out with its contents. A damaged *default* list is taken without a word, and the directory then shows none.

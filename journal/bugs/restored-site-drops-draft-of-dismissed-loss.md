@@ -8,3 +8,4 @@ of its lost save was dismissed, and it was restored from a newer backup that had
 dropped only if nothing at all has been given up since the backup (`Hindsight` in `tree/src/local/doubt.rs`). The receiver of a delivery goes by the same rule.
 **Test.** `tests/defects/recovery/restored-site-drops-draft-of-dismissed-loss.sh` failed before, and passes now. `backups::a_draft_is_kept_wherever_the_save_that_came_of_it_was_lost` has the moved file.
 **Cost.** The data format and the version of messages have changed. After any site has lost any save, restoring an earlier busy backup sends the saves that it had caught a second time.
+**Review.** Run with three sites: with a reset in place of the older backup, with no restore in between, after the log had been truncated, and with the primary away at the last restore. The save reached the office each time.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Drafts are sealed for a loss only once the primary and another site both lack the bytes (`may_lose_bytes` in `tree/src/abandon.rs`).
 **Test.** `tests/defects/recovery/restored-site-repeats-draft-while-catching-up.sh` failed before, and passes now.
 **Cost.** If a save really is lost while the primary is away, the backup's drafts stay at their site until it is back.
+**Review.** Run, with little to catch up on: with the primary away, after the log had been truncated, and with the file saved over at the office. Nothing was repeated.

@@ -7,3 +7,4 @@ A save through that neighbour then replaced another site's version with no copy.
 **Fix.** A node sends its whole table to each neighbour when it starts, when that one has been down, and when the queue for it was full. This only fills gaps, so an old record does not replace a newer one.
 **Test.** `tests/defects/saves/returning-node-misses-samba-editor.sh` failed before and passes now.
 **Cost.** One more kind of message. The table is sent at each start, a fifth of a second for each 256 KiB, and a node does not wait for it before it serves.
+**Review.** Run with kills in place of stops, and with the returning node holding an older record of the same name. The unseen version stayed as a copy.

@@ -9,3 +9,4 @@ And the sender sealed all of them if its first attempt failed.
 A failed attempt seals nothing. `hawser site rescue` has always included drafts.
 **Test.** `tests/defects/recovery/superseded-backup-brings-deleted-file-back.sh` failed before, and passes now.
 **Cost.** A delivery can begin 15 s later.
+**Review.** Run with the file deleted, saved over or moved at the office, renamed aboard, forgotten by the fleet, and with the primary away. Nothing came back, and there was no copy.

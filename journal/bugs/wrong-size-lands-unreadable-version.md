@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** `Store::find_damage_in`, which reads a version before it lands, compares each blob with the size that is claimed for it. Such a version stays incoming, and waits apart from the others, so the one before it is still shown.
 **Test.** `bytes::nobody_vouches_for_bytes_that_another_site_names_with_a_wrong_size`, in `crates/site`, fails without the fix. No hostile member was run, so the waiting apart has no test.
 **Cost.** When a batch cannot be landed, its files are read once more. What has moved to a bucket is not checked.
+**Review.** Only read. No flaw was found.
