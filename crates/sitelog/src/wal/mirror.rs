@@ -7,15 +7,19 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hawser_reserve::Ballast;
+use hawser_reserve::{Ballast, is_full};
 
-use super::spare::{CACHED_PIECE_BYTES, SEGMENT_BYTES, make};
+use super::spare::{CACHED_PIECE_BYTES, SEGMENT_BYTES};
 use super::{frame, list, path, sync_dir};
 
 const FILES: u64 = 2;
+
+/// A file grows with the log, by so many zeros at a time that most syncs touch no metadata.
+const GROWTH_BYTES: usize = 128 << 10;
 
 fn mirror_path(dir: &Path, segment: u64) -> PathBuf {
     dir.join(format!("mirror-{}", segment % FILES))
@@ -45,21 +49,29 @@ impl Mirror {
 
     /// Makes a durable copy of `segment` up to `end`, all of which must be synced. After an error, call again.
     pub fn copy(&mut self, segment: u64, end: usize) -> io::Result<()> {
-        if self.copied.is_none() {
-            // Both at once, while the disk is likely to have room.
-            for path in (0..FILES).map(|turn| mirror_path(&self.dir, turn)) {
-                if !fs::metadata(&path).is_ok_and(|file| file.len() >= SEGMENT_BYTES as u64) {
-                    make(&path, SEGMENT_BYTES, &self.ballast)?;
-                }
-            }
-            sync_dir(&self.dir)?;
-        }
         let start = self.copied.filter(|(last, _)| *last == segment).map_or(0, |(_, end)| end);
-        let mut frames = vec![0; end - start];
-        File::open(path(&self.dir, segment))?.read_exact_at(&mut frames, start as u64)?;
-        write(&File::options().write(true).open(mirror_path(&self.dir, segment))?, &frames, start)?;
+        // After an error the file may be a new one.
+        self.copied = None;
+        match self.copy_range(segment, start..end) {
+            Err(error) if is_full(&error) && end <= SEGMENT_BYTES => {
+                self.ballast.hand_over(&mirror_path(&self.dir, segment))?;
+                self.copy_range(segment, 0..end)?
+            }
+            outcome => outcome?,
+        }
         self.copied = Some((segment, end));
         Ok(())
+    }
+
+    fn copy_range(&self, segment: u64, Range { start, end }: Range<usize>) -> io::Result<()> {
+        let file =
+            File::options().write(true).create(true).truncate(false).open(mirror_path(&self.dir, segment))?;
+        let is_long_enough = file.metadata()?.len() >= end as u64;
+        let mut bytes =
+            vec![0; if is_long_enough { end } else { end.next_multiple_of(GROWTH_BYTES) } - start];
+        File::open(path(&self.dir, segment))?.read_exact_at(&mut bytes[..end - start], start as u64)?;
+        write(&file, &bytes, start)?;
+        if start == 0 { sync_dir(&self.dir) } else { Ok(()) }
     }
 }
 

@@ -84,8 +84,7 @@ impl Drop for Spare {
     }
 }
 
-/// A file of durable zeros.
-pub(super) fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
+fn make(path: &Path, bytes: usize, ballast: &Ballast) -> io::Result<File> {
     match File::create(path).and_then(|file| zeros(file, path, bytes)) {
         // One that is larger than a piece also needs what the disk has left.
         Err(error) if is_full(&error) => zeros(ballast.hand_over(path)?, path, bytes),
