@@ -41,7 +41,7 @@ The two together took 50% more processor time. Probably much of that is because 
 - A site's only voter [writes and syncs its log twice](bugs/blank-sector-passes-for-torn-write.md), so a save there waits for two syncs in a row. The data format has changed.
 - Nodes of a site that are cut from each other [go through a third](bugs/two-cuts-leave-leader-without-uplink.md). A call to a node that is down can take a second longer to fail. The version of messages has changed.
 - A save also waits for a node without a lease [if that has a file mapped](bugs/cut-off-node-maps-old-version.md), for up to 0.3 s. Mapped files are read again after each election.
-- On a site of one node too, [every `read` goes to the node](bugs/truncation-on-own-node-reads-as-zeros.md), with no cache of pages and no reading ahead. That was not measured.
+- On a site of one node too, [every `read` goes to the node](bugs/truncation-on-own-node-reads-as-zeros.md), with no cache of pages and no reading ahead. `fsx` took about 40% longer.
 - A node stops if its gate is killed. With `serve --user`, a long append, a handle's first write after each save, and each look for mappings take a trip to the gate.
 - A token is void after its whole site has restarted. Each frame of the site log has 16 bytes of parity. Nodes fetch each other's digests once a second.
 - A site of several nodes that restarts as a whole first listens for 2.5 s, as a lone node does. A node that joined after the backup from which the others were restored needs `hawser recover` or `hawser reset`.

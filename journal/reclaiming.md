@@ -47,7 +47,20 @@ The log and the tables level off; the tables go up and down with compaction. **M
 with reclaiming. We believe that it is the store's block cache, which is bounded at 537 MB and which reclaiming reads through. That has not
 been checked. Saves were slower too: the median of the periods' p99 was 27 ms, against 18. That is with a round of truncating each second, where the default is one an hour.
 
-That run wrote too few bytes for any pack to be rewritten. With `--files 200 --bytes 200000 --rate 40 --rounds 60`, the office's packs went up and
+**A longer run** had a site of three nodes and one of a single node, 60 saves a second by various patterns, and both block caches cut to 8 MB. Anonymous memory, in MiB:
+
+| Minutes | Saves | Leader | Followers | Single node |
+|---|---|---|---|---|
+| 5 | 18,000 | 232 | 174, 178 | 202 |
+| 15 | 52,000 | 307 | 224, 225 | 273 |
+| 30 | 107,000 | 339 | 266, 253 | 310 |
+| 50 | 176,000 | 365 | 283, 274 | 337 |
+| 73 | 257,000 | 370 | 296, 287 | 357 |
+
+With the usual caches the first quarter of an hour was much the same, so they are not the cause. In a sampled profile of the heap after eight minutes, the stores' memtables were half of what was
+in use, apart from FUSE's buffers, and the site log in memory came next. All that had grown most since the fourth minute has a bound. No leak was found, but that does not rule out a slow one.
+
+The first run wrote too few bytes for any pack to be rewritten. With `--files 200 --bytes 200000 --rate 40 --rounds 60`, the office's packs went up and
 down between 49 and 253 MB over 10,800 saves, which come to some 650 MB.
 
 ## Catching up without the log

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It shows, and keeps, the `user.` attributes of all its members. Where two set the same name, the first to arrive holds.
 **Test.** `tests/defects/saves/merging-drops-attributes.sh` failed before and passes now. The simulator's reference has the same rule.
 **Cost.** None known.
+**Review.** Run with three sites and nested directories, then a move and an append: no attribute was lost. One that was removed came back: [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md).

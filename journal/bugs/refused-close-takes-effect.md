@@ -8,3 +8,4 @@ A save also reported `ENOSPC` if it had to send its bytes to the neighbours agai
 a database's writes are still kept. A save that has taken effect waits for room instead of failing.
 **Test.** `full_disk::a_close_that_was_refused_is_not_saved_by_the_release` in `crates/e2e`.
 **Cost.** None known.
+**Review.** Run on three full disks with a patch, an append, a rewrite and a duplicate that stayed open. Each was refused, and 25 s after room came, and after a stop, the files had their old lengths.

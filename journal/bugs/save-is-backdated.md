@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/saves/save-is-backdated.sh`, which failed before and passes now;
 `nodes::a_file_changes_with_the_write_on_its_own_node_and_with_the_save_on_the_others` in `crates/fs/tests`.
 **Cost.** The nodes of a site can differ in a change time. Git reads a file once more on another node, or after a restart.
+**Review.** Run with an append, a mapping and an `ftruncate`. Another node found all three files newer than a backup that ran before their close.

@@ -12,3 +12,4 @@ The checker accepts half a new file only if a stop of its node broke off a write
 **Test.** `tests/defects/saves/stop-calls-half-a-file-finished.sh` failed before, and passes now. The run's record now keeps every promise.
 
 **Cost.** The formats have changed.
+**Review.** Run with a kill in place of the stop, and with a file that had been renamed while open. Both sites called both files unfinished.

@@ -12,3 +12,5 @@ SQLite's hundred tries, and 0.6 s was too little for a slow node to take its tur
 both before and after: one turn of over 17 s is still too long.
 
 **Cost.** A program that does not get its turn may hear so only after 50 s. If the first in line never asks for the index, the others wait 4 s for it.
+**Review.** Run with turns of 12 s, which [broke it](long-first-turn-uses-up-the-wait.md). Programs of one node whose connections overlap count as one turn, and another node's gave up after 22 s of that.
+By reading, that limit is also what fails on a starved core: SQLite's busy timeout does not cover the index. Four fleets on one core were not run again.
