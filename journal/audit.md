@@ -140,3 +140,78 @@ The same build and machine, with nothing left out, two or three runs at a time, 
 | 727 | editors | 15,237 | Held |
 
 Since db3f671 no more than four seeds in a row have held, of the 30 that we ask.
+
+## After 9e4d292
+
+The debug build, with nothing left out, two or three runs at a time, on 22 cores at a load of 80 to 290. **Of 47 seeds, 11 held.**
+From seed 804 on the audit had more requests and faults, most of them chosen because they show a bug that was open. So these counts cannot be compared with the earlier ones.
+It now also reads the whole tree as another user, and so sees a secret that has come back, which it missed in seed 722.
+
+Findings were matched to bugs by their stories. These came up again and again:
+
+| In the table | Breaks | Bug |
+|---|---|---|
+| *Folder* | P13, P20 | [directory-lock-holds-on-one-node](bugs/directory-lock-holds-on-one-node.md), and copies of the counter that it guards |
+| *Mapping* | P8 | [paused-node-maps-old-version](bugs/paused-node-maps-old-version.md), also on a node that has been killed |
+| *Restored* | P20 | [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md), at a primary that was restored while cut off |
+| *Owner* | P26 | [owner-reads-withheld-bytes](bugs/owner-reads-withheld-bytes.md), which turned out to need no fault. Fixed before 443e3d5. |
+| *Two cuts* | P18 | [two-cuts-leave-leader-without-uplink](bugs/two-cuts-leave-leader-without-uplink.md). Fixed before 91798c6. |
+| *Backup* | P4 | Slow editors whose backups have [an unusual name](bugs/slow-editor-with-unknown-backup-leaves-no-copy.md) or [place](bugs/stale-editor-moves-unseen-version-away.md). Those were fixed before ece5c01, which left [a third story](bugs/edit-follows-slow-editors-backup.md). |
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| 9e4d292 | 801 | upkeep | 46,615 | P20: a deleted file and a temporary one were back after a busy backup, with the links up. Probably [restored-site-repeats-draft-while-catching-up](bugs/restored-site-repeats-draft-while-catching-up.md), fixed since. |
+| | 802 | rarer | 39,825 | *Folder* |
+| | 803 | editors | 14,621 | Held |
+| | 804 | wider | 40,559 | *Owner* |
+| | 805 | sick | 41,724 | *Owner* |
+| | 806 | services | 32,135 | P6: [refused-mapping-fails-samba-reader](bugs/refused-mapping-fails-samba-reader.md), which was new. Fixed since. |
+| | 807 | upkeep | 43,602 | *Owner*. *Two cuts*. |
+| | 808 | usual | 38,192 | Held |
+| | 809 | upkeep | 39,736 | *Owner*. *Two cuts*. P20: probably [superseded-backup-brings-deleted-file-back](bugs/superseded-backup-brings-deleted-file-back.md), fixed since. |
+| | 810 | rarer | 42,476 | *Folder*. *Mapping*. |
+| 0249ae4 | 811 | editors | 17,364 | P4: 13 versions. Twelve by their stories [stale-editor-in-replaced-directory-leaves-no-copy](bugs/stale-editor-in-replaced-directory-leaves-no-copy.md) or *Backup*. One of a slow delete and create, beside a full disk, is **not traced**. P6: the audit's mistake 1. |
+| | 812 | wider | 43,086 | *Owner* |
+| | 813 | sick | 42,010 | *Owner* |
+| | 814 | services | 38,363 | P6: the audit's mistake 2 |
+| | 815 | upkeep | 37,818 | *Owner*. *Two cuts*. P20: as 809. |
+| | 816 | usual | 38,239 | Held |
+| 134cb37 | 817 | upkeep | 50,513 | *Owner*. *Two cuts*. P20: *Restored*, at a site that was not the primary. |
+| | 818 | editors | 18,143 | P4: *Backup* |
+| | 819 | editors | 17,544 | P4: *Backup* |
+| | 820 | wider | 38,027 | *Owner* |
+| | 821 | sick | 57,249 | *Owner* |
+| | 822 | services | 33,965 | P10: [truncation-on-own-node-reads-as-zeros](bugs/truncation-on-own-node-reads-as-zeros.md), which was new |
+| 91798c6 | 823 | backups | 45,022 | *Owner*. P20: *Restored*. The audit's mistake 3. |
+| | 824 | rarer | 42,975 | *Folder* |
+| | 825 | sick | 62,832 | *Owner* |
+| | 826 | wider | 36,834 | *Owner* |
+| | 827 | editors | 17,686 | P4: *Backup* |
+| | 828 | services | 27,417 | Held |
+| | 829 | backups | 45,107 | *Owner*. The audit's mistake 3. |
+| | 830 | upkeep | 42,453 | *Owner*. P20: *Restored*. |
+| | 831 | usual | 36,888 | Held |
+| | 832 | backups | 43,006 | *Owner*. P20: *Restored*. P26: [repeated-draft-opens-private-file](bugs/repeated-draft-opens-private-file.md). P5: the audit's mistake 4. |
+| | 833 | rarer | 47,107 | *Folder*. *Mapping*. |
+| 443e3d5 | 834 | sick | 42,589 | Held |
+| | 835 | wider | 40,592 | P20: the audit's mistake 5. The record holds when it is judged again. |
+| | 836 | editors | 17,990 | P4: *Backup* |
+| | 837 | services | 32,568 | P6: the audit's mistake 2 |
+| | 838 | backups | 45,915 | Held |
+| | 839 | upkeep | 38,558 | Held |
+| | 840 | usual | 35,923 | P8, P20: [paused-save-by-delete-and-create-loses-its-name](bugs/paused-save-by-delete-and-create-loses-its-name.md), fixed since |
+| | 841 | backups | 50,367 | Held |
+| ece5c01 | 842 | rarer | 43,263 | *Folder*. *Mapping*. |
+| | 843 | editors | 20,322 | P4: [edit-follows-slow-editors-backup](bugs/edit-follows-slow-editors-backup.md), which was new |
+| | 844 | services | 30,060 | Held |
+| | 845 | editors | 17,753 | P4: as 843 |
+| | 846 | wider | 39,529 | Held |
+| | 848 | rarer | 41,867 | *Folder*. *Mapping*. |
+
+The audit's own mistakes, all mended:
+
+1. An editor did not create its file, which is missing from a new folder until its bytes have arrived.
+2. A Samba client ran on its node's clock, and gave up when that jumped. Both failures fell in the very moment of a jump.
+3. A client that was started again overwrote its earlier calls when the record was loaded. Judged again, 823 and 829 break only what the table says.
+4. A change of nodes healed a cut that the judge counted on, so it took deletes for concurrent that were not.
+5. The judge did not know that a clean stop keeps an unfinished rewrite as a copy. [Somebody else has read that change](test-changes.md).
