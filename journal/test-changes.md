@@ -58,3 +58,4 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator follows the hold on a version that a program removes unseen | Accepted. The rule changed, and the model with it, in one commit. It allows one copy for each removal, of that very version, which may be closed to all but its owner. This check allows the copy and does not demand it: scripts and the audit do. |
 | The simulator counts an editor as stale that has missed another site's save under a colleague's | Accepted, for the same reason as the colleague's save above. That copy is not needless. |
 | The simulator expects no closed mode where it compares only bytes (05cc04a) | Accepted. It takes an allowance away where no mode is compared. |
+| The audit knows that a clean stop sets an unfinished rewrite aside (6d9b6ee) | **One outcome is added, after a failing run, and accepted because the check was wrong.** It passes one copy for each failed call that met a stop, with that call's bytes. |
