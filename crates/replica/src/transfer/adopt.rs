@@ -188,6 +188,7 @@ fn adopt_some(
                     let heirs = state::sharing_bytes_with(&tree.view(), tree.rows(), id);
                     due.extend(heirs.iter().map(|heir| heir.object));
                     here.extend(heirs);
+                    due.extend(state::staged_alike(tree.rows(), id));
                     let committed = unstage(tree, id);
                     adopter.adopt(tree, id, committed, queued);
                 }

@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 
 use hawser_model::{Body, ObjectId, Seen, VersionId, codec};
-use hawser_tree::storage::{Key, Rows, Table, decode_row};
+use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use hawser_tree::{Need, Object, OldVersion, Tree, Version, View};
 use serde::{Deserialize, Serialize};
 
@@ -119,9 +119,24 @@ pub(super) fn sharing_bytes_with(view: &View, rows: &dyn Rows, object: ObjectId)
         view.object(object).into_iter().flat_map(|object| object.branches).map(|branch| branch.head.body);
     let bodies =
         here.map(|(content, _)| Body::File(content)).chain(heads.filter(|body| body.bytes_apart().is_none()));
-    let heirs = bodies
-        .filter_map(|body| key_of(&body))
-        .flat_map(|prefix| rows.scan(Table::StagedBytes, prefix.as_ref(), prefix.as_ref()).take(MAX_HEIRS));
+    bodies.flat_map(|body| staged_with(rows, &body)).collect()
+}
+
+/// The staged objects that have had the bytes which `object` is to have. A file that has gone on as a backup stands in
+/// for that until it lands, but only if both are adopted at once.
+pub(super) fn staged_alike(rows: &dyn Rows, object: ObjectId) -> Vec<ObjectId> {
+    let Some((_, Some(Piece::Object(staged)))) = load::<Difference>(rows, Table::Staged, Key::of(object))
+    else {
+        return Vec::new();
+    };
+    let bodies =
+        staged.branches.iter().map(|branch| &branch.head.body).filter(|body| body.bytes_apart().is_some());
+    bodies.flat_map(|body| staged_with(rows, body)).map(|seen| seen.object).collect()
+}
+
+fn staged_with(rows: &dyn Rows, body: &Body) -> Vec<Seen> {
+    let Some(prefix) = key_of(body) else { return Vec::new() };
+    let heirs = rows.scan(Table::StagedBytes, prefix.as_ref(), prefix.as_ref()).take(MAX_HEIRS);
     heirs.map(|(_, value)| decode_row(Table::StagedBytes, &value)).collect()
 }
 
