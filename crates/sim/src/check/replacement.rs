@@ -131,16 +131,27 @@ impl Created {
 /// Whether this site has saved `item` in its present life, and not on another side of a conflict than `basis`,
 /// nor on top of a newer version from another site.
 fn is_own_successor(view: &View, called: &Called, item: &Item, basis: Seen) -> bool {
-    let descends = |seen: Seen| {
-        let object = view.object(basis.object).filter(|_| seen.object == basis.object)?;
-        let (later, read) = (view.find(&object, seen)?, view.find(&object, basis)?);
-        Some(object.descends(later.position(), read.position()))
-    };
-    let mut foreign = called.past.read.iter().filter(|(seen, _)| seen.version.origin.site != view.site());
     item.seen.version.origin == view.origin()
         && item.author == view.site()
-        && descends(item.seen) == Some(true)
-        && !foreign.any(|(seen, _)| *seen != basis && descends(*seen) == Some(true))
+        && descends(view, item.seen, basis)
+        && !called.has_missed_foreign_save(view)
+}
+
+fn descends(view: &View, seen: Seen, basis: Seen) -> bool {
+    let Some(object) = view.object(basis.object).filter(|_| seen.object == basis.object) else {
+        return false;
+    };
+    let both = view.find(&object, seen).zip(view.find(&object, basis));
+    both.is_some_and(|(later, read)| object.descends(later.position(), read.position()))
+}
+
+impl Called<'_> {
+    /// Whether this site has shown another's save on top of the version that the caller works from.
+    pub fn has_missed_foreign_save(&self, view: &View) -> bool {
+        let Some(basis) = self.target().0 else { return false };
+        let mut foreign = self.past.read.iter().filter(|(seen, _)| seen.version.origin.site != self.site);
+        foreign.any(|(seen, _)| *seen != basis && descends(view, *seen, basis))
+    }
 }
 
 impl Vacated {

@@ -304,6 +304,7 @@ impl World {
         self.overwrites.record(&called, &self.archive, &site.disk.held);
         self.privacy.record(user, call, item.map(|item| item.ino), before, after);
         let stale = called.is_stale()
+            || called.has_missed_foreign_save(&View::new(&site.disk.rows))
             || called.removed_unseen().iter().any(|(_, old, _)| old.item.author != called.site);
         let own_copy = called.own_copy().map(|node| node.item.ino);
         site.disk.past.unseen = called.still_unseen();
