@@ -71,3 +71,4 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - A pack with a sector that cannot be read is never reclaimed, and is read at each start.
 - Replacing the fleet's authority restarts every node, each with a token. The identity file and tokens have changed.
 - After any save has been lost, a site that is restored from an earlier busy backup [sends the saves that it had caught again](bugs/restored-site-drops-draft-of-dismissed-loss.md). A delivery can begin 15 s later. The formats have changed.
+- A private file that a crash of its whole site had caught [stays closed](bugs/repeated-draft-opens-private-file.md) if another site opens its directory before it has the file. The formats have changed.

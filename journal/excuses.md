@@ -21,7 +21,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | 6 | After one slow save that left its name vacant, a later save may remove any version of that document (`unravelled`) | Gone. Only a save that never refilled its name, kept no backup, or met a full disk, counts as a delete, and a new file replaces nothing. [What was run](#saves-that-come-apart). Gap: that document is no longer judged for needless copies or a missing name. |
 | 7 | A torn or empty file after a `write` got `ENOSPC` (`cut_short`) | Gone, unless the file was new. P6 says that a file keeps its last content, and [it now does](bugs/refused-save-empties-file.md). |
 | | An empty new file after `recover`, at that site, for a while | Allowed: its save went with a majority's disks |
-| | A copy or a record after a busy backup (`may_be_doubled`) | Narrowed to one for each cause. It is still needed, for [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md). The audit's `busy-backup` has no such excuse. |
+| | A copy or a record after a busy backup (`may_be_doubled`) | Narrowed to one for each cause. It is still needed, for [restored-site-leaves-needless-copy](bugs/restored-site-leaves-needless-copy.md). The audit's `busy-backup` has no such excuse. |
 | 8 | With no cut between them, a delete has seen every earlier save | Allowed by P1 where it had. The record cannot tell, so this is a gap, which the simulator's ledger does not have. |
 | | A save that no other site listed may go with its site's disks | Allowed by P28 |
 | 9 | `wait` may fail | Allowed: it has a timeout, and must succeed when the fleet settles |
@@ -40,7 +40,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | | Only destroyed sites are retired | Gone from seed 1,000,000 on. Gap: such a site is never told, and nobody rescues its work. The checker and the audit do both. |
 | 12 | After one fork any site may lose commits, and false fork alarms pass | Both now end when the fleet settles. Until then P15 allows it. |
 | 13 | Whoever could see a save may remove it | Allowed by P1. Two who each delete one side of a conflict are now judged (`check_chosen`). |
-| | After a restore or a full disk, any overwritten version may return (`allow_fallbacks`) | Gone. A version may return only if one that replaced it was lost or discarded, or if it was in a draft of the backup. The latter hides [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md). |
+| | After a restore or a full disk, any overwritten version may return (`allow_fallbacks`) | Gone. A version may return only if one that replaced it was lost or discarded, or if it was in a draft of the backup. The latter hides [restored-site-leaves-needless-copy](bugs/restored-site-leaves-needless-copy.md). |
 | | A restored site need not show its saves | Now ends when the fleet settles. Allowed by P28. |
 | 14 | No reference while a state is adopted | Gap: the tree is compared after the last slice, and must be valid meanwhile |
 | | No comparison if a draft was unmasked | Narrowed: replies and bytes are compared with the model, and the tree with the reference |

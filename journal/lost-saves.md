@@ -98,3 +98,5 @@ Whether a version of the site's own has *come back*, and so is new to its editor
 
 The first option in the table above has since been built, with what it lacked: entries say which drafts have been sealed. See
 [busy-backup-brings-deleted-file-back](bugs/busy-backup-brings-deleted-file-back.md). A draft now meets itself only where the site cannot wait to find out.
+
+One narrow kind of taking back has since been built on that word, [for a new file that had been deleted](bugs/restored-site-repeats-unheard-draft.md). A wider one [failed](bugs/restored-site-leaves-needless-copy.md).

@@ -1,11 +1,11 @@
-# A restored site that cannot learn of its past makes a change a second time
-Status: tried and failed
+# A restored site that could not learn of its past brought a deleted file back, unnoticed
+Status: fixed
 
-**How it showed.** It is what the checker's `may_be_doubled` and the simulator's `in_doubt` still excuse. A primary was restored from a busy backup while it was cut off, and a deleted drawing came back. Nothing is lost.
-In the audit's seed 716 superseded nodes did so with their links up, which left two copies and a deleted file. Which of the cases that was has not been traced.
-**Cause.** A site cannot tell a restore from a crash. [docs/site.md](../../docs/site.md#changes-that-a-backup-has-caught) lists the cases in which it seals a draft without having found out.
-**Fix.** Three parts are fixed: [drafts wait for word](busy-backup-brings-deleted-file-back.md), [also on superseded nodes](superseded-backup-repeats-its-saves.md), and
-[a save on top of one is made good](restored-site-copies-draft-that-it-overwrites.md). For the rest, the site would have to wait for every member, and keep a save that a plain crash had caught from being committed for as long as a vessel is away.
-Taking the second change back afterwards was tried, and [lost three saves](../lost-saves.md#withdrawing-has-gone).
-**Test.** `tests/defects/recovery/restored-site-repeats-unheard-draft.sh`, which is expected to fail.
-**Cost.** None.
+**How it showed.** A primary was restored from a busy backup while it was cut off, and a new drawing that had since been deleted came back. The audit's seeds 716 and 722 had it with links up.
+**Cause.** A site cannot tell a restore from a crash, and cannot wait for every member. [docs/site.md](../../docs/site.md#changes-that-a-backup-has-caught) lists the cases in which it seals a draft without having found out.
+With links up the causes were [a superseded site's delivery](superseded-backup-brings-deleted-file-back.md) and [a loss that was none](restored-site-repeats-draft-while-catching-up.md).
+**Fix.** The site notes each new file that it seals in doubt, with the id that the file had before (`tree/src/local/repeat.rs`). If the life that made the draft later turns out to have sealed it, and that very file was deleted or
+never reached the log, it deletes the repeat. Unlike [withdrawing](../lost-saves.md#withdrawing-has-gone) it compares no files to find a twin, and it asks all that dropping the draft would have asked.
+A repeat stays if anybody has changed or kept it, or if anything has been lost. **Repeated renames, and saves of files that existed or live on, [remain open](restored-site-leaves-needless-copy.md).**
+**Test.** `tests/defects/recovery/restored-site-repeats-unheard-draft.sh` failed before, and passes now. `backups::a_new_file_that_is_sealed_twice_*` and `backups::a_repeat_*` in `crates/sim` have variants, and the cases in which it must stay.
+**Cost.** One more row, so the data format has changed. The file shows until the restored site has heard. Only the last 256 such files are noted.

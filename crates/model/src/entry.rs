@@ -128,7 +128,9 @@ impl Entry {
             Action::SetAttrs(changes) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
-            Action::Conceal(barriers) => require(barriers.len() <= MAX_BARRIERS, EntryError::Attrs),
+            Action::Conceal(barriers) | Action::Confine(barriers) => {
+                require(barriers.len() <= MAX_BARRIERS, EntryError::Attrs)
+            }
             Action::ReplaceAttrs(attrs) => require(attrs.is_valid(), EntryError::Attrs),
             Action::Move { passage, .. } | Action::Guard { passage, .. } => {
                 require(passage.is_valid(), EntryError::Attrs)

@@ -136,6 +136,9 @@ pub enum Action {
         /// When, by that site's clock.
         seconds: i64,
     },
+    /// The version may be a restored site's repeat of one that has since been deleted behind these barriers. When they go,
+    /// that must not open it to more people. With no barriers: the author has the version, and is opening it up.
+    Confine(Barriers),
 }
 
 /// Names one [`Action::Keep`] of a file.

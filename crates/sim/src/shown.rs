@@ -138,7 +138,9 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
             let members =
                 Vec::from_iter(view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen));
             let versions = members.iter().filter_map(|seen| view.find(&view.object(seen.object)?, *seen));
-            let concealed = versions.filter(|found| !found.version.concealed_by.is_empty());
+            let concealed = versions.filter(|found| {
+                !found.version.concealed_by.is_empty() || !found.version.confined_to.is_empty()
+            });
             let concealed = concealed.map(|found| found.version.by.uid).collect();
             nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members, concealed });
         }

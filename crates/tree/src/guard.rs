@@ -96,6 +96,11 @@ impl View<'_> {
         lineage
     }
 
+    /// Whether a directory is `outer`, or beneath it.
+    pub(crate) fn lies_in(&self, directory: ObjectId, outer: ObjectId) -> bool {
+        self.lineage(directory).iter().any(|(above, _)| *above == outer)
+    }
+
     /// The barriers that must be passed to reach what is in `directory`.
     pub(crate) fn barriers(&self, directory: ObjectId) -> Barriers {
         // Nothing can be moved out from under the root.
@@ -177,13 +182,10 @@ impl View<'_> {
         reader.uid == 0 || self.fallen_barriers(version, directory).iter().all(has_passed)
     }
 
-    /// The barriers behind which a version was deleted or saved over, and which are not above `directory`.
+    /// The barriers behind which a version was deleted, saved over or confined, and which are not above `directory`.
     pub fn fallen_barriers(&self, version: &Version, directory: ObjectId) -> Barriers {
-        if version.concealed_by.is_empty() {
-            Barriers::new()
-        } else {
-            &version.concealed_by - &self.barriers(directory)
-        }
+        let barriers = &version.concealed_by | &version.confined_to;
+        if barriers.is_empty() { barriers } else { &barriers - &self.barriers(directory) }
     }
 
     /// The attributes with which somebody who may read `version`, which had `attrs`, restores it in `directory`. Nothing

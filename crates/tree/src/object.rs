@@ -132,6 +132,8 @@ pub struct Version {
     pub dropped: bool,
     /// See [`hawser_model::Action::Conceal`].
     pub concealed_by: Barriers,
+    /// See [`hawser_model::Action::Confine`].
+    pub confined_to: Barriers,
 }
 
 /// A version, and the branch that it is on.
@@ -251,6 +253,7 @@ impl Object {
             stored: true,
             dropped: false,
             concealed_by: Barriers::new(),
+            confined_to: Barriers::new(),
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }

@@ -229,10 +229,16 @@ pub fn apply(
             branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
             Ok(Outcome::Applied)
         }
-        Action::Conceal(_) if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::Conceal(_) | Action::Confine(_) if branch.head.id != seen.version.id => {
+            Ok(Outcome::AlreadyDone)
+        }
         Action::Conceal(barriers) => {
             let room = MAX_BARRIERS.saturating_sub(branch.head.concealed_by.len());
             branch.head.concealed_by.extend(barriers.iter().take(room));
+            Ok(Outcome::Applied)
+        }
+        Action::Confine(barriers) => {
+            branch.head.confined_to = barriers.clone();
             Ok(Outcome::Applied)
         }
         Action::Claim { apart } => {
@@ -328,6 +334,7 @@ pub(crate) fn version(
         stored,
         dropped: false,
         concealed_by: Barriers::new(),
+        confined_to: Barriers::new(),
     }
 }
 

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, Seen, Time, VersionId};
+use hawser_model::{
+    Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, ObjectId, Seen, Time, VersionId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
@@ -42,6 +44,8 @@ pub(crate) struct Slot {
     pub backups: BTreeSet<Ino>,
     /// The other sides of its conflict that were left when it was last removed. They are in the same draft.
     pub in_favour_of: Vec<Seen>,
+    /// For a new file whose id has been reissued, the one that it had in the life that last changed its draft.
+    pub former_id: Option<ObjectId>,
 }
 
 /// What the log knows of a slot.
@@ -133,6 +137,7 @@ impl Slot {
             absorbed: false,
             backups: BTreeSet::new(),
             in_favour_of: Vec::new(),
+            former_id: None,
         }
     }
 

@@ -9,7 +9,9 @@ pub(crate) mod tail;
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure};
+use hawser_model::{
+    Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure, VersionId,
+};
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use hawser_tree::{Hindsight, View};
 use serde::{Deserialize, Serialize};
@@ -166,11 +168,14 @@ impl<'a> Log<'a> {
 
     /// What the entries held say of the drafts of `site`.
     pub fn hindsight(&self, site: SiteId) -> Hindsight {
-        let tips = Vec::from_iter(self.origins().map(|(origin, row)| (origin, row.tip)));
-        let own = tips.iter().filter(|(origin, _)| origin.site == site);
+        let rows = Vec::from_iter(self.origins());
+        let own = || rows.iter().filter(|(origin, _)| origin.site == site);
         Hindsight {
-            sealed: own.map(|(origin, tip)| (*origin, tip.sealed)).collect(),
-            last_loss: tips.iter().map(|(_, tip)| tip.last_loss).max().unwrap_or_default(),
+            sealed: own().map(|(origin, row)| (*origin, row.tip.sealed)).collect(),
+            forgotten: own()
+                .map(|(origin, row)| VersionId { origin: *origin, serial: row.forgotten })
+                .collect(),
+            last_loss: rows.iter().map(|(_, row)| row.tip.last_loss).max().unwrap_or_default(),
         }
     }
 

@@ -248,6 +248,7 @@ fn sweep(tree: &mut Tree, limit: u64) {
     let segments: Vec<_> = Log::new(tree.rows()).sweepable().take_while(has_room).collect();
     for (csn, segment) in segments {
         segment.stretches().for_each(|(first, count)| Entries::delete(tree.txn(), first, count));
+        tree.forget_repeats(|origin| segment.stretches().any(|(first, _)| first.origin == origin));
         tree.txn().delete(Table::Commits, Key::new().number(csn.0));
         let (point, state) = (Point { csn, chain: segment.chain }, segment.state);
         let claim = segment.signature.map(|(signature, term)| Claim { point, state, term, signature });

@@ -153,7 +153,7 @@ impl Ledger {
     }
 
     /// A site has been restored with `body` in a draft, which it may seal a second time.
-    /// This is for the known issue `restored-site-repeats-unheard-draft`.
+    /// This is for the known issue `restored-site-leaves-needless-copy`.
     pub fn doubt(&mut self, body: Body) {
         self.spread.insert(body);
     }

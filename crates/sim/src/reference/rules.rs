@@ -187,7 +187,7 @@ impl Reference {
             }
             Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
             Action::Stored | Action::Create { .. } => Rule::Stored,
-            Action::Conceal(_) => Rule::Conceal,
+            Action::Conceal(_) | Action::Confine(_) => Rule::Conceal,
             Action::Forget => self.forget(*seen),
             Action::Dropped => Rule::Dropped,
             Action::Missing => Rule::Missing,

@@ -2,6 +2,7 @@
 
 use hawser_sim::history::{Act, Step};
 use hawser_sim::programs::Program;
+use hawser_sim::shown::describe;
 
 use crate::story::*;
 
@@ -140,4 +141,60 @@ fn a_draft_is_kept_wherever_the_save_that_came_of_it_was_lost() {
         let story = story.step(Step::Restore(SKARV)).settle();
         assert!(story.0.shown(BERGEN).listing().iter().any(|line| line.ends_with("=first")), "{then:?}");
     }
+}
+
+/// Like [`restored`], but the site seals its drafts before it hears that it had done so. Lunde knows nothing of that.
+fn repeated(site: usize, caught: &[Act], then: &[Act]) -> Story {
+    let story = Story::after(&[write("a", "old")]).begin(site, caught).step(Step::Backup(site));
+    story.at(site, then).meet(site, TERNE).step(Step::Restore(site)).step(Step::Seal(site)).meet(site, LUNDE)
+}
+
+#[test]
+fn a_new_file_that_is_sealed_twice_does_not_outlive_its_delete() {
+    let open = |path: &str| vec![Act::Open(path.into()), Act::Close("half".into())];
+    let stories = [
+        (open("f"), vec![Act::Release, rm("f"), mkdir("d")], vec!["a=old", "d/"]),
+        (open("t"), vec![Act::Close("whole".into()), Act::Release, mv("t", "a")], vec!["a=whole"]),
+        (open("f"), vec![Act::Release], vec!["a=old", "f=half"]),
+        (open("a"), vec![Act::Release], vec!["a=half"]),
+    ];
+    for (caught, then, tree) in stories {
+        for (site, first) in [(SKARV, TERNE), (SKARV, LUNDE), (BERGEN, TERNE)] {
+            println!("{caught:?}, then {then:?} at {site}, and {first} first");
+            repeated(site, &caught, &then).commit(&[first]).ends_with(&tree, &[]);
+        }
+    }
+    let story = Story::after(&[]).begin(SKARV, &[write("f", "new")]).step(Step::Backup(SKARV)).settle();
+    let story = story.at(TERNE, &[rm("f")]).step(Step::Restore(SKARV)).step(Step::Seal(SKARV));
+    story.meet(TERNE, BERGEN).settle().ends_with(&[], &[]);
+}
+
+#[test]
+fn a_repeat_stays_if_anybody_has_chosen_or_changed_it() {
+    let caught = [Act::Open("f".into()), Act::Close("half".into())];
+    let (deleted, saved) = ([Act::Release, rm("f"), mkdir("d")], [Act::Close("whole".into()), Act::Release]);
+    let is_left = |story: Story, text: &str| {
+        story.settle().0.shown(BERGEN).listing().iter().any(|it| it.ends_with(text))
+    };
+    for is_heard in [false, true] {
+        let hear = |story: Story| story.meet(if is_heard { LUNDE } else { TERNE }, SKARV);
+        for (act, text) in [(mv("f", "g"), "g=half"), (write("f", "other"), "=other")] {
+            assert!(is_left(hear(repeated(SKARV, &caught, &deleted).at(LUNDE, &[act])), text));
+        }
+        // Lunde sees both sides while Skarv is away, and deletes the newer.
+        let story = repeated(SKARV, &caught, &saved).meet(LUNDE, TERNE);
+        let newer =
+            story.0.shown(LUNDE).nodes().find(|it| describe(&it.item.body) == "=whole").unwrap().path.clone();
+        assert!(is_left(hear(story.at(LUNDE, &[rm(&newer)])), "=half"));
+        // The same, where the file has gone on under another name.
+        let story = repeated(SKARV, &[write("f", "new")], &[mv("f", "g")]).meet(LUNDE, TERNE);
+        assert!(is_left(hear(story.at(LUNDE, &[rm("g")])), "f=new"));
+    }
+}
+
+#[test]
+fn a_repeat_is_not_taken_back_for_a_save_that_is_lost() {
+    let story = Story::after(&[]).begin(SKARV, &[write("f", "first")]).step(Step::Backup(SKARV));
+    let story = story.at(SKARV, &[write("f", "second")]).step(Step::Talk(SKARV, BERGEN));
+    story.step(Step::Lose(SKARV)).step(Step::Seal(SKARV)).settle().shows(BERGEN, &["f=first"]);
 }

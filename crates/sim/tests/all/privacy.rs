@@ -183,6 +183,48 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
     assert!(story.0.shown(SKARV).find("f").is_some() && !is_secret_open_aboard(&story));
 }
 
+/// Kari does `acts` in her home, and they are still a draft.
+fn caught_at_home(acts: &[Act]) -> Story {
+    let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+    let made = [mkdir("home"), chmod("home", 0o700), mkdir("home/d"), write("home/d/old", "secret")];
+    let story = by(start, SKARV, KARI, &made).settle();
+    acts.iter().fold(story, |story, act| story.step(Step::Do(SKARV, KARI, act.clone())))
+}
+
+#[test]
+fn what_a_restored_site_makes_again_is_not_opened_up_with_its_directory() {
+    let new = [write("home/d/f", "secret")];
+    let stories = [
+        (new.clone(), vec![rm("home/d/f"), rm("home/d/old")]),
+        (new, vec![mv("home/d/f", "home/d/old"), write("home/d/old", "clean")]),
+        ([mv("home/d/old", "home/d/f")], vec![rm("home/d/f")]),
+    ];
+    for (caught, cleaning) in stories {
+        for opening in [chmod("home", 0o755), mv("home/d", "d")] {
+            let story = caught_at_home(&caught).step(Step::Backup(SKARV));
+            let story = by(story, SKARV, KARI, &[&cleaning[..], &[opening]].concat()).meet(SKARV, BERGEN);
+            let story = story.step(Step::Restore(SKARV)).step(Step::Seal(SKARV)).meet(SKARV, TERNE);
+            // Skarv is away, and so cannot take anything back.
+            let story = story.meet(TERNE, BERGEN);
+            let secrets = story.0.shown(BERGEN).nodes().filter(|node| describe(&node.item.body) == "=secret");
+            let withheld = Vec::from_iter(secrets.map(|node| story.0.view(BERGEN).is_withheld(&node.item)));
+            assert_eq!(withheld, [true], "{cleaning:?}");
+            assert!(!is_secret_open_aboard(&story.settle()), "{cleaning:?}");
+        }
+    }
+}
+
+#[test]
+fn what_a_crash_has_caught_is_opened_up_by_whoever_has_it() {
+    for opening in [chmod("home", 0o755), mv("home/d", "d"), mv("home/d/f", "f")] {
+        for (site, has_settled) in [(SKARV, false), (SKARV, true), (BERGEN, true)] {
+            let story = caught_at_home(&[mv("home/d/old", "home/d/f")]).step(Step::Restart(SKARV));
+            let story = if has_settled { story.settle() } else { story };
+            assert!(is_secret_open_aboard(&by(story, site, KARI, std::slice::from_ref(&opening)).settle()));
+        }
+    }
+}
+
 #[test]
 fn a_backup_of_a_withheld_version_is_for_its_owner_alone() {
     for rest in [vec![], vec![write("home/d/f", "newer")]] {

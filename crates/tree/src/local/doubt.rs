@@ -12,12 +12,14 @@
 //! - when a call [changes](super::overtaken) the draft, or depends on it;
 //! - when any bytes have been lost since, as the draft may have the newest that are left.
 //!
+//! What is sealed is [confined](super::confine), and a [new file](super::repeat) is deleted again if word of that comes later.
+//!
 //! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
 //! them is no new change, since the forgotten future had no more to go on with.
 
 use std::collections::HashSet;
 
-use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen};
+use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Draft, Journal, is_backup_of};
@@ -53,12 +55,18 @@ pub struct DraftInDoubt {
 pub struct Hindsight {
     /// The last word of each of the site's origins.
     pub sealed: Vec<(Origin, Sealed)>,
+    /// For each of them, a version after which none has been forgotten.
+    pub forgotten: Vec<VersionId>,
     /// The timestamp of the last entry, by any site, that gave up a version for lost. Unlike the record of a loss,
     /// this is never dismissed or forgotten. Nothing tells which draft that version had come from.
     pub last_loss: Lamport,
 }
 
 impl Hindsight {
+    pub(super) fn may_have_forgotten(&self, version: VersionId) -> bool {
+        self.forgotten.iter().any(|last| last.origin == version.origin && version.serial <= last.serial)
+    }
+
     /// Whether a draft has been sealed before, and nothing has been lost that it could make up for.
     pub fn can_spare(&self, draft: &DraftInDoubt) -> bool {
         self.sealed.iter().any(|(origin, sealed)| sealed.covers(*origin, draft.changed, draft.was_open))
@@ -80,8 +88,12 @@ impl View<'_> {
             has_bytes: draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_saved),
             changed: draft.changed,
             was_open: draft.was_open,
-            since: load(self.rows, Table::Meta, SINCE_KEY).unwrap_or_default(),
+            since: self.in_doubt_since(),
         }
+    }
+
+    pub(super) fn in_doubt_since(&self) -> Lamport {
+        load(self.rows, Table::Meta, SINCE_KEY).unwrap_or_default()
     }
 
     pub(super) fn drafts_in_doubt(&self) -> Vec<(DraftId, Draft)> {
@@ -92,7 +104,7 @@ impl View<'_> {
 
     /// Whether anything waits for word of what this site did before its cold start.
     pub fn has_doubts(&self) -> bool {
-        self.header.totals.drafts_in_doubt > 0 || !self.overtaken().is_empty()
+        self.header.totals.drafts_in_doubt > 0 || !self.overtaken().is_empty() || !self.repeats().is_empty()
     }
 
     /// Whether [`Tree::review_drafts`] has anything to do.
@@ -102,6 +114,7 @@ impl View<'_> {
             has_heard && !is_held_up && self.overtaken().iter().any(|it| self.can_catch_up(it));
         let (spare, needed) = self.sort_drafts(hindsight, has_heard);
         can_catch_up
+            || !is_held_up && self.repeats().iter().any(|it| self.can_settle(it, hindsight))
             || !needed.is_empty()
             || !is_held_up && spare.iter().any(|(_, draft)| self.may_drop(draft))
     }
@@ -182,8 +195,9 @@ impl Tree<'_> {
         for (id, draft) in self.view().all_drafts() {
             if !draft.is_stuck && !draft.is_in_doubt {
                 let was_open = self.view().has_open_files(&draft);
-                self.take_draft(id);
-                self.put_draft(id, &Draft { is_in_doubt: true, was_open, ..draft });
+                let mut behind = self.view().barriers_of(&draft);
+                behind.append(&mut self.take_draft(id).behind);
+                self.put_draft(id, &Draft { is_in_doubt: true, was_open, behind, ..draft });
             }
         }
     }
@@ -203,6 +217,11 @@ impl Tree<'_> {
         if has_heard && !self.view().overtaken().is_empty() && !self.awaits_own_files() {
             self.catch_up_overtaken(journal);
         }
+        if self.view().repeats().iter().any(|it| self.view().can_settle(it, hindsight))
+            && !self.awaits_own_files()
+        {
+            self.settle_repeats(hindsight, journal);
+        }
     }
 
     fn trust_draft(&mut self, id: DraftId, journal: &mut dyn Journal) {
@@ -211,6 +230,7 @@ impl Tree<'_> {
         if draft.timer.is_none() {
             return self.seal_after_waiting(id, journal);
         }
+        self.note_repeats(&draft);
         self.take_draft(id);
         let changed = self.header.next_change();
         self.put_draft(id, &Draft { changed, is_in_doubt: false, was_open: false, ..draft });

@@ -1,8 +1,8 @@
 //! Drafts: which objects are sealed together, and when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Moment, Name, ObjectId, Place, Sealed};
+use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -52,6 +52,8 @@ pub(crate) struct Draft {
     pub is_in_doubt: bool,
     /// It had open files when it came to be in doubt.
     pub was_open: bool,
+    /// The barriers above its directories then, to which its files are [confined](super::confine).
+    pub behind: BTreeMap<ObjectId, Barriers>,
 }
 
 /// Why drafts are edited.
@@ -188,6 +190,7 @@ impl Edit<'_, '_> {
             unsealed_since: unsealed.chain(timer.map(|_| changed.count)).min(),
             is_in_doubt,
             was_open: is_in_doubt && (change.is_some() || drafts.iter().any(|draft| draft.was_open)),
+            behind: drafts.iter().flat_map(|draft| draft.behind.clone()).collect(),
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)
@@ -296,6 +299,7 @@ impl Tree<'_> {
     pub fn forget_drafts(&mut self) {
         self.header.last_change = None;
         self.let_go_of_unseen(&self.view().removals());
+        self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {
             for object in self.take_draft(id).objects {
                 self.store(object, Record { sketch: None, ..self.view().record(object) });

@@ -60,6 +60,10 @@ impl Tree<'_> {
                 let mut slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);
                 let is_new = record.object.is_none() && slots.all(|slot| slot.before == Before::New);
                 if is_new {
+                    if object.0.origin == draft.changed.origin {
+                        let slots = record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots);
+                        slots.for_each(|slot| slot.former_id = Some(*object));
+                    }
                     self.store(*object, Record::default());
                     *object = ObjectId(self.header.next_version());
                 }

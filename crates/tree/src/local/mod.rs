@@ -4,6 +4,7 @@
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
 mod claim;
+mod confine;
 mod defer;
 mod doubt;
 mod draft;
@@ -14,6 +15,7 @@ mod life;
 mod namespace;
 mod overtaken;
 mod plan;
+mod repeat;
 mod replace;
 mod resume;
 mod save;
@@ -24,6 +26,7 @@ mod unseen;
 
 use hawser_model::Op;
 
+pub(crate) use confine::confined_key;
 pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};

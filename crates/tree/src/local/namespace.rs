@@ -243,6 +243,7 @@ impl Edit<'_, '_> {
     /// Call it before a directory is opened up, or anything is moved from behind a barrier. What has been deleted or
     /// saved over there must reach the log first. What is still being written over cannot, and is concealed instead.
     pub fn prepare_to_expose(&mut self, thing: &Thing) {
+        self.lift_confinement(thing);
         let slots = if thing.is_directory() {
             let (drafts, slots): (Vec<_>, _) =
                 self.tree.view().slots_beneath(&thing.as_directory().members).into_iter().unzip();

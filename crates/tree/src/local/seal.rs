@@ -46,6 +46,9 @@ impl Tree<'_> {
 
     pub(super) fn seal_as_it_is(&mut self, id: DraftId, journal: &mut dyn Journal) {
         let draft = self.take_draft(id);
+        if draft.is_in_doubt {
+            self.note_repeats(&draft);
+        }
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         let mut kept = Vec::new();
         for &object in &draft.objects {
@@ -61,14 +64,22 @@ impl Tree<'_> {
         let left =
             sealed.iter().flat_map(|(_, slots)| slots).filter_map(|(_, face)| Some(face.as_ref()?.seen));
         ops.extend(left.filter(|seen| kept.contains(seen)).map(|seen| Op { seen, action: Action::Keep }));
+        let changed = sealed.iter().flat_map(|(_, slots)| slots).filter_map(|(_, face)| face.as_ref());
+        let changed = changed.filter(|face| ops.iter().any(|op| op.made().unwrap_or(op.seen) == face.seen));
+        let confine = |face: &Face| {
+            let barriers = draft.behind.get(&face.place.parent).filter(|_| !face.is_directory())?;
+            Some(Op { seen: face.seen, action: Action::Confine(barriers.clone()) })
+        };
+        ops.extend(Vec::from_iter(changed.filter_map(confine)));
         // What is still held goes on as a draft. That comes first, since the entry says which drafts have ended.
         let held = sealed.iter().filter(|(_, slots)| slots.iter().any(|(slot, _)| slot.hold.is_some()));
         let (objects, uid) = (Vec::from_iter(held.map(|(object, _)| *object)), draft.uid);
         if !objects.is_empty() {
             let (timer, unsealed_since, is_stuck, is_in_doubt, was_open) = Default::default();
+            let behind = if draft.is_in_doubt { draft.behind.clone() } else { Default::default() };
             self.put_draft(
                 id,
-                &Draft { objects, timer, unsealed_since, is_stuck, is_in_doubt, was_open, ..draft },
+                &Draft { objects, timer, unsealed_since, is_stuck, is_in_doubt, was_open, behind, ..draft },
             );
         }
         if !ops.is_empty() {
@@ -239,6 +250,7 @@ impl Tree<'_> {
             }
             slot.vacancies.clear();
             slot.left.clear();
+            slot.former_id = None;
             slot.in_favour_of.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }
