@@ -8,6 +8,7 @@ or a power cut two seconds later, all 20 were, because the metadata had them.
 segments have lost and the mirror has. That also mends damage of any size to recent entries, for which the node used to refuse to start.
 **Test.** `tests/defects/nodes/blank-sector-passes-for-torn-write.sh` and `blank-sectors-stop-lone-node.sh` showed it before, and hold now.
 `a_lone_node_gets_back_what_a_power_cut_and_blank_sectors_take_from_its_log` and `a_node_that_is_left_as_the_only_voter_does_too` were written with the fix.
+By hand, with another program keeping the disk full: the mirror went on in a piece of ballast, and 1,500 renames outlived a power cut and 20 KB of blank sectors.
 **Cost.** On a site with one voter every round of the log is written twice, with two syncs in a row. A save of 4 KB with `fsync` took 8 to 14 ms at the median against 5 to 8,
 in three runs each of a debug build on an overloaded machine. The mirror grows with the log to 4 MiB, or more after a longer frame, and each start writes it anew. On a full disk it takes that from the ballast. A new data format.
 **What is left.** A disk that blanks the same frame in both files. The bytes of larger files still have one copy on such a site: damage to them is found, and can be repaired only from another site.
