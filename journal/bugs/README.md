@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (322)
+## Fixed (323)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -173,6 +173,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
 - [old-first-disk-serves-alone-after-boot](old-first-disk-serves-alone-after-boot.md): A disk from when the site had one node served alone after a boot
 - [old-handle-overwrites-open-successor](old-handle-overwrites-open-successor.md): A save through an old handle overwrote another program's save in a file that was still open
+- [old-handle-overwrites-unread-equal-version](old-handle-overwrites-unread-equal-version.md): A stale editor left no copy if another site saved the same bytes again while it had the file open
 - [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script
 - [old-handle-replaces-version-never-read](old-handle-replaces-version-never-read.md): A save through an old handle replaced a version that its program had never read
 - [old-version-comes-back-open](old-version-comes-back-open.md): A version from a closed folder came back readable by all

@@ -150,7 +150,10 @@ impl Edit<'_, '_> {
             // If what the process read has been forgotten, that was older than the version that its handle has.
             let forgotten = read.filter(|read| read.object == basis.object && *read != basis);
             let basis = forgotten.filter(|_| self.source == Source::Basis).unwrap_or(basis);
-            let stale = (is_equal_copy || !self.has_seen(&slots, basis, &inode)).then_some(basis);
+            // To have opened a version is not to have read it.
+            let is_unread = self.stale_basis(&slots, &inode, read).is_some();
+            let stale =
+                (is_equal_copy || is_unread || !self.has_seen(&slots, basis, &inode)).then_some(basis);
             self.save_over(file, inode, stale, self.may_reclaim(file, save));
         } else {
             // It comes as a newcomer, and so is a conflict copy if anything has the name.
