@@ -245,9 +245,30 @@ version may be unknown only if the fleet forgets or it was never logged. That br
 
 We looked for a way to make seeds cheaper, at 7 a second on a core. The profile is flat. Decoding records is the largest part at 37%, and a cache would have to copy them instead, so we left it.
 
+## After the bugs were mended
+
+No new seeds had been run while some three hundred bugs were fixed. The first ones then failed about once in 1,500. These are consecutive seeds from 1900000000, on builds that had
+the fixes so far. From 1,000,000 on, seeds also stall nodes and retire living sites. Those steps begin in the third row. Several builds were rebased before they landed, so they are not named.
+
+| Seeds, less 1900000000 | Failed | Hawser's faults | The checks' faults |
+|---|---|---|---|
+| 0 to 7,249, at 9e4d292 | 5 | [29](bugs/forgotten-in-one-batch-hides-own-save.md), [1136](bugs/dropped-draft-stays-on-show.md) | 1995, 5290, 6737 |
+| to 12,249 | 2 | | 10035, 11584 |
+| to 18,749 | 6 | 13647, from the fix for 1136; [13775](bugs/slow-editor-brings-back-wrong-side.md) | 12812; three in the new check of stalls |
+| to 26,499 | 4 | [22258 and 24441](bugs/stand-in-takes-vacated-name.md), [25992](bugs/idle-call-renames-held-back-file.md) | 21716 |
+| to 33,999 | 5 | [26560](bugs/old-handle-overwrites-open-successor.md), [32248 and 32487](bugs/own-save-hidden-by-fork-or-draft.md), 28116 (`renamed-draft-hides-its-first-sealing`) | 33912 |
+| to 51,499 | 3 | [35209](bugs/restored-site-overrules-unseen-keep.md) | 39796, 49136 |
+| to 71,499 | 5 | 57285, like 13775; [70777](bugs/adoption-hides-file-that-became-a-backup.md) | 52129, 54204, 62724 |
+| to 89,749, on three builds | **0** | | |
+
+Seeds from 5,000,000 found [one more way to hide a save](bugs/own-save-hidden-by-fork-or-draft.md) and [a hold that never ended](bugs/parted-file-stays-held.md). Of 8,200 from a private generator that was biased
+towards busy backups and slow, stale editors, [one failed](bugs/old-handle-overwrites-unread-equal-version.md). Most of the checks' faults were rules that Hawser had gained and they had not.
+
+`scripts/break-rules` had eight stale patterns. At 9e4d292 it then caught 112 of 113 breaks. The last, a stale editor's revival in a private directory, now has a history written by hand, which catches it.
+
 ## Open
 
-- **A million seeds have not been run**, and a hundred thousand have not passed. Of the last 277,000 or so, on four builds, eight failed.
+- **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 90,000, on many builds, 30 failed, and none of the last 18,000. Expect more.
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
-- Seed 31009601 of 0e48e28 (`LateBytes`) is kept as `a-name-stays-after-a-restore-and-a-rename.ron`, and passes.
+- The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.
