@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (323)
+## Fixed (324)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -222,6 +222,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
 - [rename-moves-anothers-directory](rename-moves-anothers-directory.md): A rename could give another user's directory a new parent
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
+- [renamed-draft-hides-its-first-sealing](renamed-draft-hides-its-first-sealing.md): A restored site that renamed a draft left other sites without that file for a while
 - [renames-crawl-on-a-full-disk](renames-crawl-on-a-full-disk.md): On a full disk, a rename that needed no room took 5 s
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand

@@ -4,7 +4,7 @@
 //! that version comes back beside the newer one, though the program had seen its bytes. So the site notes those, and does
 //! to the version that comes back what the program did to the draft.
 
-use hawser_model::{Action, Body, Op, Place, Seen};
+use hawser_model::{Action, Body, Op, Passage, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -24,6 +24,8 @@ pub(super) struct Overtaken {
     uid: u32,
     /// The call, or a later one, has put a file there.
     is_refilled: bool,
+    /// Where a call has last had those bytes, if that is another place.
+    moved_to: Option<Place>,
 }
 
 impl View<'_> {
@@ -58,12 +60,20 @@ impl Edit<'_, '_> {
             for Face { seen, place, body, .. } in record.faces(*id) {
                 let stays = is.iter().any(|face| (&face.place, &face.body) == (&place, &body));
                 if !stays && body.bytes_apart().is_some() && view.branch_of(seen).is_none() {
-                    overtaken.push(Overtaken { place, body, uid: self.by.uid, is_refilled: false });
+                    overtaken.push(Overtaken {
+                        place,
+                        body,
+                        uid: self.by.uid,
+                        is_refilled: false,
+                        moved_to: None,
+                    });
                 }
             }
         }
         for file in &mut overtaken {
             file.is_refilled |= is.iter().any(|face| face.place == file.place);
+            let moved = is.iter().find(|face| face.body == file.body && face.place != file.place);
+            file.moved_to = moved.map(|face| face.place.clone()).or(file.moved_to.take());
         }
         if overtaken != noted {
             self.tree.put_overtaken(&overtaken);
@@ -82,7 +92,7 @@ impl Tree<'_> {
 
     fn catch_up(
         &mut self,
-        Overtaken { place, body, uid, is_refilled }: Overtaken,
+        Overtaken { place, body, uid, is_refilled, moved_to }: Overtaken,
         journal: &mut dyn Journal,
     ) {
         let view = self.view();
@@ -100,7 +110,27 @@ impl Tree<'_> {
             })
             .partition(|face| view.has_returned(face.seen));
         let Some(old) = returned.into_iter().find(|face| face.body == body) else { return };
+        let has_twin_at = |to: &Place| {
+            let mut faces =
+                view.tenants_at(to).into_iter().flat_map(|it| view.record(it.object).faces(it.object));
+            faces.any(|face| face.place == *to && face.merges_with(&old))
+        };
         match &newer[..] {
+            // A delete would leave other sites without the bytes until the renamed file lands. Equal files merge.
+            [] if !is_refilled && moved_to.as_ref().is_some_and(has_twin_at) => {
+                let to = moved_to.expect("just tested");
+                let passage = match place.parent == to.parent {
+                    true => Passage::default(),
+                    false => Passage {
+                        left: view.barriers_left(Some(old.seen), place.parent),
+                        entered: view.barriers(to.parent),
+                    },
+                };
+                let moved = Action::Move { from: place, to, pin: false, passage };
+                let guard = view.guard_for_move(old.seen, &moved);
+                let ops = [moved].into_iter().chain(guard).map(|action| Op { seen: old.seen, action });
+                journal.append(self, uid, ops.collect());
+            }
             [] if !is_refilled => {
                 // The program had not seen that anybody kept it.
                 let delete = Op::delete(old.seen, &old.place, &[]);
