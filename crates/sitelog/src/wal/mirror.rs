@@ -11,10 +11,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use hawser_model::codec;
 use hawser_reserve::{Ballast, is_full};
 
 use super::spare::{CACHED_PIECE_BYTES, SEGMENT_BYTES};
-use super::{frame, list, path, sync_dir};
+use super::{Opening, frame, list, path, sync_dir};
 
 const FILES: u64 = 2;
 
@@ -84,33 +85,56 @@ fn write(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
 
 /// Puts back the frames that the mirror has and the segments have lost. Returns whether there were any.
 pub(crate) fn restore(dir: &Path) -> io::Result<bool> {
-    let mut has_restored = false;
-    for number in list(dir)?.into_iter().rev().take(FILES as usize) {
-        let copy = match fs::read(mirror_path(dir, number)) {
-            Ok(copy) => copy,
-            Err(error) => {
-                if error.kind() != io::ErrorKind::NotFound {
-                    tracing::warn!("cannot read the mirror of the site log: {error}");
-                }
-                continue;
-            }
-        };
-        let (bytes, mut offset) = (fs::read(path(dir, number))?, 0);
-        let copy = &copy[..copy.len().min(bytes.len())];
-        loop {
-            if let Some(body) = frame::decode(number, &bytes, offset) {
-                offset += frame::length(body.len());
-            } else if let Some(body) = frame::decode(number, copy, offset) {
-                let frame = &copy[offset..][..frame::length(body.len())];
-                write(&File::options().write(true).open(path(dir, number))?, frame, offset)?;
-                has_restored = true;
-                offset += frame.len();
-            } else if let Some(next) = frame::next_sound(number, &bytes, offset) {
-                offset = next;
-            } else {
-                break;
-            }
-        }
+    let (segments, mut has_restored, mut end) = (list(dir)?, false, 0);
+    for number in &segments[segments.len().saturating_sub(FILES as usize)..] {
+        end = restore_frames(dir, *number, &mut has_restored)?;
+    }
+    if let Some(last) = segments.last()
+        && restore_file(dir, last + 1, end)?
+    {
+        restore_frames(dir, last + 1, &mut has_restored)?;
     }
     Ok(has_restored)
+}
+
+fn read_mirror(dir: &Path, segment: u64) -> Vec<u8> {
+    fs::read(mirror_path(dir, segment)).unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!("cannot read the mirror of the site log: {error}");
+        }
+        Vec::new()
+    })
+}
+
+/// Makes a blank file for a segment that only the mirror has, if that follows one which ends at `previous_end`.
+fn restore_file(dir: &Path, segment: u64, previous_end: usize) -> io::Result<bool> {
+    let copy = read_mirror(dir, segment);
+    let opening = frame::decode(segment, &copy, 0).and_then(|body| codec::decode::<Opening>(body).ok());
+    let Some(opening) = opening.filter(|opening| opening.previous_end == previous_end) else {
+        return Ok(false);
+    };
+    let draft = dir.join("restored");
+    write(&File::create(&draft)?, &vec![0; opening.file_bytes], 0)?;
+    fs::rename(draft, path(dir, segment))?;
+    sync_dir(dir).map(|()| true)
+}
+
+/// Returns where the segment's frames end.
+fn restore_frames(dir: &Path, segment: u64, has_restored: &mut bool) -> io::Result<usize> {
+    let (copy, bytes, mut offset) = (read_mirror(dir, segment), fs::read(path(dir, segment))?, 0);
+    let copy = &copy[..copy.len().min(bytes.len())];
+    loop {
+        if let Some(body) = frame::decode(segment, &bytes, offset) {
+            offset += frame::length(body.len());
+        } else if let Some(body) = frame::decode(segment, copy, offset) {
+            let frame = &copy[offset..][..frame::length(body.len())];
+            write(&File::options().write(true).open(path(dir, segment))?, frame, offset)?;
+            *has_restored = true;
+            offset += frame.len();
+        } else if let Some(next) = frame::next_sound(segment, &bytes, offset) {
+            offset = next;
+        } else {
+            return Ok(offset);
+        }
+    }
 }
