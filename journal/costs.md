@@ -48,7 +48,7 @@ The two together took 50% more processor time. Probably much of that is because 
 - A move or a choice of one side of a conflict is noted in the file's row, [in case the fleet has forgotten it](bugs/old-backup-keeps-forgotten-file-in-vain.md). The formats have changed.
 - The removal of a node without a vote walks the tree once more.
 - On a site of several nodes, rewriting a private file in place takes [two more rounds of the site log](bugs/opening-a-folder-outruns-silent-node.md). The formats have changed.
-- What was deleted or saved over in a directory that has since been opened up [may be withheld from its owner too](bugs/owner-reads-withheld-bytes.md), and a backup of it may get another owner. The version of records was raised.
+- What was deleted or saved over in a directory that has since been opened up [may be withheld from its owner too](bugs/owner-reads-withheld-bytes.md), and a backup or [a copy](bugs/unseen-version-comes-back-to-its-owner.md) of it may get another owner. The version of records was raised.
 
 **Saves and what they were made from.** Calls carry more of their basis, and drafts more of a vacated name, which raised the data format and the version of records by one. On a site of several nodes
 a write first catches up with the site, for at most 1 s, and writes of two nodes to the same bytes can leave a conflict copy. So can a restart under an editor that is in a conflict,

@@ -83,6 +83,28 @@ impl Guarding {
     }
 }
 
+/// Whether `reader` could surely pass `barriers`, behind which `author` has saved something.
+fn has_passed(reader: Reader, barriers: &Barriers, author: u32) -> bool {
+    let passes = |barrier: &Barrier| {
+        matches!(barrier, Barrier::Directory(_)) && reader.uid == author
+            || barrier.surely_admits(reader.uid, reader.groups)
+    };
+    reader.uid == 0 || barriers.iter().all(passes)
+}
+
+/// The attributes for bytes that `author` saved behind barriers which have `fallen`. They are for their owner alone.
+/// If the owner could not reach them either, they go to the author, or else to root.
+pub(crate) fn kept_private(attrs: Attrs, fallen: &Barriers, author: u32) -> Attrs {
+    let may_have = |uid: &u32| has_passed(Reader { uid: *uid, groups: &[] }, fallen, author);
+    if fallen.is_empty() {
+        attrs
+    } else if may_have(&attrs.uid) {
+        Attrs { mode: attrs.mode & !0o077, ..attrs }
+    } else {
+        Attrs { uid: Some(author).filter(may_have).unwrap_or(0), mode: attrs.mode & 0o700, ..attrs }
+    }
+}
+
 impl View<'_> {
     /// A directory and those above it, from the root down.
     fn lineage(&self, directory: ObjectId) -> Vec<(ObjectId, Branch)> {
@@ -175,11 +197,7 @@ impl View<'_> {
     /// Whether a reader who can enter `directory` now could also pass what protected a version there when it was
     /// deleted or saved over. To own it proves nothing: it may have been given away since, or been out of its owner's reach.
     pub fn was_within_reach(&self, version: &Version, directory: ObjectId, reader: Reader) -> bool {
-        let has_passed = |barrier: &Barrier| {
-            matches!(barrier, Barrier::Directory(_)) && reader.uid == version.by.uid
-                || barrier.surely_admits(reader.uid, reader.groups)
-        };
-        reader.uid == 0 || self.fallen_barriers(version, directory).iter().all(has_passed)
+        has_passed(reader, &self.fallen_barriers(version, directory), version.by.uid)
     }
 
     /// The barriers behind which a version was deleted, saved over or confined, and which are not above `directory`.
@@ -197,16 +215,12 @@ impl View<'_> {
         attrs
     }
 
-    /// Likewise, where the bytes go on as another version without such a reader's word. If they are withheld
-    /// from their owner too, they go to whoever saved them, or else to root.
+    /// Likewise, where the bytes go on as another version without such a reader's word. See [`kept_private`].
     pub fn attrs_for_reuse(&self, version: &Version, attrs: Attrs, directory: ObjectId) -> Attrs {
-        let attrs = self.attrs_for_restore(version, attrs, directory);
-        let may_have =
-            |uid: &u32| self.was_within_reach(version, directory, Reader { uid: *uid, groups: &[] });
-        if version.body.kind() != Kind::File || may_have(&attrs.uid) {
-            return attrs;
+        match version.body.kind() {
+            Kind::File => kept_private(attrs, &self.fallen_barriers(version, directory), version.by.uid),
+            _ => attrs,
         }
-        Attrs { uid: Some(version.by.uid).filter(may_have).unwrap_or(0), mode: attrs.mode & 0o700, ..attrs }
     }
 
     /// Whether moving something from one directory to the other takes it from behind a barrier.

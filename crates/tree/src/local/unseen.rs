@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::edit::{Edit, Inode};
 use super::{Journal, is_backup_of};
 use crate::face::Face;
+use crate::guard::kept_private;
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
@@ -138,9 +139,8 @@ impl Tree<'_> {
     fn add_copy(&mut self, uid: u32, unseen: Unseen, dir: &Directory, of: &Thing, journal: &mut dyn Journal) {
         let (Unseen { mut face, barriers }, view) = (unseen, self.view());
         face.place = of.leader().place.clone();
-        if !barriers.is_subset(&view.barriers(face.place.parent)) {
-            face.attrs.mode &= !0o077;
-        }
+        face.attrs =
+            kept_private(face.attrs, &(&barriers - &view.barriers(face.place.parent)), face.author.uid);
         let name = view.free_copy_name(dir, &face, &[]);
         let (ino, Face { place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
         let mut edit = Edit::new(self, uid);
