@@ -11,3 +11,4 @@ that is not on the node at all still waits, since after a recovery a node withou
 **Test.** `tests/defects/nodes/abandoned-new-node-makes-reads-hang.sh` failed before, and passes now.
 
 **Cost.** None known.
+**Review.** Run with the new node paused in place of killed. The read returned.

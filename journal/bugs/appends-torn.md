@@ -7,3 +7,4 @@ Status: fixed
 It cannot if it may not trace the caller, or if the write comes through `io_uring`.
 **Test.** `tests/defects/saves/appends-torn.sh`, which failed before and passes now.
 **Cost.** One read of `/proc` for each append of 256 bytes or more, on sites of several nodes. On a loaded machine a staged append of 1,000 bytes took 0.31 ms, and one of 100 bytes 0.035 ms.
+**Review.** Run on three nodes: appends of 5 MiB while another thread synced and closed the file, `writev` with empty parts and with a thousand of one byte, and `O_APPEND` set by `fcntl`. Every record was whole.

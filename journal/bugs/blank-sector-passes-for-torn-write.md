@@ -12,3 +12,5 @@ By hand, with another program keeping the disk full: the mirror went on in a pie
 **Cost.** On a site with one voter every round of the log is written twice, with two syncs in a row. A save of 4 KB with `fsync` took 8 to 14 ms at the median against 5 to 8,
 in three runs each of a debug build on an overloaded machine. The mirror grows with the log to 4 MiB, or more after a longer frame, and each start writes it anew. On a full disk it takes that from the ballast. A new data format.
 **What is left.** A disk that blanks the same frame in both files. The bytes of larger files still have one copy on such a site: damage to them is found, and can be repaired only from another site.
+**Review.** Read, and run with a power cut each time: the last segment or the last two zeroed whole, also after a new segment, and the mirrors zeroed, garbled, swapped or removed, also on a full disk. No save was lost.
+With the last segment cut to nothing the node refuses to start. With it removed, the node served without its saves: [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md).

@@ -11,3 +11,4 @@ the blobs go, the file is reported: see [bundle-out-of-order-fails-silently](bun
 **Test.** `tests/defects/fleet/bundle-loses-file-between-disks.sh` failed before and passes now.
 
 **Cost.** The start of a file that is never finished takes room until the next `apply` or restart.
+**Review.** Run with the first disk applied twice, an empty one and a save in between: the file arrived. With a restart in between it did not, and the second run said so and failed.

@@ -11,3 +11,4 @@ Status: fixed
 **Test.** `tests/defects/fleet/bundle-out-of-order-fails-silently.sh` failed before and passes now.
 
 **Cost.** None known.
+**Review.** Run with three disks, as 1, 3, 2. The third named the file and failed. The second then exits with 0 though the file is still lacking, and says that it is neither the start nor the end.

@@ -11,3 +11,4 @@ last. It also keeps what earlier runs had to leave out, so the last run reports 
 **Test.** `tests/defects/fleet/bundle-resumed-lacks-changed-files.sh` failed before and passes now.
 
 **Cost.** A file that changes during an export may be on the disks twice. An export that an older program began starts anew.
+**Review.** Run with a save by rename, a new directory, an append to the file that spans the disks and a restart of the node, all between two disks. The trees were equal afterwards.

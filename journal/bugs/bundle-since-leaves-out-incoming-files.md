@@ -11,3 +11,4 @@ shows everything up to there. With any other number, `apply` ends by saying how 
 **Test.** `tests/defects/fleet/bundle-since-leaves-out-incoming-files.sh` failed before and passes now.
 
 **Cost.** The bundle may hold about a day's files too many. `status --json` has a new field, `complete_csn`.
+**Review.** Run with later small files that had arrived, the large one renamed and renamed back, and a restart of the vessel. The file came with the bundle.

@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `tests/defects/fleet/bundle-with-pipe-blocks-all-bundles.sh` failed before and passes now.
 
 **Cost.** A symbolic link to a part is refused.
+**Review.** Run with a link to a pipe, a device and a directory as parts, a pipe in place of the disk, `verify`, and an export to a disk with pipes on it. Nothing hung.

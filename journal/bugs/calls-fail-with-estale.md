@@ -8,3 +8,4 @@ Status: fixed
 **Test.** `a_change_of_attributes_follows_a_file_that_was_replaced_since_its_lookup_unless_its_rights_differ` and `whoever_loses_the_race_to_create_a_file_opens_it_if_its_own_groups_allow_that`,
 in `crates/fs/tests/fs`, fail without the fix and pass with it. They call the file system without the kernel, which is the only way to place the race.
 **Cost.** None known.
+**Review.** Run for 15 s on three nodes: one replaced a file again and again, one changed its mode, times, attributes and size, and another user of its group opened it with `O_CREAT`. None of the latter two's 700 rounds failed.

@@ -11,3 +11,4 @@ not be read.
 **Test.** `tests/defects/bytes/changing-nodes-under-load-loses-saves.sh` failed before, and passes now.
 
 **Cost.** As there.
+**Review.** Run with two of the new nodes killed and restarted while the site grew. Every file and version could be read. The code was not read.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The runtime is never shut down: the process ends with it running, so no task is cancelled.
 **Test.** `tests/defects/locks/clean-stop-panics-at-unlock.sh`, which was written to show it at 0e48e28, held before this change too, and holds now. The second panic is too rare for a test.
 **Cost.** None known.
+**Review.** Run with `fsync`, byte-range locks, creates and renames as well, and SIGINT straight after SIGTERM. Eight stops were clean.

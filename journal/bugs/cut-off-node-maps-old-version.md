@@ -10,3 +10,4 @@ A node that no majority has answered for a lease has its pages dropped (`fs/src/
 In 1.5 s of saves from 0.2 s after each of eight pauses, a mapping missed 161 of 859 before, and none of 574 after.
 **Cost.** While a node has no lease, each save makes a round trip to it, and waits for up to 0.3 s if it is slow and has a file mapped. Mapped files are read again after each election, and a program gets `SIGBUS` if its node is stopped before they can be. A new message.
 **What is left.** Pages are not dropped from a file that is open for writing on that node: the message that does it [can make a seek lose data](paused-node-overwrites-saved-line.md).
+**Review.** Run with the save straight after the cut, a private and locked mapping, the descriptors closed, the leader as the node that is cut off, a second cut, and `serve --user`. Each showed the new bytes.

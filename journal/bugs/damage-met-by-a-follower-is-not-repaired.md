@@ -11,3 +11,4 @@ Status: fixed
 **Test.** `tests/defects/bytes/damage-met-by-a-follower-is-not-repaired.sh` failed before, and passes now.
 
 **Cost.** A new call between nodes.
+**Review.** Run with two damaged chunks, and read on a new node, which led. The file was repaired. The code was not read.

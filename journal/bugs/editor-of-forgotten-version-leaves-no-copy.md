@@ -7,3 +7,4 @@ Status: fixed
 only have been a draft, and there the last save still wins.
 **Test.** `tests/defects/admitted/editor-of-forgotten-version-leaves-no-copy.sh` failed before, and passes.
 **Cost.** An editor that has had another site's version open for longer than the retention leaves a colleague's later save as a copy, although both are at one site.
+**Review.** Run with a save by rename, and by delete and create. Both left the copy.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** An exchange does so for both (`save_before_moving`).
 **Test.** `tests/defects/access/exchange-outruns-unsent-writes.sh` failed before and passes now.
 **Cost.** As for a rename.
+**Review.** Run with two directories exchanged, the file two levels down, and with the writer's node paused. Another user got none of the old bytes, at either site.

@@ -11,3 +11,4 @@ has not described must be spelt as in the tree. See [import-lets-user-take-over-
 **Test.** `tests/defects/fleet/import-merges-directories-by-case.sh` held before this change, and still does.
 
 **Cost.** None known.
+**Review.** Run with names that differ by case, by normalisation and by `ß`, in six orders each, with and without the private directory's own entry, and from a directory. Another user read nothing.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A call that changes nothing, such as an `open` or a `read`, also ends if it has waited 3 s and its thread has a fatal signal pending. A signal that the program handles still does not end it.
 **Test.** `tests/defects/nodes/killed-reader-waits-for-silent-node.sh` failed before, and passes. The wait in `open` takes the same path, and has no script of its own.
 **Cost.** None known.
+**Review.** Run with a mapping, `O_DIRECT`, and three threads in `sendfile`. Each process ended.

@@ -12,3 +12,4 @@ alone, once there is more room than it had.
 **Test.** `tests/defects/bytes/large-files-deadlock-for-room.sh` failed before, and passes now.
 
 **Cost.** On a disk that is full, the parts of a file that was set aside cross the link again.
+**Review.** Run with a restart of the vessel and a cut while the two were on their way. Both arrived. The code was not read.

@@ -8,3 +8,5 @@ So it was for a save that had made a backup, a shell's redirection, and a stale 
 unfinished copy with it. If another version has the name by then, the save takes the name and keeps that as a copy.
 **Test.** `tests/defects/audited/paused-save-by-delete-and-create-loses-its-name.sh` and `paused-rewrites-lose-their-names.sh` failed before, and pass.
 **Cost.** Each save reads one more row. The data format was raised.
+**Review.** Read, and run with a second pause, and with the old version meanwhile deleted, moved, closed, edited, appended to, edited and changed back, replaced by a directory or by another user's file, or its directory moved.
+The save and all other work were kept each time.

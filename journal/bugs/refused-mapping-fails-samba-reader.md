@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** `F_GETLK` reports only locks that programs have asked for, except on an SQLite index, where that answer is what keeps a second node out.
 **Test.** `tests/defects/audited/refused-mapping-fails-samba-reader.sh` showed it before, and holds now.
 **Cost.** While a node keeps refused writes, `F_GETLK` on another can find a file free that `F_SETLK` is then refused.
+**Review.** Run with lockers beside the refused pages: another node was refused its lock, and `F_GETLK` there still reported a program's own.

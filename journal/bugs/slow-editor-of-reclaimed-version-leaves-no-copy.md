@@ -14,3 +14,6 @@ Making the copy at once was rejected: `rm` in a file manager would leave a file 
 `unseen-version-keeps-its-room.sh` shows that the room comes back.
 **Cost.** Deleting a version that one has not seen frees no room until the program ends, or for a day through Samba. A program that moves such a version aside on purpose, and starts
 another file, leaves an extra copy however late it does so. A save through Samba that pauses for over a day between its steps counts as a delete. The data format and the version of records were raised.
+**Review.** Read, and run in 15 ways with 9 s between the steps: another user filling the name first, two moves and a delete, the directory removed, moved or swapped, other threads, a temporary file from elsewhere or
+from a child, `mknod`, a link or a directory under the name first, a save that was undone and tried again, and a symbolic link in the path. Each kept the unseen version exactly once. The retention was not ended, nor the disk filled.
+The copy showed an owner bytes that were withheld from him: [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md).

@@ -7,3 +7,4 @@ its own in place. There was no copy and no record, and its next save replaced th
 **Fix.** That of [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): the copy no longer depends on where the version went.
 **Test.** `tests/defects/saves/slow-editor-with-unknown-backup-leaves-no-copy.sh` failed before, and passes.
 **Cost.** See there.
+**Review.** Run: see [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md).

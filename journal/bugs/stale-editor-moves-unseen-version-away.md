@@ -7,3 +7,4 @@ filled the name 8 s later, and deleted the moved file. Only the history had that
 **Fix.** That of [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): the copy no longer depends on where the version went.
 **Test.** `tests/defects/saves/stale-editor-moves-unseen-version-away.sh` failed before, and passes.
 **Cost.** See there.
+**Review.** Run: see [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md).

@@ -8,3 +8,5 @@ A relayed connection is given up as soon as the direct path is back, or the rela
 **Test.** `tests/defects/nodes/two-cuts-leave-leader-without-uplink.sh` and `lead-passes-to-node-with-one-neighbour.sh` showed it before, and hold now.
 `a_call_goes_through_a_third_node_where_there_is_no_direct_path` was written with the fix.
 **Cost.** While a node is down, each other one asks its neighbours for it once a second, and a call to it can take a second longer to fail. Each relayed connection costs a handshake a second. A new greeting.
+**Review.** Read, and run on five nodes, three of them cut from each other and the other two from the vessel: with a relay paused, a relay killed, a cut that came and went five times, and a node with one neighbour.
+Saves crossed each time. None of 1,279 reads or mappings on another node missed a save, and the longest wait was 5 s.
