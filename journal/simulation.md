@@ -256,7 +256,7 @@ the fixes so far. From 1,000,000 on, seeds also stall nodes and retire living si
 | to 12,249 | 2 | | 10035, 11584 |
 | to 18,749 | 6 | 13647, from the fix for 1136; [13775](bugs/slow-editor-brings-back-wrong-side.md) | 12812; three in the new check of stalls |
 | to 26,499 | 4 | [22258 and 24441](bugs/stand-in-takes-vacated-name.md), [25992](bugs/idle-call-renames-held-back-file.md) | 21716 |
-| to 33,999 | 5 | [26560](bugs/old-handle-overwrites-open-successor.md), [32248 and 32487](bugs/own-save-hidden-by-fork-or-draft.md), 28116 (`renamed-draft-hides-its-first-sealing`) | 33912 |
+| to 33,999 | 5 | [26560](bugs/old-handle-overwrites-open-successor.md), [32248 and 32487](bugs/own-save-hidden-by-fork-or-draft.md), [28116](bugs/renamed-draft-hides-its-first-sealing.md) | 33912 |
 | to 51,499 | 3 | [35209](bugs/restored-site-overrules-unseen-keep.md) | 39796, 49136 |
 | to 71,499 | 5 | 57285, like 13775; [70777](bugs/adoption-hides-file-that-became-a-backup.md) | 52129, 54204, 62724 |
 | to 89,749, on three builds | **0** | | |
@@ -265,6 +265,7 @@ Seeds from 5,000,000 found [one more way to hide a save](bugs/own-save-hidden-by
 towards busy backups and slow, stale editors, [one failed](bugs/old-handle-overwrites-unread-equal-version.md). Most of the checks' faults were rules that Hawser had gained and they had not.
 
 `scripts/break-rules` had eight stale patterns. At 9e4d292 it then caught 112 of 113 breaks. The last, a stale editor's revival in a private directory, now has a history written by hand, which catches it.
+At 7a03291 **all 113 were caught**.
 
 ## Open
 
