@@ -18,6 +18,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (326)
+## Fixed (323)
+## Fixed (319)
+## Fixed (317)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -162,6 +165,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that had joined since it read the file
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
+- [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index

@@ -12,6 +12,7 @@ use crate::file::{OpenFile, State};
 use crate::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
 use crate::inquiry::Inquiry;
 use crate::progress::Closing;
+use crate::save::Turn;
 use crate::{FileSystem, HandleId};
 
 /// How long a look at all processes may take. Only the autosave of that one file waits for it.
@@ -31,6 +32,19 @@ impl FileSystem {
             && self.ask(Inquiry::IsClosing { thread }, DESCRIPTORS_KNOWN_WITHIN).await == Some(true);
         state.progress.set_closing(handle.id, if is_meant { Closing::Saving } else { Closing::Never });
         is_meant
+    }
+
+    /// Call it before a save. If the file is held only by handles whose closes were meant, another open has written it since.
+    /// Their save must not become a part of that one, which may be broken off.
+    pub(crate) async fn release_finished_save(&self, file: &OpenFile, _: &Turn<'_>) {
+        let mut state = file.state.lock().await;
+        let is_finished = |holder: &HandleId| state.progress.closing(*holder).is_meant();
+        if state.unsaved.is_some() && !state.holders.is_empty() && state.holders.iter().all(is_finished) {
+            state.holders.clear();
+            let (uid, ino) = (state.item.attrs.uid, state.item.ino);
+            drop(state);
+            self.end_hold(uid, ino).await;
+        }
     }
 
     /// Looks for leftovers of `file`, and in time does what their release would.

@@ -61,6 +61,12 @@ pub(crate) enum Closing {
     Never,
 }
 
+impl Closing {
+    pub fn is_meant(self) -> bool {
+        matches!(self, Self::Meant(_) | Self::Leftover(_))
+    }
+}
+
 /// A handle that has written.
 #[derive(Clone, Copy)]
 struct Writer {
@@ -174,6 +180,13 @@ impl Progress {
         }
     }
 
+    /// Whether all that have changed the file have meant their closes, one that is under way too.
+    pub fn is_closed_by_all(&self) -> bool {
+        let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing).peekable();
+        writers.peek().is_some()
+            && writers.all(|writer| writer.closing == Closing::Saving || writer.closing.is_meant())
+    }
+
     /// A close that was meant has succeeded. That says nothing if a write has come meanwhile.
     pub fn note_meant_close(&mut self, writer: HandleId, now: Instant) {
         if self.closing(writer) == Closing::Saving {
@@ -212,7 +225,7 @@ impl Progress {
 
     /// Whether the file is still open so long after a close that this cannot have been the last, nor as good as the last.
     pub fn has_outlived_close(&self, now: Instant) -> bool {
-        let is_meant = |writer: &Writer| matches!(writer.closing, Closing::Meant(_) | Closing::Leftover(_));
+        let is_meant = |writer: &Writer| writer.closing.is_meant();
         let is_whole = self.writers.values().any(is_meant)
             && self.writers.values().all(|writer| is_meant(writer) || writer.change == Change::Nothing);
         self.closed_at.is_some_and(|at| at + LAST_CLOSE_WITHIN <= now) && !is_whole

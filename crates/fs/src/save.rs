@@ -66,6 +66,7 @@ impl FileSystem {
             return self.show_instead(file, turn, None, false).await;
         }
         file.state.lock().await.check_whole(occasion)?;
+        self.release_finished_save(file, turn).await;
         let saved = self.save_despite_other_nodes(file, occasion).await;
         self.keep_if_refused(file, turn, saved).await;
         saved
@@ -439,7 +440,7 @@ impl FileSystem {
         self.let_other_sites_see(file, turn).await;
     }
 
-    async fn end_hold(&self, uid: u32, ino: Ino) {
+    pub(crate) async fn end_hold(&self, uid: u32, ino: Ino) {
         // It can fail only if the file is gone, and its hold with it.
         drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
     }
@@ -456,5 +457,6 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
         _ if state.progress.change() == Change::Grown && !is_asked => Fate::Unfinished,
         _ => Fate::Sealed,
     };
-    Writing { is_unasked: !is_asked, fate }
+    let is_finished = is_asked && fate == Fate::Sealed && state.progress.is_closed_by_all();
+    Writing { is_unasked: !is_asked, is_finished, fate }
 }

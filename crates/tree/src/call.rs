@@ -221,6 +221,8 @@ pub struct LastSaves {
 pub struct Writing {
     /// The node made it durable of its own accord, so nobody is to wait for it as for a save.
     pub is_unasked: bool,
+    /// Its programs have said that it is whole, though descriptors of theirs may be left.
+    pub is_finished: bool,
     /// What becomes of it if its node dies.
     pub fate: Fate,
 }

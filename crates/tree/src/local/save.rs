@@ -12,7 +12,7 @@ use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Ino, LastSaves, LastShown, Manner, Note, NoteKind, Save,
-    View,
+    View, Writing,
 };
 
 /// The most bytes of extended attributes that a call may give one file.
@@ -320,12 +320,19 @@ impl Edit<'_, '_> {
 fn saved(inode: Inode, save: &Save) -> Inode {
     let hold = save.held_by.map(|node| {
         let public = Some((inode.body.clone(), inode.mtime));
-        let mut hold = inode.hold.clone().unwrap_or(Hold { public, ..Hold::new(node, save.ino, true) });
+        // A save that another node has finished must not become a part of this one, which may be broken off.
+        let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
+        let mut hold = earlier.unwrap_or(Hold { public, ..Hold::new(node, save.ino, true) });
         hold.holders.retain(|&holder| holder != (node, save.ino));
         hold.holders.push((node, save.ino));
         let public = save.public.map(|content| (Body::File(content), save.mtime)).or(hold.public);
         let public_attrs = hold.public_attrs.take().filter(|_| save.public.is_none());
-        Hold { saved: true, writing: save.writing, public, public_attrs, ..hold }
+        // It speaks only for its own node's programs.
+        let writing = Writing {
+            is_finished: save.writing.is_finished && hold.holders.iter().all(|(by, _)| *by == node),
+            ..save.writing
+        };
+        Hold { saved: true, writing, public, public_attrs, ..hold }
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
