@@ -18,7 +18,7 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | 4 | A site loses its disks only after settling, while it saves only new files | Allowed as a layout, since such a loss may take saves (P28). Other sites now work on meanwhile. Gap: a loss in the middle of other faults, which only the simulator has. |
 | 5 | `committed` is not judged during a handover | Gone: it must have reached the old primary or the heir |
 | | For shared documents it is judged only across a cut | Gap. Documents with one writer are judged always. |
-| 6 | After one slow save that left its name vacant, a later save may remove any version of that document (`unravelled`) | Gone. Only a save that never refilled its name, kept no backup, or met a full disk, counts as a delete, and a new file replaces nothing. [What was run](#saves-that-come-apart). Gap: that document is no longer judged for needless copies or a missing name. |
+| 6 | After one slow save that left its name vacant, a later save may remove any version of that document (`unravelled`) | Gone. Only a save that never refilled its name counts as a delete, and a new file replaces nothing. [What was run](#saves-that-come-apart). Gap: that document is no longer judged for needless copies or a missing name. |
 | 7 | A torn or empty file after a `write` got `ENOSPC` (`cut_short`) | Gone, unless the file was new. P6 says that a file keeps its last content, and [it now does](bugs/refused-save-empties-file.md). |
 | | An empty new file after `recover`, at that site, for a while | Allowed: its save went with a majority's disks |
 | | A copy or a record after a busy backup (`may_be_doubled`) | Narrowed to one for each cause. It is still needed, for [restored-site-leaves-needless-copy](bugs/restored-site-leaves-needless-copy.md). The audit's `busy-backup` has no such excuse. |
@@ -53,5 +53,5 @@ Few saves come apart in an ordinary run. So before excuse 6 went, nine seeds wer
 waited 2 to 4 s with it vacant, and some of those gave up there. Three seeds had cuts, pauses and kills, and six had every kind of fault, at three sites of one node. No version was lost.
 In one seed a restored site edited documents which such saves had deleted and the fleet had forgotten. Those edits were in `Recovered/`, as [conflicts.md](../docs/conflicts.md) says. The checker had called that
 a fault, and now accepts exactly that.
-Of four more seeds, at two sites of three nodes, one [lost three versions on a disk that was low on room](bugs/slow-editor-outlasts-the-retention.md). That is mended where the save keeps a backup.
-Where it keeps none the bytes are gone, as the documents say, so such a slow save counts as a delete. That hides [an open bug](bugs/slow-editor-of-reclaimed-version-leaves-no-copy.md).
+Of four more seeds, at two sites of three nodes, one [lost three versions on a disk that was low on room](bugs/slow-editor-outlasts-the-retention.md). For a while a slow save that kept no backup, or met a full disk, therefore counted as a delete.
+That excuse went when the site began to [hold such versions](bugs/slow-editor-of-reclaimed-version-leaves-no-copy.md).

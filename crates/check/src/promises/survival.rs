@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
-use super::outages::ever;
 use super::{Promise, Verdict};
 use crate::history::{Call, Op, Pattern, Version};
 use crate::layout::{Area, RECOVERED, file_key, is_conflict_copy};
@@ -55,13 +54,8 @@ fn check_shared<'a>(
     // Such a save may replace or delete whatever its site showed, whether its author had read it or not.
     let is_blind = |saved: &Saved| {
         let Saved { call, save } = *saved;
-        // Its first step is a delete. An unseen version comes back only with its last, and if its bytes are left.
-        // Without a backup, a short retention or a disk that is low on room may take those, which the record does not show.
-        let has_only_deleted = save.pattern.vacates()
-            && saved.came_apart()
-            && (!call.acknowledged()
-                || save.pattern == Pattern::Excel
-                || ever(evidence, &call.node, call.start, call.end, |it| it.is_full()));
+        // Its first step is a delete, and an unseen version comes back only with its last.
+        let has_only_deleted = save.pattern.vacates() && saved.came_apart() && !call.acknowledged();
         has_only_deleted || save.parent.is_none() && save.pattern != Pattern::Create
     };
 
