@@ -21,6 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (323)
 ## Fixed (319)
 ## Fixed (317)
+## Fixed (318)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -313,6 +314,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-in-replaced-directory-leaves-no-copy](stale-editor-in-replaced-directory-leaves-no-copy.md): A stale editor left no copy if its file's directory had been replaced
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor left no copy if it kept its backup in another directory, under the file's own name
+- [stale-editor-of-a-directory-leaves-no-copy](stale-editor-of-a-directory-leaves-no-copy.md): A stale editor whose document is a directory left no copy of a part that it had not seen
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy

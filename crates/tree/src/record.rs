@@ -38,6 +38,8 @@ pub(crate) struct Record {
     pub frozen: Option<Vec<Face>>,
     /// A version that has been removed unseen, and may yet become a conflict copy. Such a record has nothing else.
     pub unseen: Option<Box<Unseen>>,
+    /// For a directory, the last places that users of this site have moved it from.
+    pub moved_from: Vec<(u32, Place)>,
     pub ctime: Time,
     pub atime: Option<Time>,
 }

@@ -195,6 +195,7 @@ impl<'a> Tree<'a> {
             last_saves: old.last_saves.clone(),
             choices: old.choices.clone(),
             unseen: old.unseen.clone(),
+            moved_from: old.moved_from.clone(),
             ..old
         };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);

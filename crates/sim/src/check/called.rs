@@ -172,11 +172,23 @@ impl Called<'_> {
         names
     }
 
-    /// The versions that the caller has taken, without reading them, from the names that it now fills.
-    pub fn removed_unseen(&self) -> Vec<(Seen, &Node, &At)> {
+    /// The versions that the caller has taken, without reading them, from the names that it now fills. If it moves a
+    /// directory, or deletes from one that another has replaced, the name is any that has got a copy.
+    pub fn removed_unseen(&self) -> Vec<(Seen, &Node, Option<&At>)> {
         let earlier = self.past.unseen.iter().filter(|(user, ..)| *user == self.user);
         let removed = earlier.map(|(_, read, file)| (*read, file)).chain(self.removes_unseen());
-        let refill = |(read, file)| Some((read, file, self.fills().iter().find(|it| it.0 == read)?.1));
+        let is_directory = |at| self.after.holder(at).is_some_and(|it| it.item.body.is_directory());
+        let refill = |(read, file): (Seen, _)| {
+            let filled = self.fills().iter().find(|it| it.0 == read).map(|it| it.1);
+            let may_be_part = match self.call {
+                Call::Unlink(_, by) => by.is_some_and(|by| by.read == read),
+                Call::Rename { from, to, .. } => is_directory(from) || is_directory(to),
+                _ => false,
+            };
+            let is_new_copy = |it: &Node| it.item.is_copy && self.before.node(it.item.ino).is_none();
+            (filled.is_some() || may_be_part && self.after.nodes().any(is_new_copy))
+                .then_some((read, file, filled))
+        };
         removed.filter_map(refill).collect()
     }
 

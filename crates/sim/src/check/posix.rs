@@ -52,6 +52,8 @@ impl Called<'_> {
             }
         } else if let Ok(Some(written)) = self.result {
             self.allow_for_stale_editor(written, &mut expected, &shown)?;
+        } else {
+            self.allow_for_removed_version(&mut expected, &shown);
         }
         let Self { call, before, after, .. } = self;
         if !self.unmasked {

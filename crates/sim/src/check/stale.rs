@@ -130,7 +130,7 @@ impl Called<'_> {
 
     /// If the editor began by removing a version that it had not seen, that may come back as a copy, whatever
     /// has had the name since. It may be closed to all but its owner, in case its directory has been opened up.
-    fn allow_for_removed_version(&self, expected: &mut Inodes, shown: &Inodes) {
+    pub(super) fn allow_for_removed_version(&self, expected: &mut Inodes, shown: &Inodes) {
         for (_, old, to) in self.removed_unseen() {
             let is_its_copy = |(ino, inode): &(&Ino, &Inode)| {
                 let open = Inode { at: inode.at.clone(), ..Inode::of(old) };
@@ -138,7 +138,7 @@ impl Called<'_> {
                 closed.attrs.mode &= !0o077;
                 !expected.contains_key(ino)
                     && self.after.node(**ino).is_some_and(|node| node.item.is_copy)
-                    && inode.at.as_ref().is_some_and(|at| at.dir == to.dir)
+                    && inode.at.as_ref().is_some_and(|at| to.is_none_or(|to| at.dir == to.dir))
                     && [open, closed].contains(inode)
             };
             let copy = shown.iter().find(is_its_copy).map(|(ino, copy)| (*ino, copy.clone()));

@@ -14,6 +14,7 @@ mod import;
 mod life;
 mod namespace;
 mod overtaken;
+mod packages;
 mod plan;
 mod repeat;
 mod replace;
@@ -63,12 +64,14 @@ impl Tree<'_> {
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.hold_unseen(uid, call);
+        let moved_directory = self.note_moved_directories(uid, call);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.mark_unlinked();
         let displaced = std::mem::take(&mut edit.displaced);
         edit.finish(journal);
         ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
+        self.copy_unseen_parts(uid, call, moved_directory, journal);
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))

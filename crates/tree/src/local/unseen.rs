@@ -34,8 +34,8 @@ pub(crate) struct Unseen {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Removal {
     /// The record that has the version.
-    record: ObjectId,
-    uid: u32,
+    pub(super) record: ObjectId,
+    pub(super) uid: u32,
     /// The program.
     pub by: Remover,
     /// When.
@@ -49,12 +49,12 @@ impl View<'_> {
         rows.flat_map(|(_, row)| decode_row::<Vec<Removal>>(Table::Meta, &row)).collect()
     }
 
-    fn removals_after(&self, read: Seen) -> Vec<Removal> {
+    pub(super) fn removals_after(&self, read: Seen) -> Vec<Removal> {
         load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
     }
 
     /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
-    fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
+    pub(super) fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
         let has_successor = self.branch_of(version.seen).is_some_and(|it| {
             it.head.id != version.seen.version
                 && it.head.by.site != self.site()
@@ -136,7 +136,14 @@ impl Tree<'_> {
         }
     }
 
-    fn add_copy(&mut self, uid: u32, unseen: Unseen, dir: &Directory, of: &Thing, journal: &mut dyn Journal) {
+    pub(super) fn add_copy(
+        &mut self,
+        uid: u32,
+        unseen: Unseen,
+        dir: &Directory,
+        of: &Thing,
+        journal: &mut dyn Journal,
+    ) {
         let (Unseen { mut face, barriers }, view) = (unseen, self.view());
         face.place = of.leader().place.clone();
         face.attrs =

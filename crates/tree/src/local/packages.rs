@@ -1,0 +1,101 @@
+//! Documents that are directories, and are saved by putting a new directory in the place of the old.
+//!
+//! No call then fills the name that an [unseen](super::unseen) version has left. It counts as filled once the same user's
+//! directory has taken the place of one above it, and has a file at the same path. That may come before the removal, or after.
+
+use hawser_model::{Name, ObjectId, Place};
+
+use super::{Journal, Removal};
+use crate::view::{Directory, Thing};
+use crate::{Ascent, Call, RenameMode, Tree, View};
+
+/// How many of the places that a directory has been moved from are remembered.
+const MAX_LEFT: usize = 4;
+
+/// How many of a user's latest removals the move of a directory looks at.
+const MAX_PARTS: usize = 1024;
+
+impl View<'_> {
+    /// The file that `uid` has put where one at `place` used to be found, by replacing a directory.
+    fn counterpart(&self, uid: u32, mut place: Place) -> Option<(Directory, Thing)> {
+        let (mut below, mut ascent) = (Vec::new(), Ascent::default());
+        while place.parent != ObjectId::ROOT {
+            let id = ascent.pass(place.parent);
+            let record = self.record(id);
+            let branch = record.object.as_ref()?.trunk();
+            below.push(std::mem::replace(&mut place, branch.place.clone()).name);
+            let left = record.moved_from.iter().filter(|(by, _)| *by == uid).map(|(_, left)| left);
+            let mut vacated = left.chain(branch.removal().map(|_| &place));
+            let found = vacated.find_map(|left| self.file_in_successor(uid, id, left, &below));
+            if found.is_some() {
+                return found;
+            }
+        }
+        None
+    }
+
+    /// `below` leads up from the file.
+    fn file_in_successor(
+        &self,
+        uid: u32,
+        old: ObjectId,
+        left: &Place,
+        below: &[Name],
+    ) -> Option<(Directory, Thing)> {
+        let mut dir = self.directory_of(left.parent)?;
+        let mut thing = self.thing_named(&dir, &left.name)?;
+        let by = thing.leader().arrival.by;
+        if (by.site, by.uid) != (self.site(), uid) || thing.faces.iter().any(|face| face.seen.object == old) {
+            return None;
+        }
+        for name in below.iter().rev() {
+            dir = thing.is_directory().then(|| thing.as_directory())?;
+            thing = self.thing_named(&dir, name)?;
+        }
+        (!thing.is_directory()).then_some((dir, thing))
+    }
+}
+
+impl Tree<'_> {
+    /// Call it before `call` is made. Returns whether that moves a directory.
+    pub(super) fn note_moved_directories(&mut self, uid: u32, call: &Call) -> bool {
+        let Call::Rename { from, to, mode, .. } = call else { return false };
+        let view = self.view();
+        let ends = [from].into_iter().chain((*mode == RenameMode::Exchange).then_some(to));
+        let things = ends.filter_map(|at| view.thing_named(&view.directory(at.dir).ok()?, &at.name));
+        let moved = Vec::from_iter(things.filter(Thing::is_directory).flat_map(|thing| thing.faces));
+        for face in &moved {
+            let mut record = self.view().record(face.seen.object);
+            record.moved_from.drain(..record.moved_from.len().saturating_sub(MAX_LEFT - 1));
+            record.moved_from.push((uid, face.place.clone()));
+            self.store(face.seen.object, record);
+        }
+        !moved.is_empty()
+    }
+
+    /// Call it after `call`, which may have `moved_directory`.
+    pub(super) fn copy_unseen_parts(
+        &mut self,
+        uid: u32,
+        call: &Call,
+        moved_directory: bool,
+        journal: &mut dyn Journal,
+    ) {
+        let mut removals: Vec<Removal> = match call {
+            Call::Unlink(_, Some(by)) => self.view().removals_after(by.read),
+            _ if moved_directory => self.view().removals(),
+            _ => return,
+        };
+        removals.retain(|removal| removal.uid == uid);
+        removals.sort_by_key(|removal| removal.at);
+        for removal in removals.into_iter().rev().take(MAX_PARTS) {
+            let view = self.view();
+            let Some(unseen) = view.record(removal.record).unseen else { continue };
+            let Some((dir, file)) = view.counterpart(uid, unseen.face.place.clone()) else { continue };
+            if !view.lives_on(&unseen.face, &dir, &file) {
+                self.add_copy(uid, *unseen, &dir, &file, journal);
+            }
+            self.let_go_of_unseen(&[removal]);
+        }
+    }
+}
