@@ -10,18 +10,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (4)
+## Open, and not reached (3)
 
-- [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file comes back
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (326)
-## Fixed (323)
-## Fixed (319)
-## Fixed (317)
-## Fixed (318)
+## Fixed (329)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -86,6 +81,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
+- [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [editor-is-taken-to-have-read-new-version](editor-is-taken-to-have-read-new-version.md): An editor was taken to have seen a version that it had only renamed, or that another program had patched
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal

@@ -96,6 +96,8 @@ struct Sighting {
     made: bool,
     /// The version that it has since renamed from there.
     removed: Option<Seen>,
+    /// It has only moved the file here, from a name where it had read it. That says nothing of any other file under this name.
+    followed: bool,
 }
 
 /// A file just before it was renamed.
@@ -122,25 +124,37 @@ impl Editors {
         }
     }
 
-    /// What a save by `editor` to `name` is based on.
-    pub fn basis(&self, editor: Option<Editor>, name: Address) -> Option<Basis> {
-        self.sighting(editor, name).map(|sighting| sighting.basis)
+    /// What a save by `editor` to `name` is based on, now that `present` is there.
+    pub fn basis(&self, editor: Option<Editor>, name: Address, present: Option<Seen>) -> Option<Basis> {
+        let applies =
+            |it: &Sighting| !it.followed || present.is_some_and(|file| file.object == it.basis.seen.object);
+        self.sighting(editor, name).filter(applies).map(|sighting| sighting.basis)
     }
 
-    /// `editor`, on `node`, as it is about to take a file from `name`.
-    pub fn remover(&self, editor: Option<Editor>, node: NodeId, name: Address) -> Option<Remover> {
+    /// `editor`, on `node`, as it is about to take `present` from `name`.
+    pub fn remover(
+        &self,
+        editor: Option<Editor>,
+        node: NodeId,
+        name: Address,
+        present: Option<Seen>,
+    ) -> Option<Remover> {
         let process = Some(editor?.process).filter(|process| !process.is_samba());
-        Some(Remover { read: self.basis(editor, name)?.seen, node, process: process.map(Process::life) })
+        Some(Remover {
+            read: self.basis(editor, name, present)?.seen,
+            node,
+            process: process.map(Process::life),
+        })
     }
 
     /// The process read or saved `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
-        self.note(editor, name, Sighting { basis: seen.into(), made, removed: None });
+        self.note(editor, name, Sighting { basis: seen.into(), made, removed: None, followed: false });
     }
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
-        self.note(editor, name, Sighting { basis: seen.into(), made: true, removed: None });
+        self.note(editor, name, Sighting { basis: seen.into(), made: true, removed: None, followed: false });
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the
@@ -149,12 +163,24 @@ impl Editors {
     /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
     pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [Address; 2], source: Moved, seen: Seen) {
         let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
+        let at_to = at_to.filter(|it| !it.followed);
         let comes_back = at_to.is_some_and(|it| it.removed == Some(source.seen));
         let is_known =
             !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
         self.removed(editor, from, source.seen);
         if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
-            self.note(editor, to, Sighting { basis: seen.into(), made: false, removed: None });
+            self.note(
+                editor,
+                to,
+                Sighting { basis: seen.into(), made: false, removed: None, followed: false },
+            );
+        } else if at_from.is_some() && at_to.is_none() {
+            // Another site's edit may follow the file, and then be removed with it.
+            self.note(
+                editor,
+                to,
+                Sighting { basis: seen.into(), made: false, removed: None, followed: true },
+            );
         }
     }
 
@@ -241,11 +267,11 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn add(&mut self, mut records: &[u8], replaces: bool) {
-        while let Ok((reader, dir, hash, seen, removed, made)) = codec::take_field(&mut records) {
+        while let Ok((reader, dir, hash, seen, removed, made, followed)) = codec::take_field(&mut records) {
             // Later records may never have come.
             let basis = Basis { seen, may_be_outdated: true };
             if replaces || self.get(reader, NameKey(dir, hash)).is_none() {
-                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed });
+                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed, followed });
             }
         }
     }
@@ -303,6 +329,6 @@ fn put_record(
     NameKey(dir, hash): NameKey,
     sighting: Sighting,
 ) {
-    let Sighting { basis: Basis { seen, .. }, made, removed } = sighting;
-    codec::put_field(records, &(reader, dir, hash, seen, removed, made));
+    let Sighting { basis: Basis { seen, .. }, made, removed, followed } = sighting;
+    codec::put_field(records, &(reader, dir, hash, seen, removed, made, followed));
 }

@@ -213,7 +213,8 @@ impl FileSystem {
             way.by_conflict_name = by_conflict_name;
             let name = self.address_in(&view, caller, &at);
             let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
-            let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
+            let (reads, basis) =
+                (access.read && !access.truncate, editors.basis(editor, name, Some(state.item.seen)));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.

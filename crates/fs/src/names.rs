@@ -1,7 +1,7 @@
 //! Looking up, making, moving and removing names.
 
 use bytes::Bytes;
-use hawser_model::{Attrs, Body, Content, Kind, Name};
+use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
 use hawser_tree::{At, Call, CallError, Companion, Ino, Item, Remover, RenameMode};
 
 use crate::attributes::SET_GID;
@@ -183,7 +183,7 @@ impl FileSystem {
             .map_err(Cause::errno)?;
         let name = self.address(caller, &at);
         let editor = Editor::new(process, caller.uid);
-        let basis = self.0.editors.lock().basis(editor, name);
+        let basis = self.0.editors.lock().basis(editor, name, None);
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
@@ -216,7 +216,12 @@ impl FileSystem {
             return None;
         }
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        self.0.editors.lock().remover(editor, self.0.site.node(), name)
+        let present = self.version_at(at);
+        self.0.editors.lock().remover(editor, self.0.site.node(), name, present)
+    }
+
+    fn version_at(&self, at: &At) -> Option<Seen> {
+        self.0.site.view().tree().lookup(at.dir, &at.name).ok().map(|item| item.seen)
     }
 
     /// Removes an empty directory.
@@ -263,7 +268,8 @@ impl FileSystem {
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let basis = self.0.editors.lock().basis(editor, target_name);
+        let target = self.version_at(&to);
+        let basis = self.0.editors.lock().basis(editor, target_name, target);
         let remover = self.remover(caller, &from, source_name);
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {

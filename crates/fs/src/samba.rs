@@ -88,7 +88,7 @@ impl FileSystem {
                 .0
                 .editors
                 .lock()
-                .basis(Editor::new(Some(client), caller.uid), name)
+                .basis(Editor::new(Some(client), caller.uid), name, Some(present.seen))
                 .is_none_or(|basis| basis.seen != present.seen)
     }
 }

@@ -71,7 +71,7 @@ impl Tree<'_> {
         let displaced = std::mem::take(&mut edit.displaced);
         edit.finish(journal);
         ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
-        self.copy_unseen_parts(uid, call, moved_directory, journal);
+        self.copy_unseen_elsewhere(uid, call, moved_directory, journal);
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))

@@ -1,9 +1,11 @@
-//! Documents that are directories, and are saved by putting a new directory in the place of the old.
+//! Saves in which no call fills the name that an [unseen](super::unseen) version has left.
 //!
-//! No call then fills the name that an [unseen](super::unseen) version has left. It counts as filled once the same user's
-//! directory has taken the place of one above it, and has a file at the same path. That may come before the removal, or after.
+//! A document may be a directory. The name counts as filled once the same user's directory has taken the place of one above it,
+//! and has a file at the same path. That may come before the removal, or after.
+//!
+//! Or the version has followed a file that an editor had moved aside, and is deleted there once the new file has the name.
 
-use hawser_model::{Name, ObjectId, Place};
+use hawser_model::{Name, ObjectId, Place, Seen};
 
 use super::{Journal, Removal};
 use crate::view::{Directory, Thing};
@@ -32,6 +34,16 @@ impl View<'_> {
             }
         }
         None
+    }
+
+    /// The file that `uid` has saved under a name which the file of `version` has been moved from.
+    fn successor_at_former_place(&self, uid: u32, version: Seen) -> Option<(Directory, Thing)> {
+        self.branch_of(version)?.former_places.iter().rev().find_map(|former| {
+            let dir = self.directory_of(former.place.parent)?;
+            let file = self.thing_named(&dir, &former.place.name).filter(|it| !it.is_directory())?;
+            let author = file.leader().author;
+            ((author.site, author.uid) == (self.site(), uid)).then_some((dir, file))
+        })
     }
 
     /// `below` leads up from the file.
@@ -74,7 +86,7 @@ impl Tree<'_> {
     }
 
     /// Call it after `call`, which may have `moved_directory`.
-    pub(super) fn copy_unseen_parts(
+    pub(super) fn copy_unseen_elsewhere(
         &mut self,
         uid: u32,
         call: &Call,
@@ -91,7 +103,12 @@ impl Tree<'_> {
         for removal in removals.into_iter().rev().take(MAX_PARTS) {
             let view = self.view();
             let Some(unseen) = view.record(removal.record).unseen else { continue };
-            let Some((dir, file)) = view.counterpart(uid, unseen.face.place.clone()) else { continue };
+            let successor =
+                || view.successor_at_former_place(uid, unseen.face.seen).filter(|_| !moved_directory);
+            let Some((dir, file)) = view.counterpart(uid, unseen.face.place.clone()).or_else(successor)
+            else {
+                continue;
+            };
             if !view.lives_on(&unseen.face, &dir, &file) {
                 self.add_copy(uid, *unseen, &dir, &file, journal);
             }
