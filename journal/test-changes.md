@@ -59,3 +59,4 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator counts an editor as stale that has missed another site's save under a colleague's | Accepted, for the same reason as the colleague's save above. That copy is not needless. |
 | The simulator expects no closed mode where it compares only bytes (05cc04a) | Accepted. It takes an allowance away where no mode is compared. |
 | The audit knows that a clean stop sets an unfinished rewrite aside (6d9b6ee) | **One outcome is added, after a failing run, and accepted because the check was wrong.** It passes one copy for each failed call that met a stop, with that call's bytes. |
+| The simulator takes a confined version for a concealed one (f90d6b7) | Accepted. It is a new mark, and gets the same narrow allowance for a closed mode. |
