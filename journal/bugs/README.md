@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (329)
+## Fixed (330)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -240,6 +240,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
 - [reset-vessel-never-finds-new-primary](reset-vessel-never-finds-new-primary.md): A vessel that was reset never found the new primary
 - [reset-waits-for-node-that-never-joined](reset-waits-for-node-that-never-joined.md): `reset` counted on a node that had never finished joining
+- [resolve-deletes-copy-that-lost-its-name](resolve-deletes-copy-that-lost-its-name.md): `resolve --id` deleted a version that was no longer at the path which had been listed
 - [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen

@@ -130,7 +130,9 @@ fn id(view: &View, conflict: &Conflict) -> String {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
     let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
     let lost = conflict.path.last().filter(|_| conflict.is_of_lost_file());
-    short_id(&(conflict.kind, conflict.site, versions, lost))
+    // A copy can lose its name to another version, which is then what the user has looked at.
+    let copy_name = conflict.copy_path.as_ref().and_then(|path| path.last());
+    short_id(&(conflict.kind, conflict.site, versions, lost, copy_name))
 }
 
 fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
