@@ -143,7 +143,7 @@ Since db3f671 no more than four seeds in a row have held, of the 30 that we ask.
 
 ## After 9e4d292
 
-The debug build, with nothing left out, two or three runs at a time, on 22 cores at a load of 80 to 290. **Of 47 seeds, 11 held.**
+The debug build, with nothing left out, two or three runs at a time, on 22 cores at a load of 80 to 290. **Of 61 seeds, 20 held.**
 From seed 804 on the audit had more requests and faults, most of them chosen because they show a bug that was open. So these counts cannot be compared with the earlier ones.
 It now also reads the whole tree as another user, and so sees a secret that has come back, which it missed in seed 722.
 
@@ -152,8 +152,8 @@ Findings were matched to bugs by their stories. These came up again and again:
 | In the table | Breaks | Bug |
 |---|---|---|
 | *Folder* | P13, P20 | [directory-lock-holds-on-one-node](bugs/directory-lock-holds-on-one-node.md), and copies of the counter that it guards |
-| *Mapping* | P8 | [paused-node-maps-old-version](bugs/paused-node-maps-old-version.md), also on a node that has been killed |
-| *Restored* | P20 | [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md), at a primary that was restored while cut off |
+| *Mapping* | P8 | [paused-node-maps-old-version](bugs/paused-node-maps-old-version.md), also on a node that has been killed or stopped |
+| *Restored* | P20 | [restored-site-repeats-unheard-draft](bugs/restored-site-repeats-unheard-draft.md), at a primary that was restored while cut off. What is left of it is [restored-site-leaves-needless-copy](bugs/restored-site-leaves-needless-copy.md). |
 | *Owner* | P26 | [owner-reads-withheld-bytes](bugs/owner-reads-withheld-bytes.md), which turned out to need no fault. Fixed before 443e3d5. |
 | *Two cuts* | P18 | [two-cuts-leave-leader-without-uplink](bugs/two-cuts-leave-leader-without-uplink.md). Fixed before 91798c6. |
 | *Backup* | P4 | Slow editors whose backups have [an unusual name](bugs/slow-editor-with-unknown-backup-leaves-no-copy.md) or [place](bugs/stale-editor-moves-unseen-version-away.md). Those were fixed before ece5c01, which left [a third story](bugs/edit-follows-slow-editors-backup.md). |
@@ -181,7 +181,7 @@ Findings were matched to bugs by their stories. These came up again and again:
 | | 819 | editors | 17,544 | P4: *Backup* |
 | | 820 | wider | 38,027 | *Owner* |
 | | 821 | sick | 57,249 | *Owner* |
-| | 822 | services | 33,965 | P10: [truncation-on-own-node-reads-as-zeros](bugs/truncation-on-own-node-reads-as-zeros.md), which was new |
+| | 822 | services | 33,965 | P10: [truncation-on-own-node-reads-as-zeros](bugs/truncation-on-own-node-reads-as-zeros.md), which was new. Fixed since for `read`, but [not for `sendfile`](bugs/sendfile-during-truncation-gives-zeros.md). |
 | 91798c6 | 823 | backups | 45,022 | *Owner*. P20: *Restored*. The audit's mistake 3. |
 | | 824 | rarer | 42,975 | *Folder* |
 | | 825 | sick | 62,832 | *Owner* |
@@ -191,7 +191,7 @@ Findings were matched to bugs by their stories. These came up again and again:
 | | 829 | backups | 45,107 | *Owner*. The audit's mistake 3. |
 | | 830 | upkeep | 42,453 | *Owner*. P20: *Restored*. |
 | | 831 | usual | 36,888 | Held |
-| | 832 | backups | 43,006 | *Owner*. P20: *Restored*. P26: [repeated-draft-opens-private-file](bugs/repeated-draft-opens-private-file.md). P5: the audit's mistake 4. |
+| | 832 | backups | 43,006 | *Owner*. P20: *Restored*. P26: [repeated-draft-opens-private-file](bugs/repeated-draft-opens-private-file.md), fixed since. P5: the audit's mistake 4. |
 | | 833 | rarer | 47,107 | *Folder*. *Mapping*. |
 | 443e3d5 | 834 | sick | 42,589 | Held |
 | | 835 | wider | 40,592 | P20: the audit's mistake 5. The record holds when it is judged again. |
@@ -202,11 +202,27 @@ Findings were matched to bugs by their stories. These came up again and again:
 | | 840 | usual | 35,923 | P8, P20: [paused-save-by-delete-and-create-loses-its-name](bugs/paused-save-by-delete-and-create-loses-its-name.md), fixed since |
 | | 841 | backups | 50,367 | Held |
 | ece5c01 | 842 | rarer | 43,263 | *Folder*. *Mapping*. |
-| | 843 | editors | 20,322 | P4: [edit-follows-slow-editors-backup](bugs/edit-follows-slow-editors-backup.md), which was new |
+| | 843 | editors | 20,322 | P4: [edit-follows-slow-editors-backup](bugs/edit-follows-slow-editors-backup.md), which was new. Fixed since. |
 | | 844 | services | 30,060 | Held |
 | | 845 | editors | 17,753 | P4: as 843 |
 | | 846 | wider | 39,529 | Held |
+| | 847 | backups | 37,870 | P20: *Restored* |
 | | 848 | rarer | 41,867 | *Folder*. *Mapping*. |
+| | 849 | sick | 57,510 | Held |
+| | 850 | usual | 41,909 | Held |
+| | 851 | editors | 17,495 | P4: as 843 |
+| | 852 | upkeep | 40,819 | Held |
+| 914dd16 | 853 | editors | 18,796 | P4: as 843 |
+| | 854 | services | 36,213 | Held |
+| | 855 | editors | 17,200 | P4: as 843 |
+| | 856 | editors | 17,959 | P4: as 843 |
+| | 857 | backups | 43,560 | Held |
+| | 858 | services | 27,558 | Held |
+| | 859 | wider | 41,091 | Held |
+| 9e49fdb | 860 | sick | 52,043 | Held |
+| | 861 | usual | 43,968 | Held |
+
+Seed 950 was a run of editors on a fix for 843's bug that had not been merged, and is not counted. It lost one version: [next-editor-replaces-edit-in-backup](bugs/next-editor-replaces-edit-in-backup.md), which was new.
 
 The audit's own mistakes, all mended:
 
@@ -215,3 +231,21 @@ The audit's own mistakes, all mended:
 3. A client that was started again overwrote its earlier calls when the record was loaded. Judged again, 823 and 829 break only what the table says.
 4. A change of nodes healed a cut that the judge counted on, so it took deletes for concurrent that were not.
 5. The judge did not know that a clean stop keeps an unfinished rewrite as a copy. [Somebody else has read that change](test-changes.md).
+
+## At 55f24b5
+
+In the same way, with one seed of each kind of run. **Of 8 seeds, 6 held.** The other two showed only known issues, and none lost a save.
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| 55f24b5 | 1001 | upkeep | 50,781 | Held |
+| | 1002 | backups | 56,113 | P20: *Restored*. Three needless copies, and four deleted names that are back with a record. |
+| | 1003 | editors | 17,522 | Held |
+| | 1004 | wider | 57,711 | Held |
+| | 1005 | services | 34,712 | Held |
+| | 1006 | rarer | 42,987 | *Folder*. *Mapping*. |
+| | 1007 | sick | 62,274 | Held |
+| | 1008 | usual | 47,247 | Held |
+
+In this round and the one before, no more than six seeds in a row have held, of the 30 that we ask. A rarer run cannot hold while directory locks do not,
+and a run of backups seldom can if it restores a primary that is cut off.
