@@ -72,3 +72,4 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - Replacing the fleet's authority restarts every node, each with a token. The identity file and tokens have changed.
 - After any save has been lost, a site that is restored from an earlier busy backup [sends the saves that it had caught again](bugs/restored-site-drops-draft-of-dismissed-loss.md). A delivery can begin 15 s later. The formats have changed.
 - A private file that a crash of its whole site had caught [stays closed](bugs/repeated-draft-opens-private-file.md) if another site opens its directory before it has the file. The formats have changed.
+- The fixes for [what new seeds of the simulator found](simulation.md#after-the-bugs-were-mended) leave an extra conflict copy in rare cases, and take one more index lookup for each file that is adopted.

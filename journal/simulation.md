@@ -272,11 +272,11 @@ At 7a03291 **all 113 were caught**.
 ## Open
 
 - **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 105,750, on many builds, 34 failed: 2 of the 6,000 at 55f24b5.
-- Four of those still fail. Their shrunk histories are in `crates/sim/tests/open/`, which no test runs yet.
-  - 1900096694 (`NoHalfWritten`): an open, empty file merges with another site's, a stale save displaces both, and the empty state is published.
-  - 1900099700 (`NoLostSave`): by reading, the check's fault. It cannot find the original of a copy whose name has been shortened.
-  - 1900101722 (`OwnSaves`) passes at 6cb753f, and fails at 55f24b5. A delete of an unseen save brings that back as a copy of a temporary file's name, and its author does not show it for a while.
-  - 1900105128 (`NoHalfWritten`) has not been traced. It looks like the first.
+- Four of those still fail. Their shrunk histories are in `crates/sim/tests/open/`, which the scripts in `tests/defects/simulated/` replay as known failures.
+  - [1900096694](bugs/displaced-open-file-is-published-early.md) (`NoHalfWritten`): an open, empty file merges with another site's, a stale save displaces both, and the empty state is published.
+  - [1900099700](bugs/simulator-misjudges-shortened-copy.md) (`NoLostSave`): by reading, the check's fault. It cannot find the original of a copy whose name has been shortened.
+  - [1900101722](bugs/unseen-delete-misnames-and-hides-copy.md) (`OwnSaves`) passes at 6cb753f, and fails at 55f24b5. A delete of an unseen save brings that back as a copy of a temporary file's name, and its author does not show it for a while.
+  - 1900105128 (`NoHalfWritten`) has not been traced in the code. Its replay has the shape of the first.
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.
