@@ -66,6 +66,19 @@ again and again on a busy machine. Each failure was traced:
 | `changing-nodes-under-load-loses-saves.sh` | once | 0 of 38 | The machine's disk was nearly full. Nodes keep no history unless about an eighth of their disk is free |
 | `databases::programs_on_two_nodes_take_turns_…` | 1 of 3 | | [Too short a wait](third-node-gives-up-its-turn.md) |
 
+**Since 9e4d292.** At that commit the fuzz test and the poison test each passed 30 times in a row, on a machine at a load of over 100. The short seeds did not:
+
+| Build | Cores | Runs of all three seeds | Failed | Cause |
+|---|---|---|---|---|
+| 9e4d292 | three fleets on ten | 4 | 3 | `NoWaiting` in all three, always in SQLite, where one commit took seconds. One also broke `WholeVersions`: [half a new file](stop-calls-half-a-file-finished.md) |
+| 0249ae4 | one fleet on ten | 4 | 0 | |
+| 3486736 | 32, at a load of 200 | 1 | 1 | `NoWaiting`, by under a second: three writers of one database |
+| near 4e62ad4 | 22, at a load of 300, with limits three times as long | 1 | 1 | `NodesRecover`: a recovered node's first read took all of the 5 s in which its client is to save. It ended with a sweep of a nearly full disk. **Not traced further** |
+| 55f24b5 | 32, at a load of 100 | 1 | 1 | `NoLostSave`: [a copy had lost its name](resolve-deletes-copy-that-lost-its-name.md) |
+
+At a load of 200 `databases::programs_on_two_nodes_take_turns_…` failed once more, with turns of some 4 s each, before [a longer wait](long-first-turn-uses-up-the-wait.md). The simulator's `thousands_of_seeds`
+failed twice at such loads: once at its limit of 120 s for a seed, and once with a message that was not kept.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 
 **Cost.** See the links.
