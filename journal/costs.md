@@ -2,26 +2,39 @@
 
 Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothing was tuned.
 
-**Formats.** The data format went from 2 to 43, and the version of records and messages from 1 to 29. Bundles have a new format too. The program refuses an older data
+**Formats.** The data format went from 2 to 50, and the version of records and messages from 1 to 36. Bundles have a new format too. The program refuses an older data
 directory, and there is no conversion.
 
-**Local speed.** `hawser-bench --seed 1 local save open --files 500`, at 0e48e28 and dad35ae in turn, three times each, on 32 cores that ran nothing else. Times are in ms:
-the median of the three runs, and their range. The plain disk's p99 varied from 0.6 to 0.9 between runs. The fixes after dad35ae have not been timed.
+**Local speed.** `hawser-bench --seed 1 local save open --files 500`, on a site of three nodes, at 0e48e28 and 55f24b5 in turn, three times each, on 32 cores that ran nothing else.
+Times are in ms: the median of the three runs, and their range. The plain disk's p99 varied from 0.5 to 1.1 between runs.
 
-| | 0e48e28 | dad35ae |
+| | 0e48e28 | 55f24b5 |
 |---|---|---|
-| Save on the leader, p50 | 4.01 (3.94 to 4.52) | 5.67 (5.45 to 5.80) |
-| The same, p99 | 6.87 (5.92 to 7.30) | 8.73 (8.51 to 8.79) |
-| Save on a follower, p50 | 4.46 (4.30 to 4.84) | 6.02 (5.80 to 6.07) |
-| Cold open on the leader, p50 | 0.41 (0.39 to 0.42) | 0.82 (0.79 to 0.84) |
-| The same, p99 | 0.81 (0.77 to 0.84) | 1.33 (1.22 to 1.37) |
+| Save on the leader, p50 | 4.49 (4.32 to 5.40) | 6.50 (6.20 to 6.57) |
+| The same, p99 | 6.88 (6.70 to 9.11) | 9.41 (9.33 to 10.52) |
+| Save on a follower, p50 | 4.31 (4.16 to 5.57) | 6.66 (6.47 to 6.81) |
+| Cold open on the leader, p50 | 0.37 (0.34 to 0.45) | 0.98 (0.94 to 1.02) |
+| The same, p99 | 0.69 (0.68 to 0.96) | 1.52 (1.51 to 1.55) |
 
-So a small save takes 40% longer, and a cold open twice as long. That now misses its target of 1 ms, which it met before.
+So a small save takes 45 to 55% longer, and a cold open 2.6 times as long. That now misses its target of 1 ms at p99, which the leader met before.
 
-**Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way. It took 33.2 s (31.7 to 41.6) before and 31.3 s (30.4 to 31.5) after, which is no clear change.
-Writing its tree took 7.1 s (6.6 to 8.2) before and **16.8 s** (16.2 to 17.0) after.
+**Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way, with one node a site.
 
-The two together took 50% more processor time. Probably much of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+| | 0e48e28 | 55f24b5 |
+|---|---|---|
+| Catching up, s | 32.0 (31.7 to 32.3) | 31.5 (31.1 to 33.8) |
+| Writing the tree, s | 7.4 (7.0 to 8.5) | **20.7** (20.4 to 21.5) |
+| Working apart, s | 6.8 (6.8 to 7.9) | **15.7** (14.8 to 16.6) |
+| Save at shore when quiet, p50, ms | 3.31 (3.07 to 3.89) | 5.48 (4.98 to 5.58) |
+| Open at shore when quiet, p50, ms | 0.87 (0.81 to 1.16) | 1.44 (1.43 to 1.61) |
+| Shore's peak memory, MB | 515 (512 to 519) | 609 (579 to 641) |
+
+The catch-up itself shows no clear change. On a site of one node, small saves and opens take two thirds longer.
+
+The two benchmarks together took 61% more processor time. Probably much of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+
+**Not timed.** These runs do not time large or repeated reads (where a site of one node has lost its cache of pages), mapped files, listings, many clients at once, Samba, SQLite,
+buckets, failover, recovery, catch-up between sites of several nodes, or a large tree. Nor were the changes after 55f24b5 timed.
 
 **Since db3f671.**
 
