@@ -51,6 +51,7 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator follows a slow editor's unseen version into a revived directory (1c5c920) | Accepted. It finds the same version by its id, wherever it was. |
 | The simulator stalls nodes and retires living sites (f6f1d7c) | Stricter. The old seeds keep their histories. Only a site that has been retired is left out of a check. |
 | `each-large-fork-slows-site.sh` measures the node's work, and not another user's wait (b2e2bb8) | **Refused at first:** its limit had gone from twice a plain file's time to three times. Accepted with the old factor. It takes the least of three rounds, against a file with the same attributes, and adds a limit on bytes written. The old program fails every limit. |
+| The same, as it was merged, against 9e4d292. A second check, by reading only | **The original case is less strict than it was.** Its limit is still twice the baseline and 10 ms, but the baseline is now a file with 120 KB of attributes, not a plain one: by the author's figures 30 to 50 ms, where one run of the old script allowed 24. It counts the node's processor time, so a wait that uses none goes unseen, and the least of three rounds hides a cost that comes only now and then. The limits on bytes and the case of distinct attributes are additions. After the first check they were loosened, from 2 to 3 times for bytes and from 6 to 10 times for that case's time. **It should still fail on the old code,** which rewrites every fork at every save, so in every round. The author measured 773 ms and 31.8 MB there, where the present limits would be 60 ms and 4.2 MB. That run, on which "fails every limit" above rests, was of the earlier script. This check did not repeat it. |
 | The simulator finds a copy's original where names fold, and one that is itself a copy (8013c52, 020ea81) | Accepted. It had taken the wrong file for the one that was kept. It demands the same of the right one. |
 | The simulator knows who gets a backup of bytes that are withheld from their owner | **One outcome is added, and accepted as the cost of a fix.** Only the same concealed bytes, closed to group and others, may go to root or to whoever saved them. |
 | The simulator knows that a colleague's save may carry another site's unseen work | **Less strict, after a failing run, and accepted because the check was wrong.** `docs/conflicts.md` says that such work is new to the editor too. It needs another site's later version of that very file. |
