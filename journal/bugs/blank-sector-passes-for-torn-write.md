@@ -14,3 +14,4 @@ in three runs each of a debug build on an overloaded machine. The mirror grows w
 **What is left.** A disk that blanks the same frame in both files. The bytes of larger files still have one copy on such a site: damage to them is found, and can be repaired only from another site.
 **Review.** Read, and run with a power cut each time: the last segment or the last two zeroed whole, also after a new segment, and the mirrors zeroed, garbled, swapped or removed, also on a full disk. No save was lost.
 With the last segment cut to nothing the node refuses to start. With it removed, the node served without its saves: [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md).
+A second review. Run with a power cut and blank sectors twice in a row, after a restored backup, after one whose mirror was ahead of its log, and after going from one node to three and back. No save was lost.

@@ -6,4 +6,4 @@ Status: fixed
 **Fix.** A receiver that has had no majority for 5 s says so, at any point of a delivery, and the sender goes on to the next address (`wan/src/delivery.rs`).
 **Test.** `tests/defects/recovery/delivery-waits-at-site-without-majority.sh` failed before, and passes now.
 **Cost.** None.
-**Review.** Run with the majority killed in mid-delivery, and with the receiver's disks full: another office had the file in 25 s. With the receiving node itself paused or cut off in mid-delivery it had not after 100 s. By reading, the sender gives that node up after five minutes.
+**Review.** Run with the majority killed in mid-delivery, and with the receiver's disks full: another office had the file in 25 s. With the receiving node itself paused or cut off in mid-delivery it had not after 100 s. By reading, the sender [gives that node up after five minutes](delivery-waits-for-silent-receiver.md).

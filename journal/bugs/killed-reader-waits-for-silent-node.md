@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/nodes/killed-reader-waits-for-silent-node.sh` failed before, and passes. The wait in `open` takes the same path, and has no script of its own.
 **Cost.** None known.
 **Review.** Run with a mapping, `O_DIRECT`, and three threads in `sendfile`. Each process ended.
+A second review. Run with several programs on one file. One that comes [after a mapping](killed-reader-waits-behind-mapping.md) cannot be killed.

@@ -10,3 +10,4 @@ unfinished copy with it. If another version has the name by then, the save takes
 **Cost.** Each save reads one more row. The data format was raised.
 **Review.** Read, and run with a second pause, and with the old version meanwhile deleted, moved, closed, edited, appended to, edited and changed back, replaced by a directory or by another user's file, or its directory moved.
 The save and all other work were kept each time.
+A second review. Run in eleven ways with the node cut off instead, one with an edit from another site. No bytes were lost. If a program on another node has written to the old version and still has it open, that gets the name, and the resumed save is the copy.

@@ -9,3 +9,4 @@ A call that opens it up at a site which has it lifts that. If a barrier falls in
 is away, and has renames. `privacy::what_a_crash_has_caught_*` has the lifting.
 **Cost.** One more operation and a field in each version, so both formats have changed. If a whole site crashes, and another opens up a directory before it has the files that the crash caught there, those
 stay closed until they are saved again. Opening anything up reads the records of all confined files.
+**Review.** Read, and run with the folder opened by an access list, a new group, a new owner, a move out of it, or at the other site, and with a deeper file, a new directory, an edited file and one that was moved in. The other user read nothing. Only the edited file was still there once the sites had met.

@@ -11,3 +11,5 @@ site's save had taken the copy's name. She had read that, and the command delete
 **Test.** `tests/defects/history/resolve-deletes-copy-that-lost-its-name.sh` failed before, and passes now.
 
 **Cost.** After a copy has been renamed, the conflict has to be listed again.
+**Review.** Run with the copy renamed and its name filled again, swapped with the original, or replaced, and with the original renamed and made anew. Each was refused.
+It is not refused if [the directory has been replaced](resolve-deletes-copy-in-moved-directory.md).

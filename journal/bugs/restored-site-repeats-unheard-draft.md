@@ -9,3 +9,6 @@ never reached the log, it deletes the repeat. Unlike [withdrawing](../lost-saves
 A repeat stays if anybody has changed or kept it, or if anything has been lost. **Repeated renames, and saves of files that existed or live on, [remain open](restored-site-leaves-needless-copy.md).**
 **Test.** `tests/defects/recovery/restored-site-repeats-unheard-draft.sh` failed before, and passes now. `backups::a_new_file_that_is_sealed_twice_*` and `backups::a_repeat_*` in `crates/sim` have variants, and the cases in which it must stay.
 **Cost.** One more row, so the data format has changed. The file shows until the restored site has heard. Only the last 256 such files are noted.
+**Review.** Read, and run with the file changed at the restored site, at once or 14 s after its start: appended to, overwritten, saved again with equal bytes, replaced or made anew with equal bytes and time,
+touched, given a mode or an attribute, or held open or locked until after the link was back. Most of those were also run with a crash, and with a second restore, in between. No save was removed, nor was an equal file of another site.
+A repeat that had only been renamed and renamed back was deleted.

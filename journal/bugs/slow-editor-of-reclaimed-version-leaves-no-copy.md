@@ -17,3 +17,4 @@ another file, leaves an extra copy however late it does so. A save through Samba
 **Review.** Read, and run in 15 ways with 9 s between the steps: another user filling the name first, two moves and a delete, the directory removed, moved or swapped, other threads, a temporary file from elsewhere or
 from a child, `mknod`, a link or a directory under the name first, a save that was undone and tried again, and a symbolic link in the path. Each kept the unseen version exactly once. The retention was not ended, nor the disk filled.
 The copy showed an owner bytes that were withheld from him: [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md).
+A second review. Run in 15 ways with files of 300 KB, the retention ended, and two nodes of three restarted during the pause. The version was kept in all but the two in which [a child removes the file](editor-that-runs-rm-leaves-no-copy.md).

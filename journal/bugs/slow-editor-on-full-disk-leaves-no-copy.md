@@ -7,3 +7,4 @@ before it made the file anew. The save succeeded, and the version was in no file
 **Fix.** That of [slow-editor-of-reclaimed-version-leaves-no-copy](slow-editor-of-reclaimed-version-leaves-no-copy.md): the bytes are held, and no sweep takes them.
 **Test.** `tests/defects/audited/slow-editor-on-full-disk-leaves-no-copy.sh` failed before, and passes. It now waits its full minute for the bytes to go.
 **Cost.** See there.
+**Review.** Run once with a version of 6 MB, a power cut while the disk was full, and another straight after the save. Both sites had the copy.

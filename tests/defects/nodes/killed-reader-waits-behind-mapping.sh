@@ -1,0 +1,36 @@
+#!/bin/bash
+# Harm: hang
+# Needs: three faults
+# Story: A block is damaged on two nodes, and the third is down. A viewer has mapped the file, and rightly waits for that node. Another program
+#   then reads the file, and waits too. Both are killed. The viewer ends, and the reader stays. Breaks P35.
+. "$(dirname "$0")/../lib.sh"
+
+sites bergen:3
+M=$(mnt bergen-1)
+must dd if=/dev/urandom of="$(mnt bergen-3)/survey.dat" bs=1M count=4 conv=fsync
+has_it() { [ "$(cat "$(data "$1")"/content/packs/*.pack | wc -c)" -gt $((4 << 20)) ]; }
+for node in bergen-{1,2,3}; do must within 60 has_it $node; done
+must lab kill bergen-3
+for node in bergen-{1,2}; do
+    for pack in "$(data $node)"/content/packs/*.pack; do
+        [ "$(stat -c %s "$pack")" -lt 900000 ] || must dd if=/dev/urandom of="$pack" bs=100000 seek=2 count=6 conv=notrunc
+    done
+done
+must within 60 test -s "$M/survey.dat"
+
+has_ended() { ! grep -qs '^State:.[^Z]' "/proc/$1/status"; }
+beside python3 -c "import mmap, os
+file = os.open('$M/survey.dat', os.O_RDONLY)
+$(control && echo 'os.read(file, 4 << 20)' || echo 'mmap.mmap(file, 0, prot=mmap.PROT_READ)[:]')"
+viewer=$!
+within 5 has_ended $viewer && untried "the viewer did not wait"
+beside cat "$M/survey.dat" >/dev/null 2>&1
+reader=$!
+within 3 has_ended $reader && untried "the read did not wait"
+kill -9 $viewer $reader
+left=
+within 15 has_ended $reader || left+=" reader"
+within 5 has_ended $viewer || left+=" viewer"
+must lab start bergen-3
+[ -z "$left" ] || shows "still there 15 s after SIGKILL:$left"
+holds
