@@ -10,7 +10,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (12)
+## Open, and not reached (11)
 
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waits five minutes for a receiver that has fallen silent
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
@@ -18,14 +18,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader cannot be killed while a mapping of its file waits for a silent node
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file comes back
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
-- [resolve-deletes-copy-in-moved-directory](resolve-deletes-copy-in-moved-directory.md): `resolve --id` deletes a copy whose directory is no longer at the path that was listed
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that is saved under the name of a conflict copy which has just been renamed takes the original's name
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 
-## Fixed (330)
+## Fixed (331)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -248,6 +247,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
 - [reset-vessel-never-finds-new-primary](reset-vessel-never-finds-new-primary.md): A vessel that was reset never found the new primary
 - [reset-waits-for-node-that-never-joined](reset-waits-for-node-that-never-joined.md): `reset` counted on a node that had never finished joining
+- [resolve-deletes-copy-in-moved-directory](resolve-deletes-copy-in-moved-directory.md): `resolve --id` deleted a copy whose directory was no longer at the path that was listed
 - [resolve-deletes-copy-that-lost-its-name](resolve-deletes-copy-that-lost-its-name.md): `resolve --id` deleted a version that was no longer at the path which had been listed
 - [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
