@@ -5,7 +5,7 @@ Status: fixed
 **Cause.** A file's record has all its forks, each with its attributes. Every call on it reads and writes the whole, and the site carries out one call at a time.
 **Fix.** Once a file has forked, each set of attributes of over 256 bytes has a row of its own, named by its hash (`model/src/bulky.rs`, `tree/src/storage/parts.rs`). So do late changes of attributes.
 Such a row is written once, read once in a command, compared by its hash, and decoded only for the fork that a call is about. Only faces that have changed are hashed.
-**Test.** `tests/defects/access/each-large-fork-slows-site.sh` failed before and passes now, also where each copy has other attributes. A save of the file with 40 copies took 1,100 ms before, and 30 to 80 ms after, on a loaded machine.
+**Test.** `tests/defects/access/each-large-fork-slows-site.sh` failed before and passes now, unchanged. So does `each-large-fork-adds-work.sh`, which measures the node's work, also where each copy has other attributes. A save of the file with 40 copies took 1,100 ms before, and 30 to 80 ms after, on a loaded machine.
 **Cost.** The formats have changed. Each record has one more byte.
 **Limit.** A call still reads the rest of every fork, and each distinct set of attributes as bytes. With 200 copies, others' calls took 25 to 95 ms beside 12 ms, and about 35 ms if the file had no attributes.
 Forks with equal bytes merge, and all their attributes are then decoded.
