@@ -9,3 +9,5 @@ there is [removing it unseen](slow-editor-of-reclaimed-version-leaves-no-copy.md
 is yet to come. A rename or a write over it keeps it as a copy where it is.
 **Test.** `tests/defects/audited/edit-follows-slow-editors-backup.sh` failed before, and passes.
 **Cost.** A program that rotates a log, and deletes the old one after another site has added to it, leaves a copy. The data format and the version of records were raised.
+**A side effect, mended.** The note that a file had been followed passed for a reading of it, so a rename away and back counted as seeing another site's version again.
+`editor-is-taken-to-have-read-new-version.sh` showed that in every run. Such a note no longer counts (`renamed` in `fs/src/editors.rs`).

@@ -165,8 +165,8 @@ impl Editors {
         let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
         let at_to = at_to.filter(|it| !it.followed);
         let comes_back = at_to.is_some_and(|it| it.removed == Some(source.seen));
-        let is_known =
-            !comes_back && !source.is_foreign || at_from.is_some_and(|it| it.basis.seen == source.seen);
+        let is_known = !comes_back && !source.is_foreign
+            || at_from.is_some_and(|it| !it.followed && it.basis.seen == source.seen);
         self.removed(editor, from, source.seen);
         if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
             self.note(
