@@ -75,6 +75,7 @@ again and again on a busy machine. Each failure was traced:
 | 3486736 | 32, at a load of 200 | 1 | 1 | `NoWaiting`, by under a second: three writers of one database |
 | near 4e62ad4 | 22, at a load of 300, with limits three times as long | 1 | 1 | `NodesRecover`: a recovered node's first read took all of the 5 s in which its client is to save. It ended with a sweep of a nearly full disk. **Not traced further** |
 | 55f24b5 | 32, at a load of 100 | 1 | 1 | `NoLostSave`: [a copy had lost its name](resolve-deletes-copy-that-lost-its-name.md) |
+| with that fix | 32, beside the reproductions | 4 | 0 | |
 
 At a load of 200 `databases::programs_on_two_nodes_take_turns_…` failed once more, with turns of some 4 s each, before [a longer wait](long-first-turn-uses-up-the-wait.md). The simulator's `thousands_of_seeds`
 failed twice at such loads: once at its limit of 120 s for a seed, and once with a message that was not kept.
