@@ -179,8 +179,14 @@ class Judge:
                     if version < floor.before(since):
                         break  # one stale read is one finding
 
+        def staged_until(save):
+            """The writes of a refused `close` stay while its duplicate is open, which is until the next save."""
+            if style == "duplicate" and save.error == "ENOSPC":
+                return next((later.t0 for later in saves if later.t0 > save.t0), math.inf)
+            return save.t1
+
         for status in statuses:
-            being_written = site_of(status.node) == site_of(writer) and any(save.t0 < status.t1 and save.t1 > status.t0 for save in saves)
+            being_written = site_of(status.node) == site_of(writer) and any(save.t0 < status.t1 and staged_until(save) > status.t0 for save in saves)
             if being_written and status.answer.get("unsaved"):
                 continue  # the answer is about the next version, which a neighbour has staged
             if status.node != writer and status.before == status.after and status.t1 < self.takeover and not status.answer.get("incoming"):
