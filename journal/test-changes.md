@@ -64,3 +64,24 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator allows that copy after a directory has been replaced (4e62ad4) | Accepted, though it was not announced or made a commit of its own. It is still one copy of the very version that the same user removed unseen, but may now be in any directory, and follow a delete. |
 
 Since a second reading found the new `each-large-fork-slows-site.sh` less strict than the old, the old one is back, unchanged. It passed 40 runs of 40 on a busy machine. The new one stays beside it, as `each-large-fork-adds-work.sh`.
+
+## Older changes that had no verdict
+
+Read at db4aeda, by somebody who had written none of them.
+
+| Change | Verdict |
+|---|---|
+| The audit's Samba clients have the true clock (7f0fb5a) | Accepted. Only `smbclient` leaves the clock that jumps, which it took for its own timeout. The node and `smbd` keep it, and the judge is as it was. |
+| The audit's runs of backups have no faults of links (3b35fab) | **Less strict, and undone.** The run was wrong, since a change of nodes healed a cut that the judge counted on. But the cure took a fault away. The two now take turns at a site, and the cuts are back. |
+| The audit keeps the calls of a client that is started again (b92343e) | Stricter. Earlier calls were overwritten, and so not judged. A finale after which no tree was read now fails. |
+| The audit knows that `swap-node` and `shrink` remove a node (36f0e20) | **One excuse is wider, and accepted because the check was wrong.** Unsaved writes go with a removed node, as they did for `replace-node`. The excuse begins with the fault, which is up to one command before the removal. |
+| A test of transfers ignores the answer (986eed8) | **Less strict, and since restored.** The old error had gone from the code, but the test then accepted any answer and compared only two numbers. Since 11c8d10 `the_state_of_a_log_that_does_not_prevail_is_not_adopted` demands the exact error, and that neither site has changed at all. |
+| The test of deltas stops the vessel instead of cutting it off (fa772c0) | **Less strict, and the old check was not wrong.** It had shown that a site which hears of a temporary file by itself fetches the changed chunks whole. Since 11c8d10 a long cut has the old limit of 200 KB again, and a connected site has 4 MiB of the file's 20. P40 allows that: it costs time, and no answer is wrong. A short cut has not been put back, since whether it meets the old limit depends on timing. At db4aeda six saves across one cost 22 KB each, and of six to a connected site one cost 2 MB. |
+| The simulator lets any object that is held back be committed at a place that it has left (54f9e07) | Accepted. The condition is wider, but the old one was the very function that status called, and so could not disagree with it. What judges is the reference's own list of places that commits had given, and that now goes by version instead of by line. |
+| The simulator leaves older versions out of the incoming totals (070c708) | **Less strict, and since restored.** The old sum was wrong, since those are not incoming. But nothing then limited which older versions a site might want. `indexes_agree` now demands that each is the fallback of a head whose bytes are not stored. |
+| The tests of full disks empty a filler before they remove it (f8ab21d) | **It could have hidden a refused save, and no longer can.** The two tests that had failed remove it plainly again, wait for `statvfs` alone, and save once. The others assert that the room is back, and save once. [The first failure](full-disk.md#room-that-had-not-been-made) is still unexplained. |
+
+## Since db4aeda
+
+| Change | Verdict |
+|---|---|
