@@ -8,6 +8,14 @@ use hawser_tree::{At, Call, CallError, Ino, RenameMode};
 use crate::history::User;
 use crate::shown::{Node, Tree};
 
+const MARK_DIGITS: usize = 13;
+
+/// What stands for a name in the names of its conflict copies, after a `~`, if those have to be shortened.
+fn mark_of(key: &[u8]) -> String {
+    let digit = |byte: &u8| char::from(b"0123456789abcdefghjkmnpqrstvwxyz"[usize::from(byte % 32)]);
+    blake3::hash(key).as_bytes()[..MARK_DIGITS].iter().map(digit).collect()
+}
+
 /// What a site has shown, and what earlier calls there have done.
 #[derive(Clone, Default)]
 pub struct Past {
@@ -210,10 +218,14 @@ impl Called<'_> {
     /// If the call unlinks one side of a conflict, a side that it leaves: the original if it can, or else a copy.
     pub fn other_side(&self) -> Option<&Node> {
         let Call::Unlink(at, _) = self.call else { return None };
+        let mark = |name: &str| mark_of(&self.before.rules.key(name.as_bytes()));
+        let name_of = |node: &Node| Some(node.at.as_ref()?.name.to_string());
         let original = |node: &Node| {
-            let name = node.at.as_ref()?.name.to_string();
-            let Some((stem, tail)) = name.rsplit_once(" (conflict from ") else { return Some(name) };
-            node.item.is_copy.then(|| format!("{stem}{}", tail.split_once(')').unwrap_or_default().1))
+            let name = name_of(node)?;
+            let Some((stem, tail)) = name.rsplit_once(" (conflict from ") else { return Some(mark(&name)) };
+            let whole = || mark(&format!("{stem}{}", tail.split_once(')').unwrap_or_default().1));
+            let shortened = stem.rsplit_once('~').map(|(_, end)| end).filter(|end| end.len() == MARK_DIGITS);
+            node.item.is_copy.then(|| shortened.map_or_else(whole, str::to_owned))
         };
         let gone = self.before.holder(at)?;
         let name = original(gone)?;
@@ -222,11 +234,9 @@ impl Called<'_> {
             .within(at.dir)
             .map(|(_, node)| node)
             .filter(|it| it.item.ino != gone.item.ino && !it.item.body.is_directory());
-        let key = |name: &str| self.before.rules.key(name.as_bytes()).into_owned();
         // The original may itself be a copy of another name.
-        let has_name =
-            |file: &Node| file.at.as_ref().is_some_and(|at| key(&at.name.to_string()) == key(&name));
-        let is_copy_of_it = |file: &Node| original(file).is_some_and(|it| key(&it) == key(&name));
+        let has_name = |file: &Node| name_of(file).is_some_and(|it| mark(&it) == name);
+        let is_copy_of_it = |file: &Node| original(file).is_some_and(|it| it == name);
         files.filter(|file| has_name(file) || is_copy_of_it(file)).min_by_key(|file| !has_name(file))
     }
 
