@@ -10,10 +10,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (10)
+## Open, and not reached (9)
 
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waits five minutes for a receiver that has fallen silent
-- [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
 - [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader cannot be killed while a mapping of its file waits for a silent node
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file comes back
@@ -23,7 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 
-## Fixed (332)
+## Fixed (333)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -84,6 +83,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
+- [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer

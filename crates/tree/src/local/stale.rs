@@ -39,9 +39,12 @@ impl Edit<'_, '_> {
         let usurper = name.and_then(|name| self.tree.view().thing_named(dir, name));
         let Some(usurper) = usurper.filter(|it| !it.is_directory() && it.ino() != file.ino()) else {
             let slots = self.slots_to_save(dir, file);
-            return match stale {
-                Some(_) => self.keep_both(dir, &slots, inode, stale),
-                None => self.put(dir, &slots, &inode),
+            if stale.is_none() {
+                return self.put(dir, &slots, &inode);
+            }
+            return match self.part_open_from_whole(&slots, &inode) {
+                Some((open, whole)) => self.take_name(dir, &whole, &open, &inode),
+                None => self.keep_both(dir, &slots, inode, stale),
             };
         };
         let (copy, holder) = (self.slots_to_return(dir, file), self.slots_to_save(dir, &usurper));
@@ -50,6 +53,10 @@ impl Edit<'_, '_> {
             self.move_to(&copy, dir, &place.name);
             return self.put(dir, &copy, &inode);
         };
+        if let Some((open, whole)) = self.part_open_from_whole(&copy, &inode) {
+            self.pin(&whole, &file.name);
+            return self.take_name(dir, &holder, &open, &inode);
+        }
         // The caller has not seen the copy either, so that stays as it is.
         self.yield_number(&copy, &inode);
         inode.hold.iter_mut().for_each(|hold| hold.public = None);
@@ -62,6 +69,22 @@ impl Edit<'_, '_> {
             true => self.put(dir, &holder, &inode),
             false => self.keep_both(dir, &holder, inode, stale),
         }
+    }
+
+    /// Parts merged files into those that are still being written here and the others, if there are both. The first go on
+    /// as `inode`: what they have is unfinished, and must be written over. The others keep those bytes.
+    fn part_open_from_whole(
+        &mut self,
+        slots: &[SlotRef],
+        inode: &Inode,
+    ) -> Option<(Vec<SlotRef>, Vec<SlotRef>)> {
+        let (open, whole): (Vec<_>, Vec<_>) = slots.iter().partition(|slot| self.slot(**slot).hold.is_some());
+        if open.is_empty() || whole.is_empty() {
+            return None;
+        }
+        self.yield_number(slots, inode);
+        self.face(open[0]).ino = inode.ino;
+        Some((open, whole))
     }
 
     /// `basis`, if the file in `slots` is a concurrent version that is new to the caller.
@@ -172,27 +195,33 @@ impl Edit<'_, '_> {
     }
 
     /// Gives `inode` the name of the file in `unseen`, and keeps that file as a conflict copy.
+    /// If it is a pinned conflict copy already, whatever takes its name is one too.
     pub fn keep_both(&mut self, dir: &Directory, unseen: &[SlotRef], mut inode: Inode, basis: Option<Seen>) {
-        // If that file is a pinned conflict copy, whatever takes its name is one too.
         let Face { place: Place { name, .. }, pinned_from, .. } = self.face(unseen[0]).clone();
-        let own_copy = basis.and_then(|basis| self.own_copy(dir, &name, basis));
-        let of_same_file =
-            basis.filter(|basis| unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object));
-        let place = self.displace(dir, unseen, &inode);
-        // What was public of this inode may be the version just displaced.
+        // What was public of this inode may be the version that is displaced.
         if let Some(hold) = &mut inode.hold {
             hold.public = None;
         }
         // Two editors that keep saving trade places, instead of making a copy each time.
-        if let Some(slots) = own_copy {
-            self.move_to(&slots, dir, &place.name);
-            slots.iter().for_each(|slot| self.face(*slot).pinned_from = pinned_from.clone());
-            return self.put(dir, &slots, &inode);
+        if let Some(own) = basis.and_then(|basis| self.own_copy(dir, &name, basis)) {
+            return self.take_name(dir, unseen, &own, &inode);
         }
+        let of_same_file =
+            basis.filter(|basis| unseen.iter().any(|slot| self.face(*slot).seen.object == basis.object));
+        let place = self.displace(dir, unseen, &inode);
         let basis = of_same_file.filter(|basis| self.can_continue_from(*basis, &place));
         let slot = self.add(place, inode, basis);
         self.face(slot).pinned_from = pinned_from;
         self.claim(dir, &[slot]);
+    }
+
+    /// Like [`Self::keep_both`], where `inode` is the next version of the caller's `own` file.
+    fn take_name(&mut self, dir: &Directory, unseen: &[SlotRef], own: &[SlotRef], inode: &Inode) {
+        let pinned_from = self.face(unseen[0]).pinned_from.clone();
+        let place = self.displace(dir, unseen, inode);
+        self.move_to(own, dir, &place.name);
+        own.iter().for_each(|slot| self.face(*slot).pinned_from = pinned_from.clone());
+        self.put(dir, own, inode);
     }
 
     /// Readies a file to become a conflict copy when `inode` claims its place, and returns that place.
