@@ -260,8 +260,8 @@ the fixes so far. From 1,000,000 on, seeds also stall nodes and retire living si
 | to 51,499 | 3 | [35209](bugs/restored-site-overrules-unseen-keep.md) | 39796, 49136 |
 | to 71,499 | 5 | 57285, like 13775; [70777](bugs/adoption-hides-file-that-became-a-backup.md) | 52129, 54204, 62724 |
 | to 94,999, on four builds | **0** | | |
-| to 99,749, at 6cb753f | 2 | [Open](#open) | |
-| to 105,749, at 55f24b5 | 2 | [Open](#open) | |
+| to 99,749, at 6cb753f | 2 | [96694](bugs/displaced-open-file-is-published-early.md) | [99700](bugs/simulator-misjudges-shortened-copy.md) |
+| to 105,749, at 55f24b5 | 2 | [101722](bugs/unseen-delete-misnames-and-hides-copy.md); 105128, like 96694 | |
 
 Seeds from 5,000,000 found [one more way to hide a save](bugs/own-save-hidden-by-fork-or-draft.md) and [a hold that never ended](bugs/parted-file-stays-held.md). Of 8,200 from a private generator that was biased
 towards busy backups and slow, stale editors, [one failed](bugs/old-handle-overwrites-unread-equal-version.md). Most of the checks' faults were rules that Hawser had gained and they had not.
@@ -272,11 +272,6 @@ At 7a03291 **all 113 were caught**.
 ## Open
 
 - **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 105,750, on many builds, 34 failed: 2 of the 6,000 at 55f24b5.
-- Four of those still fail. Their shrunk histories are in `crates/sim/tests/open/`, which the scripts in `tests/defects/simulated/` replay as known failures.
-  - [1900096694](bugs/displaced-open-file-is-published-early.md) (`NoHalfWritten`): an open, empty file merges with another site's, a stale save displaces both, and the empty state is published.
-  - [1900099700](bugs/simulator-misjudges-shortened-copy.md) (`NoLostSave`): by reading, the check's fault. It cannot find the original of a copy whose name has been shortened.
-  - [1900101722](bugs/unseen-delete-misnames-and-hides-copy.md) (`OwnSaves`) passes at 6cb753f, and fails at 55f24b5. A delete of an unseen save brings that back as a copy of a temporary file's name, and its author does not show it for a while.
-  - 1900105128 (`NoHalfWritten`) has not been traced in the code. Its replay has the shape of the first.
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.

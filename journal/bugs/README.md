@@ -10,7 +10,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (9)
+## Open, and not reached (8)
 
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waits five minutes for a receiver that has fallen silent
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
@@ -20,9 +20,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that is saved under the name of a conflict copy which has just been renamed takes the original's name
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 
-## Fixed (333)
+## Fixed (334)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -347,6 +346,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
+- [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site

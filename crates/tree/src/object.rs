@@ -396,6 +396,12 @@ impl Branch {
         self.former_places.iter().any(|former| former.place == *place && was_there(former))
     }
 
+    /// Who moved it to its place, if that is how it last arrived.
+    pub(crate) fn mover(&self) -> Option<Stamp> {
+        let last = self.former_places.last()?;
+        (last.left_at == self.arrival.lamport).then_some(self.arrival.by)
+    }
+
     /// Moves it, and returns the place that it had.
     pub(crate) fn go_to(&mut self, place: Place, arrival: Arrival) -> Place {
         let left = std::mem::replace(&mut self.place, place);

@@ -527,3 +527,29 @@ fn what_is_done_to_a_file_that_stands_in_for_its_backup_loses_nothing() {
     after(mv("f.bak", "g")).shows(BERGEN, &["d/", "g=later", "f.bak=later"]);
     after(mv("f.bak", "f")).shows(BERGEN, &["d/", "f=later", "f.bak=later"]);
 }
+
+/// Skarv's editor has moved the drawing from `from` to `to` and written a new one, and has not seen Terne's edit that followed it.
+fn edit_has_followed(from: &str, to: &str, mover: usize) -> Story {
+    let story = Story::after(&[mkdir("old"), write(from, "as built")]).at(TERNE, &[write(from, "at sea")]);
+    let story = story.at(mover, &[mv(from, to)]).meet(mover, SKARV).at(SKARV, &[Act::Load(to.into())]);
+    story.settle().at(SKARV, &[write(from, "ashore")])
+}
+
+#[test]
+fn an_edit_that_is_deleted_with_an_editors_backup_stays_in_sight_of_its_author() {
+    let story = edit_has_followed("f.dwg", "old/f.dwg", SKARV).at(SKARV, &[rm("old/f.dwg")]);
+    let story =
+        story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["old/", "f (conflict from Terne).dwg=at sea"]);
+    story.settle().shows(BERGEN, &["old/", "f.dwg=ashore", "f (conflict from Terne).dwg=at sea"]);
+}
+
+#[test]
+fn an_unseen_edit_is_a_copy_of_no_name_that_its_file_was_not_moved_aside_from() {
+    for (from, mover) in [("~WRD0.tmp", SKARV), ("sketch.dwg", LUNDE)] {
+        let story = edit_has_followed(from, "f.dwg", mover).at(SKARV, &[rm("f.dwg")]);
+        let story = story.at(SKARV, &[mv(from, "f.dwg")]).settle();
+        let shown = story.0.shown(BERGEN).listing();
+        assert!(shown[0].starts_with("f (conflict from ") && shown[0].ends_with(").dwg=at sea"), "{shown:?}");
+        assert_eq!(shown[1..], ["f.dwg=ashore", "old/"]);
+    }
+}

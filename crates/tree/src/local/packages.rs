@@ -7,7 +7,8 @@
 
 use hawser_model::{Name, ObjectId, Place, Seen};
 
-use super::{Journal, Removal};
+use super::{Journal, Removal, is_backup_of};
+use crate::object::Stamp;
 use crate::view::{Directory, Thing};
 use crate::{Ascent, Call, RenameMode, Tree, View};
 
@@ -36,13 +37,21 @@ impl View<'_> {
         None
     }
 
-    /// The file that `uid` has saved under a name which the file of `version` has been moved from.
+    /// The file that `uid` has saved under a name from which they had moved the file of `version` aside.
     fn successor_at_former_place(&self, uid: u32, version: Seen) -> Option<(Directory, Thing)> {
-        self.branch_of(version)?.former_places.iter().rev().find_map(|former| {
-            let dir = self.directory_of(former.place.parent)?;
-            let file = self.thing_named(&dir, &former.place.name).filter(|it| !it.is_directory())?;
-            let author = file.leader().author;
-            ((author.site, author.uid) == (self.site(), uid)).then_some((dir, file))
+        let branch = self.branch_of(version)?;
+        let is_callers = |by: Stamp| (by.site, by.uid) == (self.site(), uid);
+        if branch.mover().is_some_and(|by| !is_callers(by)) {
+            return None;
+        }
+        // A temporary file or a backup that gets a proper name has been put in place, and not aside.
+        let name = &branch.place.name;
+        let was_put_in_place = |from: &Name| is_backup_of(name, from) && !is_backup_of(from, name);
+        let left = branch.former_places.iter().rev().map(|former| &former.place);
+        left.filter(|place| !was_put_in_place(&place.name)).find_map(|place| {
+            let dir = self.directory_of(place.parent)?;
+            let file = self.thing_named(&dir, &place.name).filter(|it| !it.is_directory())?;
+            is_callers(file.leader().author).then_some((dir, file))
         })
     }
 

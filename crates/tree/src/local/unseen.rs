@@ -53,6 +53,15 @@ impl View<'_> {
         load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
     }
 
+    /// Whether a draft that is waiting to be sealed deletes `version`.
+    fn is_deleted_in_draft(&self, version: Seen) -> bool {
+        let record = self.record(version.object);
+        let draft = record.draft().and_then(|id| self.draft(id));
+        let mut removed = record.sketch.iter().flat_map(|it| &it.slots).filter(|slot| slot.now.is_none());
+        draft.is_some_and(|draft| !draft.is_in_doubt && !draft.is_stuck)
+            && removed.any(|slot| slot.shown_before().is_some_and(|before| before.seen == version))
+    }
+
     /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
     pub(super) fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
         let has_successor = self.branch_of(version.seen).is_some_and(|it| {
@@ -145,12 +154,20 @@ impl Tree<'_> {
         journal: &mut dyn Journal,
     ) {
         let (Unseen { mut face, barriers }, view) = (unseen, self.view());
-        face.place = of.leader().place.clone();
+        // A copy is named after whoever moved the file to its place only if that is the place of the conflict.
+        if std::mem::replace(&mut face.place, of.leader().place.clone()) != face.place {
+            face.arrival.by = face.author;
+        }
         face.attrs =
             kept_private(face.attrs, &(&barriers - &view.barriers(face.place.parent)), face.author.uid);
         let name = view.free_copy_name(dir, &face, &[]);
-        let (ino, Face { place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
+        let is_delete_in_draft = view.is_deleted_in_draft(face.seen);
+        let (ino, Face { seen, place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
         let mut edit = Edit::new(self, uid);
+        // If the copy is in one entry with the delete, a site that has the bytes shows them throughout.
+        if is_delete_in_draft {
+            edit.open(seen.object);
+        }
         let slot = edit.add(place, Inode { ino, body, mtime, attrs, hold: None }, None);
         edit.pin(&[slot], &name);
         edit.finish(journal);
