@@ -2,7 +2,7 @@
 
 Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothing was tuned.
 
-**Formats.** The data format went from 2 to 50, and the version of records and messages from 1 to 36. Bundles have a new format too. The program refuses an older data
+**Formats.** The data format went from 2 to 51, and the version of records and messages from 1 to 37. Bundles have a new format too. The program refuses an older data
 directory, and there is no conversion.
 
 **Local speed.** `hawser-bench --seed 1 local save open --files 500`, on a site of three nodes, at 0e48e28 and 55f24b5 in turn, three times each, on 32 cores that ran nothing else.
@@ -86,3 +86,5 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - After any save has been lost, a site that is restored from an earlier busy backup [sends the saves that it had caught again](bugs/restored-site-drops-draft-of-dismissed-loss.md). A delivery can begin 15 s later. The formats have changed.
 - A private file that a crash of its whole site had caught [stays closed](bugs/repeated-draft-opens-private-file.md) if another site opens its directory before it has the file. The formats have changed.
 - The fixes for [what new seeds of the simulator found](simulation.md#after-the-bugs-were-mended) leave an extra conflict copy in rare cases, and take one more index lookup for each file that is adopted.
+- A moved file [remembers where it was last saved](bugs/next-editor-replaces-edit-in-backup.md), its next save has one more operation, and each node looks for strayed edits four times a second. The formats have changed.
+- A delete or a rename looks through [all processes that have read anything on its node](bugs/editor-that-runs-rm-leaves-no-copy.md), and takes a second round of the site log if one of them has missed a version.

@@ -1,8 +1,13 @@
 # Another site's edit follows a slow editor's backup, and the next editor replaces it there
-Status: open
+Status: fixed
 
 **How it showed.** In the audit's seed 950, which tried the fix for [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md). One version was in no file at the end, where three to nine had been before.
-**Cause.** By the story: the slow rename is sealed as a move, and a concurrent edit follows it with no record. Only the process that made the backup is known not to have seen that edit.
-**Fix.** None has been tried.
-**Test.** `tests/defects/audited/next-editor-replaces-edit-in-backup.sh`, which is expected to fail.
-**Cost.** None.
+Seeds 1010, 1013 and 1101 had relatives: edits that stayed under the backup's name, and a vessel's second edit in a row, which was deleted with a backup in another directory.
+**Cause.** The slow rename is sealed as a move, and a concurrent edit follows it with no record. Only the process that made the backup was known not to have seen that edit.
+The next one to touch the backup may be any process, at any site, the edit's own too.
+**Fix.** The log now says which versions have followed a move that their authors had not heard of (`Branch::trail`). A save by somebody who has heard says so (`Action::SavedAt`).
+Such a version gets a conflict copy where it was saved (`tree/src/local/astray.rs`): at once if a program that had read the file there has put a new one in its place, and otherwise when
+it is replaced or deleted unread while that name has another file. No name or pause decides it. It also stays where it went, in case the move was a renumbering.
+**Test.** `tests/defects/audited/next-editor-replaces-edit-in-backup.sh` and `edit-strays-into-backup.sh` failed before, and pass. The simulator plays the new operations' rules, but never makes these copies.
+**Cost.** After a renumbering that met an edit, replacing or deleting the edited drawing unread leaves a copy under its old number, once. An `rm -r` that meets such a drawing and goes on for over a minute can find its directory not empty.
+A moved file's row has one more place, and its next save one more operation. The data format and the version of records were raised.

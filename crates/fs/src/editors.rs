@@ -84,6 +84,14 @@ impl Editor {
         Some(Self { process: process?, uid })
     }
 
+    pub fn process(self) -> Process {
+        self.process
+    }
+
+    pub fn uid(self) -> u32 {
+        self.uid
+    }
+
     fn samba_user(self) -> Option<u32> {
         self.process.is_samba().then_some(self.uid)
     }
@@ -145,6 +153,18 @@ impl Editors {
             node,
             process: process.map(Process::life),
         })
+    }
+
+    /// The running processes, other than Samba's, that have read or saved a file under `name`.
+    pub fn readers(&self, name: Address) -> Vec<Process> {
+        let knows = |process: &Process| name.keys().any(|key| self.processes.get(*process, key).is_some());
+        let readers = self.processes.readers.keys().copied().filter(knows);
+        readers.filter(|process| !process.is_samba() && process.may_be_running()).collect()
+    }
+
+    /// Whether `editor` has created the file that has `name`.
+    pub fn has_made(&self, editor: Editor, name: Address) -> bool {
+        self.sighting(Some(editor), name).is_some_and(|it| it.made && it.removed.is_none())
     }
 
     /// The process read or saved `seen`.

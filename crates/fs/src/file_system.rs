@@ -27,7 +27,7 @@ use crate::mappings::lock_mappings;
 use crate::open_files::OpenFiles;
 use crate::process::Threads;
 use crate::recent::Recent;
-use crate::removals::let_go_of_removals;
+use crate::removals::{copy_strayed_edits, let_go_of_removals};
 use crate::samba::Documents;
 use crate::stage::StagingSpace;
 use crate::strays::release_strays;
@@ -109,6 +109,7 @@ impl FileSystem {
         let creating = Arc::new(RwLock::new(()));
         tasks.spawn(release_strays(site.clone(), files.clone(), creating.clone()));
         tasks.spawn(let_go_of_removals(site.clone()));
+        tasks.spawn(copy_strayed_edits(site.clone()));
         Self(Arc::new_cyclic(|shared| Shared {
             writing: Arc::default(),
             device: OnceLock::new(),

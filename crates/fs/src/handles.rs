@@ -90,6 +90,7 @@ pub(crate) struct Way {
     by_conflict_name: bool,
     basis: Option<Basis>,
     unread: bool,
+    is_blind: bool,
 }
 
 impl Way {
@@ -109,6 +110,8 @@ pub(crate) struct Handle {
     pub by_real_name: bool,
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Basis>>,
+    /// See [`hawser_tree::Save::is_blind`].
+    pub is_blind: bool,
     /// The process, and the name that it opened.
     document: Option<(Process, Address)>,
     /// The size of a version that was new to it when it opened that, until it has read any of it. Otherwise 0.
@@ -220,7 +223,7 @@ impl FileSystem {
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
             way.unread =
                 reads && state.size() > 0 && basis.is_some_and(|basis| basis.seen != state.item.seen);
-            way.name = Some(name);
+            (way.name, way.is_blind) = (Some(name), !reads && basis.is_none());
             if reads && !way.unread {
                 editors.saw(editor, name, state.item.seen);
             } else {
@@ -243,7 +246,7 @@ impl FileSystem {
         file: &Arc<OpenFile>,
         state: &State,
         access: Access,
-        Way { name, by_conflict_name, basis, unread }: Way,
+        Way { name, by_conflict_name, basis, unread, is_blind }: Way,
     ) -> Arc<Handle> {
         let document = process.zip(name);
         let handle = |id| Handle {
@@ -255,6 +258,7 @@ impl FileSystem {
             writer: Mutex::new(Program { uid: caller.uid, id: process.map_or(0, Process::pid) }),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
+            is_blind,
             document,
             unread_bytes: if unread { state.size() } else { 0 }.into(),
             bypasses_cache: self.bypasses_cache(access),

@@ -12,6 +12,7 @@ mod autosave;
 mod change_times;
 mod database;
 mod dead_files;
+mod deputies;
 mod duplicates;
 mod editors;
 mod editors_file;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
-use hawser_tree::{At, Call, CallError, Companion, Ino, Item, Remover, RenameMode};
+use hawser_tree::{At, Call, CallError, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
 use crate::editors::{Address, Editor, Moved};
@@ -206,21 +206,12 @@ impl FileSystem {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
         self.outwait_release_of(&at).await;
-        let remover = self.remover(caller, &at, self.address(caller, &at));
+        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+        let remover = self.announce_removal(caller, editor, &at, self.address(caller, &at)).await;
         self.call_for(caller.into(), Call::Unlink(at, remover)).await?.map(drop).map_err(Cause::errno)
     }
 
-    fn remover(&self, caller: Caller, at: &At, name: Address) -> Option<Remover> {
-        // Those hold nobody's work, and are removed unread as a matter of course.
-        if is_lock_name(&at.name) || Companion::of(&at.name).is_some() {
-            return None;
-        }
-        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let present = self.version_at(at);
-        self.0.editors.lock().remover(editor, self.0.site.node(), name, present)
-    }
-
-    fn version_at(&self, at: &At) -> Option<Seen> {
+    pub(crate) fn version_at(&self, at: &At) -> Option<Seen> {
         self.0.site.view().tree().lookup(at.dir, &at.name).ok().map(|item| item.seen)
     }
 
@@ -267,10 +258,10 @@ impl FileSystem {
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
-        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+        let editor = self.renaming_editor(caller, [source_name, target_name]);
         let target = self.version_at(&to);
         let basis = self.0.editors.lock().basis(editor, target_name, target);
-        let remover = self.remover(caller, &from, source_name);
+        let remover = self.announce_removal(caller, editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;

@@ -74,6 +74,12 @@ impl Process {
         self.pid
     }
 
+    /// The user as whom it uses files, unless it has ended or is hidden.
+    pub fn user(self) -> Option<u32> {
+        let status = read_proc(self.pid, "status")?;
+        status.lines().find_map(|line| line.strip_prefix("Uid:"))?.split_whitespace().nth(3)?.parse().ok()
+    }
+
     /// What tells it from any other process of this boot.
     pub fn life(self) -> (u32, u64) {
         (self.pid, self.started_ticks)

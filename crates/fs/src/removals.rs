@@ -1,6 +1,8 @@
 //! Tells the site when a program that has [removed a version unseen](Removal) can no longer be in the middle of a save.
 //!
 //! Until then the bytes stay, whatever the retention, and even on a full disk.
+//!
+//! Also has the site copy [edits that have strayed](hawser_tree::View::strays).
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -14,12 +16,28 @@ use crate::file_system::now;
 use crate::process::is_over;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+const LOOK_FOR_STRAYS_EVERY: Duration = Duration::from_millis(250);
 const MOST_AT_ONCE: usize = 256;
 
 /// How long a program has whose end no node can see: it is behind Samba, or its node has left the site.
 const LONGEST_SAVE_SECONDS: u64 = 86_400;
 /// A clock may jump, so this node must also have known of the removal for this long.
 const LEAST_WATCH: Duration = Duration::from_secs(600);
+/// How long a process has that may have had nothing to do with the removal. It may never end.
+const BYSTANDERS_WATCH: Duration = Duration::from_secs(600);
+
+pub(crate) async fn copy_strayed_edits(site: Site) {
+    site.ready().await;
+    loop {
+        tokio::time::sleep(LOOK_FOR_STRAYS_EVERY).await;
+        let rows = site.view();
+        let strays = hawser_site::blocking(move || rows.tree().strays(now())).await;
+        for records in strays.chunks(MOST_AT_ONCE) {
+            // What is refused is found again.
+            drop(site.execute(Command::CopyStrays(records.to_vec())).await);
+        }
+    }
+}
 
 pub(crate) async fn let_go_of_removals(site: Site) {
     site.ready().await;
@@ -45,13 +63,14 @@ pub(crate) async fn let_go_of_removals(site: Site) {
 }
 
 fn is_past(
-    Removal { by, at, .. }: &Removal,
+    Removal { by, at, is_bystander, .. }: &Removal,
     watched: Duration,
     now: Time,
     own: NodeId,
     nodes: &[NodeId],
 ) -> bool {
     match by.process {
+        _ if *is_bystander && watched >= BYSTANDERS_WATCH => true,
         Some(process) if by.node == own => is_over(process),
         Some(_) if nodes.contains(&by.node) => false,
         _ => watched >= LEAST_WATCH && now.parts().0.abs_diff(at.parts().0) >= LONGEST_SAVE_SECONDS,

@@ -273,6 +273,7 @@ impl FileSystem {
             manner,
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
+            is_blind: unsaved.writers.keys().any(|it| self.0.handles.get(*it).is_ok_and(|it| it.is_blind)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),

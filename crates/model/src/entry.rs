@@ -140,6 +140,8 @@ impl Entry {
             | Action::Keep
             | Action::Overrule(_)
             | Action::Reinstate
+            | Action::SavedAt(_)
+            | Action::CopiedBack
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

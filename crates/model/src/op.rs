@@ -139,6 +139,11 @@ pub enum Action {
     /// The version may be a restored site's repeat of one that has since been deleted behind these barriers. When they go,
     /// that must not open it to more people. With no barriers: the author has the version, and is opening it up.
     Confine(Barriers),
+    /// The version, made by this entry, was saved at this place. It is said only by an author who knows that the file
+    /// has been moved since it was last saved.
+    SavedAt(Place),
+    /// The version has followed a move that it was concurrent with, and now has a conflict copy at the place where it was saved.
+    CopiedBack,
 }
 
 /// Names one [`Action::Keep`] of a file.

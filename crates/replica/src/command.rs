@@ -123,6 +123,10 @@ pub enum Command {
     SaveForgotten(Vec<Forgotten>),
     /// The programs that made these removals will not fill the names again.
     LetGoOfUnseen(Vec<hawser_tree::Removal>),
+    /// A file is about to be taken from a name, where these other processes have read one.
+    HoldUnseen(hawser_tree::At, Vec<hawser_tree::Witness>),
+    /// Deals with some of [`View::strays`](hawser_tree::View::strays).
+    CopyStrays(Vec<hawser_model::ObjectId>),
 }
 
 /// What a command returns.
@@ -311,6 +315,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),
         Command::LetGoOfUnseen(removals) => tree.let_go_of_unseen(removals),
+        Command::HoldUnseen(at, readers) => {
+            readers.iter().for_each(|reader| tree.hold_if_unseen(at, *reader))
+        }
+        Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => {

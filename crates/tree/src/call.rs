@@ -155,6 +155,8 @@ pub struct Save {
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
     pub basis: Option<Basis>,
+    /// Its program has never read or saved a file under this name.
+    pub is_blind: bool,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
     /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
     pub held_by: Option<NodeId>,
@@ -182,6 +184,7 @@ impl Save {
             manner: Manner::Rewrite,
             keeps_present: false,
             basis: None,
+            is_blind: false,
             held_by: None,
             reclaim: false,
             last_shown: None,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::depth::parent_of;
 use crate::face::Face;
-use crate::local::confined_key;
+use crate::local::{confined_key, stray_key};
 use crate::object::Branch;
 use crate::record::{Landed, Record};
 use crate::storage::{Forked, Key, Table, load};
@@ -92,6 +92,7 @@ impl Tree<'_> {
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let confined = |record: &Record| record.confined().next().is_some();
         self.flag(Table::Meta, &confined_key(id), confined(&old), confined(&new));
+        self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
         let doubted = |record: &Record| record.doubted(&self.view()).next().is_some();
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
         let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);

@@ -55,7 +55,7 @@ pub use header::{Digest, Totals};
 pub use history::{PastVersion, Reader, Remains, Standing};
 pub use local::{
     DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Removal, Shipment,
-    Stopwatch, placeholder,
+    Stopwatch, Witness, placeholder,
 };
 pub use object::{
     Arrival, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp, Version,

@@ -40,6 +40,8 @@ pub struct Branch {
     pub pinned_from: Option<Name>,
     /// The last few places that a file has left. A site may go on showing it at one, until a fork has landed there.
     pub former_places: Vec<FormerPlace>,
+    /// For a file that has been moved, until it is saved where it is now.
+    pub trail: Option<Box<Trail>>,
     /// The attributes of its newest version.
     pub attrs: Attrs,
     /// The changes of attributes that came for its older versions after they were superseded, in order.
@@ -74,6 +76,15 @@ pub struct Aside {
     pub to: Place,
     /// Who did it.
     pub by: Stamp,
+}
+
+/// What tells an edit that has only followed a move from one that was made after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// Where the file was last saved.
+    pub from: Place,
+    /// Whoever moved it from there had not seen its newest version: see [`crate::View::strays`].
+    pub has_strayed: bool,
 }
 
 /// A place that a branch has been moved from.
@@ -359,6 +370,7 @@ impl Branch {
             arrival,
             pinned_from: None,
             former_places: Vec::new(),
+            trail: None,
             attrs,
             late_changes: Vec::new(),
             guarding: Guarding::default(),
@@ -400,6 +412,11 @@ impl Branch {
     pub(crate) fn mover(&self) -> Option<Stamp> {
         let last = self.former_places.last()?;
         (last.left_at == self.arrival.lamport).then_some(self.arrival.by)
+    }
+
+    /// Where its newest version was saved, if that has followed a move by somebody who had not seen it.
+    pub(crate) fn strayed_from(&self) -> Option<&Place> {
+        self.trail.as_ref().filter(|trail| trail.has_strayed).map(|trail| &trail.from)
     }
 
     /// Moves it, and returns the place that it had.

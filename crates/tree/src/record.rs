@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::choice::Choice;
 use crate::face::Face;
-use crate::local::Unseen;
+use crate::local::{Stray, Unseen};
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::{Sketch, Slot};
 use crate::{DraftId, Ino, LastSaves};
@@ -36,8 +36,10 @@ pub(crate) struct Record {
     pub adopted: Option<Adopted>,
     /// What is shown while other sites' changes [wait for a lock](crate::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
-    /// A version that has been removed unseen, and may yet become a conflict copy. Such a record has nothing else.
+    /// A version that has been removed unseen, and may yet become a conflict copy. Such a record has no object.
     pub unseen: Option<Box<Unseen>>,
+    /// Why one of its versions may need a copy at a place that it has strayed from.
+    pub stray: Option<Box<Stray>>,
     /// For a directory, the last places that users of this site have moved it from.
     pub moved_from: Vec<(u32, Place)>,
     pub ctime: Time,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::local::is_backup_of;
 use crate::object::{
     Arrival, Aside, Branch, Dismissal, Doubt, LateChange, Note, NoteKind, Object, OldVersion, Position,
-    Stamp, Version,
+    Stamp, Trail, Version,
 };
 use crate::{Ascent, forget};
 
@@ -173,6 +173,9 @@ pub fn apply(
             let cycle =
                 branch.head.body.is_directory() && from != to && lies_in(to.parent, op.seen.object, around)?;
             let outcome = relocate(branch, Move { from, to, pin: *pin, passage, cycle }, context);
+            if !pin && from != to && branch.place == *to && !branch.head.body.is_directory() {
+                leave_trail(branch, from, seen.version.id);
+            }
             if outcome == Outcome::Applied && !pin && !is_forgotten {
                 note_if_set_aside(branch, &seen.version, context);
             }
@@ -239,6 +242,18 @@ pub fn apply(
         }
         Action::Confine(barriers) => {
             branch.head.confined_to = barriers.clone();
+            Ok(Outcome::Applied)
+        }
+        Action::SavedAt(_) | Action::CopiedBack if branch.head.id != seen.version.id => {
+            Ok(Outcome::AlreadyDone)
+        }
+        Action::SavedAt(place) => {
+            let trail = Trail { from: place.clone(), has_strayed: true };
+            branch.trail = (branch.place != *place).then(|| trail.into());
+            Ok(Outcome::Applied)
+        }
+        Action::CopiedBack => {
+            branch.trail.iter_mut().for_each(|trail| trail.has_strayed = false);
             Ok(Outcome::Applied)
         }
         Action::Claim { apart } => {
@@ -345,6 +360,8 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
     branch.doubts.clear();
     branch.head = new;
+    // An author who knew of the move goes on to say so.
+    branch.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
     let Some(removal) = removal else { return Outcome::Applied };
     // It comes back as a newcomer, and cannot take the name from a file made there meanwhile.
     branch.arrival = context.arrival;
@@ -360,6 +377,8 @@ fn fork(object: &mut Object, seen: &OldVersion, (new, attrs): (Version, Attrs), 
     fork.guarding = sibling.guarding.for_fork();
     fork.fork = Some((fork.head.id, seen.position()));
     fork.pinned_from = sibling.pinned_from.clone();
+    fork.trail = sibling.trail.clone();
+    fork.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
     fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
     if let Some(removal) = sibling.deletion() {
         fork.note(NoteKind::DeleteMetEdit, removal.by);
@@ -423,6 +442,14 @@ fn relocate(branch: &mut Branch, Move { from, to, pin, passage, cycle }: Move, c
     branch.go_to(to.clone(), context.arrival);
     branch.pinned_from = pin.then(|| from.name.clone());
     if removal.is_some() { Outcome::RevivedByMove } else { Outcome::Applied }
+}
+
+/// Call it when a file is where somebody who saw the version `seen` has moved it `from` another place.
+fn leave_trail(branch: &mut Branch, from: &Place, seen: VersionId) {
+    let mut trail = branch.trail.take().map_or(Trail { from: from.clone(), has_strayed: false }, |it| *it);
+    // To move it on from where it has strayed to is no sign of having noticed it.
+    trail.has_strayed = branch.head.id != seen || trail.has_strayed && trail.from != *from;
+    branch.trail = (trail.from != branch.place).then(|| trail.into());
 }
 
 /// See [`crate::guard`]. `is_inside` tells whether a directory lies in the thing that is guarded.

@@ -195,6 +195,7 @@ impl<'a> Tree<'a> {
             last_saves: old.last_saves.clone(),
             choices: old.choices.clone(),
             unseen: old.unseen.clone(),
+            stray: old.stray.clone(),
             moved_from: old.moved_from.clone(),
             ..old
         };

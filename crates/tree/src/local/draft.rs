@@ -299,6 +299,7 @@ impl Tree<'_> {
     pub fn forget_drafts(&mut self) {
         self.header.last_change = None;
         self.let_go_of_unseen(&self.view().removals());
+        self.forget_strays();
         self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {
             for object in self.take_draft(id).objects {

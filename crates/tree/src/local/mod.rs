@@ -3,6 +3,7 @@
 //! Each is checked against what is shown ([`namespace`], [`save`]), made as an [`edit`] to faces,
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
+mod astray;
 mod claim;
 mod confine;
 mod defer;
@@ -27,6 +28,7 @@ mod unseen;
 
 use hawser_model::Op;
 
+pub(crate) use astray::{Stray, stray_key};
 pub(crate) use confine::confined_key;
 pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::Draft;
@@ -34,8 +36,8 @@ pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
 pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
-pub use unseen::Removal;
 pub(crate) use unseen::Unseen;
+pub use unseen::{Removal, Witness};
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
@@ -64,12 +66,15 @@ impl Tree<'_> {
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.hold_unseen(uid, call);
+        let (strays, replaces) = (self.view().strays_at_risk(call), self.view().replaced_by(uid, call));
         let moved_directory = self.note_moved_directories(uid, call);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.mark_unlinked();
         let displaced = std::mem::take(&mut edit.displaced);
         edit.finish(journal);
+        self.hold_strays(strays);
+        replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
         ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
         self.copy_unseen_elsewhere(uid, call, moved_directory, journal);
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal

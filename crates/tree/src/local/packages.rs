@@ -119,7 +119,7 @@ impl Tree<'_> {
                 continue;
             };
             if !view.lives_on(&unseen.face, &dir, &file) {
-                self.add_copy(uid, *unseen, &dir, &file, journal);
+                self.add_copy(uid, *unseen, &dir, &file.leader().place, journal);
             }
             self.let_go_of_unseen(&[removal]);
         }

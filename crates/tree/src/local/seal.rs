@@ -214,6 +214,17 @@ impl Tree<'_> {
                 Vec::new()
             }
         };
+        let (basis, is_moved) = match &slot.before {
+            Before::New => (seen, false),
+            Before::Shown(before) => (before.seen, before.place != place),
+            Before::Unshown(version) => {
+                let basis = Seen { version: *version, ..seen };
+                (basis, view.beginning_of_save(basis) != place)
+            }
+        };
+        if basis != seen && (is_moved || view.branch_of(basis).is_some_and(|it| it.trail.is_some())) {
+            emit(seen, Action::SavedAt(place));
+        }
         if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {
             emit(seen, Action::Claim { apart: face.apart });
         }

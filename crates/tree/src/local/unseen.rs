@@ -5,9 +5,11 @@
 //! the site holds on to that one, with its bytes. If the program fills the name again, it becomes a conflict copy. If the
 //! program ends first, its node [lets go](Tree::let_go_of_unseen).
 //!
+//! A program may have another process do the removing, so the same goes for [other readers](Witness) on the caller's node.
+//!
 //! That depends on no backup and no history, and not on where the version went.
 
-use hawser_model::{Barriers, Body, ObjectId, Seen, Time};
+use hawser_model::{Barriers, Body, ObjectId, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -38,8 +40,21 @@ pub struct Removal {
     pub(super) uid: u32,
     /// The program.
     pub by: Remover,
+    /// See [`Witness::is_bystander`].
+    pub is_bystander: bool,
     /// When.
     pub at: Time,
+}
+
+/// A process that has read or saved a file under some name, and may take its removal from there for a step of its own next save.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// Its user.
+    pub uid: u32,
+    /// The process.
+    pub by: Remover,
+    /// It neither removes the file itself, nor has it started the process that does.
+    pub is_bystander: bool,
 }
 
 impl View<'_> {
@@ -62,6 +77,14 @@ impl View<'_> {
             && removed.any(|slot| slot.shown_before().is_some_and(|before| before.seen == version))
     }
 
+    /// What it takes to make a copy of `face` later.
+    pub(super) fn unseen(&self, face: Face) -> Unseen {
+        let mut barriers = self.barriers(face.place.parent);
+        let logged = self.object(face.seen.object).and_then(|object| self.find(&object, face.seen));
+        barriers.extend(logged.into_iter().flat_map(|it| it.version.concealed_by));
+        Unseen { face, barriers }
+    }
+
     /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
     pub(super) fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
         let has_successor = self.branch_of(version.seen).is_some_and(|it| {
@@ -79,15 +102,17 @@ impl Tree<'_> {
     /// Call it before `call` is made.
     pub(super) fn hold_unseen(&mut self, uid: u32, call: &Call) {
         if let Call::Unlink(at, Some(by)) | Call::Rename { from: at, remover: Some(by), .. } = call {
-            self.hold_if_unseen(uid, at, *by);
+            self.hold_if_unseen(at, Witness { uid, by: *by, is_bystander: false });
         }
         // The same call fills that name, so nobody will have to let go.
         if let Call::Rename { to, mode: RenameMode::Exchange, basis: Some(basis), .. } = call {
-            self.hold_if_unseen(uid, to, Remover { read: basis.seen, node: NO_NODE, process: None });
+            let by = Remover { read: basis.seen, node: NO_NODE, process: None };
+            self.hold_if_unseen(to, Witness { uid, by, is_bystander: false });
         }
     }
 
-    fn hold_if_unseen(&mut self, uid: u32, at: &At, by: Remover) {
+    /// Holds on to the file that is about to leave a name, if a reader has not seen that version.
+    pub fn hold_if_unseen(&mut self, at: &At, Witness { uid, by, is_bystander }: Witness) {
         let view = self.view();
         let file = view.directory(at.dir).ok().and_then(|dir| view.thing_named(&dir, &at.name));
         let Some(file) = file.filter(|file| !file.is_directory()) else { return };
@@ -96,19 +121,14 @@ impl Tree<'_> {
         if face.seen == read {
             return;
         }
-        let mut barriers = view.barriers(face.place.parent);
-        let logged = view.object(face.seen.object).and_then(|object| view.find(&object, face.seen));
-        barriers.extend(logged.into_iter().flat_map(|it| it.version.concealed_by));
+        let unseen = view.unseen(face);
         // This edit only looks.
         let mut edit = Edit::new(self, uid);
         let slots = Vec::from_iter(file.faces.iter().map(|face| (edit.slot_of(face), face.clone())));
         if edit.is_unseen(&slots, None, read) {
             let record = ObjectId(self.header.next_version());
-            self.store(
-                record,
-                Record { unseen: Some(Box::new(Unseen { face, barriers })), ..Record::default() },
-            );
-            removals.push(Removal { record, uid, by, at: self.now });
+            self.store(record, Record { unseen: Some(Box::new(unseen)), ..Record::default() });
+            removals.push(Removal { record, uid, by, is_bystander, at: self.now });
             self.txn.put(Table::Meta, key_of(by.read), &removals);
         }
     }
@@ -137,8 +157,13 @@ impl Tree<'_> {
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
                 let is_save = (author.site, author.uid) == (view.site(), uid)
                     || !is_backup && view.thing(face.ino).is_err();
-                if is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file) {
-                    self.add_copy(uid, *unseen, &dir, &file, journal);
+                let needs_copy =
+                    is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file);
+                if is_save {
+                    self.note_made_way(face.seen, ino);
+                }
+                if needs_copy {
+                    self.add_copy(uid, *unseen, &dir, &file.leader().place, journal);
                 }
                 self.let_go_of_unseen(&[removal]);
             }
@@ -150,12 +175,12 @@ impl Tree<'_> {
         uid: u32,
         unseen: Unseen,
         dir: &Directory,
-        of: &Thing,
+        of: &Place,
         journal: &mut dyn Journal,
     ) {
         let (Unseen { mut face, barriers }, view) = (unseen, self.view());
         // A copy is named after whoever moved the file to its place only if that is the place of the conflict.
-        if std::mem::replace(&mut face.place, of.leader().place.clone()) != face.place {
+        if std::mem::replace(&mut face.place, of.clone()) != face.place {
             face.arrival.by = face.author;
         }
         face.attrs =
