@@ -1,9 +1,11 @@
-# A file that is saved under the name of a conflict copy which has just been renamed takes the original's name
-Status: open
+# A file that was saved under the name of a conflict copy which had just been renamed took the original's name
+Status: fixed
 
 **How it showed.** In the review of [resolve-deletes-copy-that-lost-its-name](resolve-deletes-copy-that-lost-its-name.md). A copy was renamed to `aside`, and a new file was at once saved under the name that it had had.
-That file then had the original's name, and the original was a conflict copy. No bytes were lost. With some seconds between the two steps it does not happen.
-**Cause.** Not traced. A guess: the two steps count as one save of the copy, which then outranks the original.
-**Fix.** None has been tried.
-**Test.** `tests/defects/saves/saved-copy-takes-originals-name.sh`, which is expected to fail.
-**Cost.** None.
+That file then had the original's name, and the original was a conflict copy. No bytes were lost. So it went for any editor that saves a copy by deleting it, or by renaming it to a backup.
+**Cause.** The two steps are one save, so the new file is the next version of the copy, and a copy itself. But the handle of a new file always counted as opened by the real name,
+and a save through such a handle takes that name back if the file is a copy. The same went for a temporary file that was still open when it was renamed over a copy.
+**Fix.** A file that is a copy when it is created counts as opened by its conflict name (`Way::to_new` in `fs/src/handles.rs`). Nor does one take a name back that has become a copy
+by being renamed over one, on any node (`has_replaced_copy` in `fs/src/file.rs`).
+**Test.** `saved-copy-takes-originals-name.sh` and `saved-copy-takes-originals-name-by-other-ways.sh` in `tests/defects/saves` failed before, the second in all its five ways, and pass.
+**Cost.** None known.

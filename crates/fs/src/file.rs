@@ -62,6 +62,8 @@ pub(crate) struct State {
     pub unshown_changes: Vec<AttrChange>,
     /// See [`hawser_tree::LastShown::has_other_access`].
     pub has_other_access: bool,
+    /// It is a conflict copy because it was renamed over one while it was open, and so has lost no name to take back.
+    pub has_replaced_copy: bool,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
@@ -159,6 +161,7 @@ impl OpenFile {
             shown: true,
             unshown_changes: Vec::new(),
             has_other_access: false,
+            has_replaced_copy: false,
             position,
             _pin,
             unsaved: None,
@@ -291,6 +294,8 @@ impl State {
                 self._pin = pin;
             }
             self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
+            let has_just_replaced = !self.item.is_copy && item.seen.object != self.item.seen.object;
+            self.has_replaced_copy = item.is_copy && (self.has_replaced_copy || has_just_replaced);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.
             self.item = Item { ino: self.item.ino, ..item };

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Family};
-use hawser_tree::{Basis, Companion, Fate, Ino};
+use hawser_tree::{Basis, Companion, Fate, Ino, Item};
 use parking_lot::{Mutex, RwLock};
 
 use crate::appends::Habit;
@@ -94,8 +94,9 @@ pub(crate) struct Way {
 }
 
 impl Way {
-    pub fn to_new(name: Address) -> Self {
-        Self { name: Some(name), ..Self::default() }
+    /// A new file is a conflict copy if it is the next version of one that has just left that name.
+    pub fn to_new(name: Address, file: &Item) -> Self {
+        Self { name: Some(name), by_conflict_name: file.is_copy, ..Self::default() }
     }
 }
 
@@ -172,7 +173,7 @@ impl FileSystem {
         let file = match self.0.files.get(ino) {
             Some(file) => file,
             None => match self.item(&rows, ino)?.0 {
-                item @ hawser_tree::Item { body: Body::File(_), .. } => {
+                item @ Item { body: Body::File(_), .. } => {
                     self.0.files.get_or_open(site, item, rows.position())
                 }
                 item => return Err(if item.body.is_directory() { Errno::ISDIR } else { Errno::INVAL }),

@@ -97,8 +97,9 @@ impl FileSystem {
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
-        let way = Way::to_new(self.address(caller, &at));
+        let name = self.address(caller, &at);
         let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
+        let way = Way::to_new(name, &item);
         let file = self.0.files.get_or_open(site, item, before);
         let _turn = file.turn.lock().await;
         let mut state = file.state.lock().await;

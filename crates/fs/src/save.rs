@@ -275,7 +275,7 @@ impl FileSystem {
             basis: unsaved.basis.or(Some(seen.into())),
             is_blind: unsaved.writers.keys().any(|it| self.0.handles.get(*it).is_ok_and(|it| it.is_blind)),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
-            reclaim: unsaved.by_real_name,
+            reclaim: unsaved.by_real_name && !state.has_replaced_copy,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
             writing,
             public: None,
@@ -372,6 +372,7 @@ impl FileSystem {
         let rows = site.view();
         let view = rows.tree();
         // Another site may have taken the name back already.
+        let by_real_name = by_real_name && !state.has_replaced_copy;
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
