@@ -88,3 +88,4 @@ Read at db4aeda, by somebody who had written none of them.
 The simulator finds the original of a copy whose name has been shortened, by the hash in that name. It had taken another copy for the side that a delete keeps, or none. It demands the same of the right one.
 The scripts that replay its histories find them among the fixed ones too.
 The simulator's reference knows the operations `SavedAt` and `CopiedBack`, which change nothing that is shown, and its saves are never blind. No check has changed.
+The simulator's reference shows the greater of two values that merged things have for one attribute, where it showed the first. [The rule changed](bugs/merged-file-regains-removed-attribute.md), and it still demands one exact value.

@@ -118,7 +118,8 @@ impl Reference {
         }
         let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());
         for (name, value) in members.iter().flat_map(|member| self.versions[member].attrs.xattrs.iter()) {
-            attrs.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
+            let shown = attrs.xattrs.entry(name.clone()).or_default();
+            *shown = value.max(shown).clone();
         }
         Thing {
             parent,
