@@ -1,8 +1,9 @@
-# An extended attribute that was removed from a merged file comes back
-Status: open
+# An extended attribute that was removed from a merged file came back
+Status: fixed
 
 **How it showed.** In the review of [merging-drops-attributes](merging-drops-attributes.md). A merged directory did not do it.
-**Cause.** By reading: before any change to a merged file, each member is given the attributes of all (`slots_of` in `tree/src/local/edit.rs`). That is logged as setting them, and so undoes a concurrent removal.
-**Fix.** None has been tried. Only a save needs to copy them, since the others leave every member in place.
-**Test.** `tests/defects/saves/merged-file-regains-removed-attribute.sh`, which is expected to fail.
-**Cost.** None.
+**Cause.** Before any change to a merged file, each member was given the attributes of all (`slots_of` in `tree/src/local/edit.rs`), since a change can reorder the members
+and the first one's value was shown. That was logged as setting them, and so undid a concurrent removal.
+**Fix.** Each member keeps its own, and gets only what a call has changed, also in a save (`put`). Of two values under one name the greater is shown, so the order no longer matters (`merge_xattrs`).
+**Test.** `merged-file-regains-removed-attribute.sh` and `merged-file-regains-removed-attribute-by-other-ways.sh` in `tests/defects/saves` failed before, the second for a touch, a rename, an append and a replacement, and pass.
+**Cost.** Where two sites gave one attribute different values, the one that shows is no longer the first to arrive. A save that leaves out members, of more than four merged forks, still sets their attributes on the rest.

@@ -132,10 +132,13 @@ impl Attrs {
         is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
     }
 
-    /// Adds those extended attributes of `other`, which has the [same access](Self::same_access), whose names are not here yet.
+    /// Adds the extended attributes of `other`, which has the [same access](Self::same_access). Of two values the
+    /// greater holds, so that the order of merging does not matter.
     pub fn merge_xattrs(&mut self, other: &Self) {
         for (name, value) in other.xattrs.iter() {
-            self.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
+            if self.xattrs.get(name) < Some(value) {
+                self.xattrs.insert(name.clone(), value.clone());
+            }
         }
     }
 

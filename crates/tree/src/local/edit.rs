@@ -156,12 +156,8 @@ impl<'t, 'a> Edit<'t, 'a> {
         let slots: Vec<SlotRef> = thing.faces.iter().map(|face| self.slot_of(face)).collect();
         // A change can reorder merged files, so first make it immaterial which of them leads.
         if !thing.is_directory() {
-            let mut leader = self.face(slots[0]).clone();
-            slots[1..].iter().for_each(|slot| leader.attrs.merge_xattrs(&self.face(*slot).attrs));
-            for slot in &slots {
-                let face = self.face(*slot);
-                (face.mtime, face.attrs) = (leader.mtime, leader.attrs.clone());
-            }
+            let leader = self.face(slots[0]).clone();
+            slots.iter().for_each(|slot| self.face(*slot).mtime = leader.mtime);
             self.respell(&slots[1..], &leader.place.name);
         }
         slots
@@ -222,7 +218,8 @@ impl<'t, 'a> Edit<'t, 'a> {
     pub fn inode(&mut self, slots: &[SlotRef]) -> Inode {
         let ino = slots.iter().map(|slot| self.face(*slot).ino).min().expect("a thing has a face");
         let hold = slots.iter().find_map(|slot| self.slot(*slot).hold.clone());
-        let Face { body, mtime, attrs, .. } = self.face(slots[0]).clone();
+        let Face { body, mtime, mut attrs, .. } = self.face(slots[0]).clone();
+        slots[1..].iter().for_each(|slot| attrs.merge_xattrs(&self.face(*slot).attrs));
         Inode { ino, body, mtime, attrs, hold }
     }
 
@@ -254,12 +251,21 @@ impl<'t, 'a> Edit<'t, 'a> {
         let in_place = slots.iter().any(|slot| self.face(*slot).ino == inode.ino);
         let public = |hold: &Option<Hold>| hold.as_ref().map(|hold| hold.public.clone());
         let publishes_nothing = in_place && public(&inode.hold) == public(&self.inode(slots).hold);
-        for (rank, slot) in slots.iter().enumerate() {
+        let is_too_many = |slot: &SlotRef| {
+            let earlier = slots.iter().take_while(|earlier| *earlier != slot);
+            earlier.filter(|earlier| earlier.record == slot.record).count() >= MAX_MERGED_FORKS
+        };
+        let staying = Vec::from_iter(slots.iter().copied().filter(|slot| !is_too_many(slot)));
+        // Each of merged files gets only what has changed. To be given the others' extended attributes
+        // would be logged as setting them, and so undo another site's removal.
+        let are_alike =
+            staying.len() > 1 && staying.iter().all(|slot| self.face(*slot).attrs.same_access(&inode.attrs));
+        let changes = are_alike.then(|| self.inode(&staying).attrs.changes_to(&inode.attrs));
+        for slot in slots {
             let mut face = self.face(*slot).clone();
             // An open file can have merged with another site's. Each goes on being to other sites what it was.
             let was_public = public(&self.slot(*slot).hold).unwrap_or(Some((face.body.clone(), face.mtime)));
-            let siblings = slots[..rank].iter().filter(|earlier| earlier.record == slot.record);
-            if siblings.count() >= MAX_MERGED_FORKS {
+            if !staying.contains(slot) {
                 if self.take(&[*slot]).ino == inode.ino {
                     self.face(slots[0]).ino = inode.ino;
                 }
@@ -277,7 +283,11 @@ impl<'t, 'a> Edit<'t, 'a> {
             if !in_place {
                 face.ino = if *slot == slots[0] { inode.ino } else { self.tree.header.next_ino() };
             }
-            let Inode { body, mtime, attrs, mut hold, .. } = inode.clone();
+            let Inode { body, mtime, mut attrs, mut hold, .. } = inode.clone();
+            if let Some(changes) = &changes {
+                attrs = face.attrs.clone();
+                _ = attrs.apply_all(changes);
+            }
             if let Some(hold) = hold.as_mut().filter(|_| publishes_nothing) {
                 hold.public = was_public;
             }

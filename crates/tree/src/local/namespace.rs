@@ -127,8 +127,6 @@ impl Edit<'_, '_> {
                 if source.name != to.name && mode == RenameMode::Replace {
                     let slots = self.slots_to_move(&from_dir, &source);
                     self.respell(&slots, &to.name);
-                    // Of merged directories, one that was spelt so already does not move, and now leads.
-                    slots.iter().for_each(|slot| self.face(*slot).attrs = source.attrs());
                 }
                 return Ok(source.ino());
             }

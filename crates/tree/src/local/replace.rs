@@ -176,8 +176,12 @@ impl Edit<'_, '_> {
         }
         // Files that had merged moved together, and make one backup.
         moved.sort_by_key(|(dir, face, _)| (dir.ino, face.place.name.clone(), face.ino));
-        moved.dedup_by(|(here, a, _), (there, b, _)| {
-            here == there && a.place.name == b.place.name && a.merges_with(b)
+        moved.dedup_by(|(here, a, dropped), (there, b, kept)| {
+            let is_one = here == there && a.place.name == b.place.name && a.merges_with(b);
+            if is_one && kept.attrs.same_access(&dropped.attrs) {
+                kept.attrs.merge_xattrs(&dropped.attrs);
+            }
+            is_one
         });
         for (dir, Face { place, pinned_from, .. }, inode) in moved {
             slots.iter().for_each(|slot| _ = self.slot(*slot).backups.insert(inode.ino));

@@ -129,9 +129,10 @@ impl Edit<'_, '_> {
             .or(faces.iter().find(|face| face.place == branch.place));
 
         let opened = handles.and_then(|seen| view.attrs_of(seen)).or(last.map(|last| last.attrs.clone()));
-        let attrs = attrs_through_handle(opened, successor.map_or(&branch.attrs, |face| &face.attrs));
-        let inode = brought_back(save.ino, with_own_changes(attrs, save), save);
         let successor = successor.map(|face| view.thing(face.ino)).transpose()?;
+        let newer = successor.as_ref().map_or_else(|| branch.attrs.clone(), Thing::attrs);
+        let inode =
+            brought_back(save.ino, with_own_changes(attrs_through_handle(opened, &newer), save), save);
         // It does not follow another user's file to another directory.
         let left_behind = last.map(|last| &last.place).filter(|place| {
             let has_gone = |file: &Thing| file.leader().place.parent != place.parent;
@@ -232,10 +233,11 @@ impl Edit<'_, '_> {
     ) -> Result<Ino, CallError> {
         let thing = self.tree.view().thing(ino)?;
         require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
-        let mut attrs = thing.leader().attrs.clone();
+        let mut attrs = thing.attrs();
+        let bytes_before = attrs.xattr_bytes();
         let mtime = changes.iter().filter_map(|change| attrs.apply(change)).last();
         // Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
-        if attrs.xattr_bytes() > thing.leader().attrs.xattr_bytes() {
+        if attrs.xattr_bytes() > bytes_before {
             check_attrs(&attrs)?;
         }
         if thing.is_directory() && thing.leader().attrs.loses_barrier(&attrs) {
