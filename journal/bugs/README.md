@@ -25,6 +25,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (336)
 ## Fixed (332)
 ## Fixed (333)
+## Fixed (334)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -283,6 +284,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [revived-version-called-committed](revived-version-called-committed.md): A version that the primary lacked was called committed
 - [revoked-site-signs-entries-in-a-bundle](revoked-site-signs-entries-in-a-bundle.md): A stolen node's changes got in through a bundle, after its keys were revoked
+- [rewrite-through-duplicate-undoes-its-saves](rewrite-through-duplicate-undoes-its-saves.md): A program that saved again and again through duplicates of one descriptor lost every save in a crash
 - [rewriting-in-place-gives-false-enospc](rewriting-in-place-gives-false-enospc.md): Rewriting a file's blocks again and again gave `ENOSPC` on an empty disk
 - [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md): Root could stop a full node by deleting files with large attributes
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character

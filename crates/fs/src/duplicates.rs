@@ -47,6 +47,15 @@ impl FileSystem {
         }
     }
 
+    /// Call it before the file is emptied. Whoever does that after a meant close was not pausing, but begins the next save.
+    pub(crate) async fn finish_closed_save(&self, file: &OpenFile, turn: &Turn<'_>) {
+        let state = file.state.lock().await;
+        if state.unsaved.is_none() && state.database.is_none() && state.progress.is_as_closed() {
+            drop(state);
+            self.call_whole(file, turn).await;
+        }
+    }
+
     /// Looks for leftovers of `file`, and in time does what their release would.
     pub(crate) async fn overlook_leftovers(&self, file: &OpenFile, now: Instant) {
         let outlived = file.state.lock().await.progress.outlived_meant_closes(now);
@@ -71,7 +80,7 @@ impl FileSystem {
             && state.database.is_none()
             && !self.role_of(&state.item).stays_here;
         match closing {
-            _ if !is_leftover => state.progress.set_closing(handle.id, Closing::Never),
+            _ if !is_leftover => state.progress.set_closing(handle.id, Closing::InUse),
             Closing::Meant(at) => state.progress.set_closing(handle.id, Closing::Leftover(at)),
             _ => self.stop_holding(&handle, state, &turn, false).await,
         }

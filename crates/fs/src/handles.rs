@@ -456,6 +456,9 @@ impl FileSystem {
         }
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
+        if let Edit::Truncate(0) = edit {
+            self.finish_closed_save(file, &turn).await;
+        }
         self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
         if let Some(index) = &mut state.index {

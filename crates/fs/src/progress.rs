@@ -57,6 +57,8 @@ pub(crate) enum Closing {
     Meant(Instant),
     /// It is still open after that close, but seems to be out of use.
     Leftover(Instant),
+    /// It is still open after that close, and the file is locked, mapped or somebody's output.
+    InUse,
     /// A close by its opener has said nothing, so only its release will show that it is finished.
     Never,
 }
@@ -185,6 +187,13 @@ impl Progress {
         let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing).peekable();
         writers.peek().is_some()
             && writers.all(|writer| writer.closing == Closing::Saving || writer.closing.is_meant())
+    }
+
+    /// Whether no write has followed the closes that were meant, whatever else their programs do with the file.
+    pub fn is_as_closed(&self) -> bool {
+        let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing).peekable();
+        writers.peek().is_some()
+            && writers.all(|writer| writer.closing == Closing::InUse || writer.closing.is_meant())
     }
 
     /// A close that was meant has succeeded. That says nothing if a write has come meanwhile.
