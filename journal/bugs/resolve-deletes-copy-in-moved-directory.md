@@ -7,3 +7,4 @@ The files at the listed paths were then others, and the command deleted the copy
 **Fix.** It covers the whole path of the copy.
 **Test.** `tests/defects/history/resolve-deletes-copy-in-moved-directory.sh` failed before, and passes now.
 **Cost.** After a directory above a copy has been moved, the conflict has to be listed again.
+**Review.** Run with a conflict that has no copy, whose id covered no path at all: [redo-deletes-file-that-has-moved](redo-deletes-file-that-has-moved.md). For copies, reading `id` found no way left to change what is at either path and keep the id.

@@ -125,13 +125,12 @@ fn decide(
 
 const SEE_LIST: &str = "hint: `hawser conflicts` shows what can be done";
 
-/// The same at every site that shows the same versions, with the copy at the same path.
+/// The same at every site that shows the same versions at the same paths.
 fn id(view: &View, conflict: &Conflict) -> String {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
     let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
-    let lost = conflict.path.last().filter(|_| conflict.is_of_lost_file());
-    // Another version can come to the copy's path, and is then what the user has looked at.
-    short_id(&(conflict.kind, conflict.site, versions, lost, &conflict.copy_path))
+    // Another version can come to either path, and is then what the user has looked at.
+    short_id(&(conflict.kind, conflict.site, versions, &conflict.path, &conflict.copy_path))
 }
 
 fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
