@@ -10,22 +10,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (6)
-## Open, and not reached (10)
-## Open, and not reached (9)
+## Open, and not reached (4)
 
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waits five minutes for a receiver that has fallen silent
 - [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader cannot be killed while a mapping of its file waits for a silent node
-- [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file comes back
-- [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that is saved under the name of a conflict copy which has just been renamed takes the original's name
-- [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (336)
-## Fixed (332)
-## Fixed (333)
-## Fixed (334)
+## Fixed (341)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -94,6 +86,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [editor-is-taken-to-have-read-new-version](editor-is-taken-to-have-read-new-version.md): An editor was taken to have seen a version that it had only renamed, or that another program had patched
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
+- [editor-that-renames-patched-version-loses-it](editor-that-renames-patched-version-loses-it.md): A stale editor that renamed a file away and back replaced another site's work, if a colleague had patched that
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
 - [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
@@ -225,6 +218,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [recovered-site-holds-up-every-wait](recovered-site-holds-up-every-wait.md): A save whose bytes died with a server held up `wait` ashore
 - [recovered-site-never-fetches-missing-files](recovered-site-never-fetches-missing-files.md): After a recovery, `wait` returned while files could not be read
 - [redirect-publishes-empty-file](redirect-publishes-empty-file.md): A crash or a backup in the middle of `command > file` published an empty file
+- [redo-deletes-file-that-has-moved](redo-deletes-file-that-has-moved.md): `resolve --id --redo` deleted a file that was no longer at the path which had been listed
 - [refused-close-takes-effect](refused-close-takes-effect.md): A save took effect although its `close` had failed
 - [refused-fallocate-empties-file](refused-fallocate-empties-file.md): A refused `fallocate` left an emptied file
 - [refused-fallocate-wipes-history](refused-fallocate-wipes-history.md): A refused `fallocate` destroyed all history

@@ -11,3 +11,5 @@ is yet to come. A rename or a write over it keeps it as a copy where it is.
 **Cost.** A program that rotates a log, and deletes the old one after another site has added to it, leaves a copy. The data format and the version of records were raised.
 **A side effect, mended.** The note that a file had been followed passed for a reading of it, so a rename away and back counted as seeing another site's version again.
 `editor-is-taken-to-have-read-new-version.sh` showed that in every run. Such a note no longer counts (`renamed` in `fs/src/editors.rs`).
+**Review of that mending.** Run with a rename by way of two names, two exchanges, a rename over a name that the editor had read and back, and a colleague's patch between the renames: each left a copy.
+A patch before them did not: [editor-that-renames-patched-version-loses-it](editor-that-renames-patched-version-loses-it.md).

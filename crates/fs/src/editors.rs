@@ -112,7 +112,7 @@ struct Sighting {
 #[derive(Clone, Copy)]
 pub(crate) struct Moved {
     pub seen: Seen,
-    /// Another site saved it.
+    /// Another site saved it, or what it was made from.
     pub is_foreign: bool,
 }
 

@@ -280,8 +280,10 @@ impl FileSystem {
             .map_err(|error| if error == CallError::Changed { Errno::STALE } else { error.errno() })?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
-            let source =
-                Moved { seen: source.seen, is_foreign: source.author != self.0.site.view().tree().site() };
+            let source = Moved {
+                seen: source.seen,
+                is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),
+            };
             self.0.editors.lock().renamed(editor, [source_name, target_name], source, moved.seen);
         }
         Ok(())

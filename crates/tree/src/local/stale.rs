@@ -4,11 +4,18 @@ use hawser_model::{Body, Name, Passage, Place, Seen};
 
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
-use crate::Manner;
 use crate::face::Face;
 use crate::object::{OldVersion, Stamp};
 use crate::record::Adopted;
 use crate::view::{Directory, Thing};
+use crate::{Item, Manner, View};
+
+impl View<'_> {
+    /// Whether another site saved `file`, or a version that it may have been made from here.
+    pub fn may_hold_foreign_work(&self, file: &Item) -> bool {
+        file.author != self.site() || self.record(file.seen.object).adopted.is_some()
+    }
+}
 
 impl Edit<'_, '_> {
     /// Makes `inode` the next version of the file in `slots`, which is called `name` from now on, unless that
