@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (341)
+## Fixed (342)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -252,6 +252,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
 - [restarted-node-lets-editor-replace-its-copy](restarted-node-lets-editor-replace-its-copy.md): After a restart, an editor's save replaced a conflict copy that it was not made from
+- [restore-across-a-restart-brings-older-file](restore-across-a-restart-brings-older-file.md): `restore` brought back an earlier file of that name, and reported success
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name

@@ -211,7 +211,11 @@ impl Node {
 fn unlogged_at(caller: &Caller, view: &View, path: &[Name]) -> Option<HashSet<ObjectId>> {
     let way = &path[..path.len().saturating_sub(1)];
     let trail = Spot::trail(caller, view, path).or_else(|_| Spot::trail(caller, view, way)).ok()?;
-    if trail.iter().zip(way).any(|(spot, name)| spot.dirs.iter().any(|dir| view.is_vacated(*dir, name))) {
+    if trail
+        .iter()
+        .zip(way)
+        .any(|(spot, name)| spot.dirs.iter().any(|dir| !view.vacated_by(*dir, name).is_empty()))
+    {
         return None;
     }
     let is_unlogged =

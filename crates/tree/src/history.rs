@@ -10,7 +10,7 @@ use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
 use crate::index::name_key;
 use crate::object::{Branch, Position, Stamp, Version};
 use crate::record::Record;
-use crate::storage::{Key, Table, decode_row};
+use crate::storage::{Key, Table, decode_row, load};
 use crate::{Tree, View};
 
 /// The most versions of one file that are listed. The oldest are left out.
@@ -172,9 +172,9 @@ impl View<'_> {
         rows.flat_map(|(_, row)| decode_row::<Vec<ObjectId>>(Table::Vacancies, &row))
     }
 
-    /// Whether a draft has taken this name out of a directory object.
-    pub fn is_vacated(&self, dir: ObjectId, name: &Name) -> bool {
-        self.rows.get(Table::Vacancies, name_key(dir, &self.key(name)).as_ref()).is_some()
+    /// The objects whose drafts have taken this name out of a directory object.
+    pub fn vacated_by(&self, dir: ObjectId, name: &Name) -> Vec<ObjectId> {
+        load(self.rows, Table::Vacancies, name_key(dir, &self.key(name))).unwrap_or_default()
     }
 
     /// Where an object is shown, is to be, or was deleted.

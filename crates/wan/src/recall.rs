@@ -63,12 +63,21 @@ impl Wan {
     /// Waits until the deletes and saves that have been made at this site are in its log, for the objects that `matter`.
     /// Files that are still open are not waited for.
     pub async fn await_logged(&self, matter: impl Fn(&ObjectId) -> bool) {
-        self.0.site.stop_doubting(|draft| draft.objects.iter().any(&matter)).await;
-        // The draft of a file that stays open keeps its id, and may be given a new timer as often as it is sealed.
-        let now_ms = self.0.site.fresh().await.tree().draft_clock_ms();
-        mark::await_sealed(&self.0.site, |draft| {
-            draft.started_ms.is_some_and(|at| at <= now_ms) && draft.objects.iter().any(&matter)
-        })
-        .await;
+        let site = &self.0.site;
+        let matters = |draft: &hawser_tree::DraftInfo| draft.objects.iter().any(&matter);
+        loop {
+            let cold_start = site.fresh().await.cold_start();
+            site.stop_doubting(matters).await;
+            // The draft of a file that stays open keeps its id, and may be given a new timer as often as it is sealed.
+            let now_ms = site.fresh().await.tree().draft_clock_ms();
+            mark::await_sealed(site, |draft| {
+                draft.started_ms.is_some_and(|at| at <= now_ms) && matters(draft)
+            })
+            .await;
+            // A cold start meanwhile has put the drafts in doubt, and then their timers end without sealing them.
+            if site.view().cold_start() == cold_start {
+                return;
+            }
+        }
     }
 }

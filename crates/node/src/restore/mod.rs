@@ -34,6 +34,8 @@ const MAX_EXCUSES: usize = 100;
 
 const DENIED: &str = "permission denied";
 
+const JUST_GONE: &str = "its delete is not in the history yet\nhint: repeat the command; if that does not help, see `hawser status`";
+
 /// What to bring back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Restore {
@@ -104,8 +106,11 @@ impl Restorer<'_> {
     }
 
     async fn run(&mut self, path: &[Name], what: &Restore) -> Result<(), String> {
-        let trail =
-            self.read(|view| Spot::trail(self.caller, view, path)).map_err(|error| error.to_string())?;
+        let trail = self.read(|view| {
+            let trail = Spot::trail(self.caller, view, path).map_err(|error| error.to_string())?;
+            let is_unclear = matches!(what, Restore::Deleted { .. }) && has_just_gone(view, &trail, path);
+            if is_unclear { Err(JUST_GONE.to_owned()) } else { Ok(trail) }
+        })?;
         let spot = &trail[path.len()];
         let (file, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
             (Restore::Version(id), shown, _) => {
@@ -358,6 +363,13 @@ impl Restorer<'_> {
             self.report.renamed.push(spell(path));
         }
     }
+}
+
+/// Whether the last thing to have had `path` has gone in a draft. What the history has under that name is then older.
+fn has_just_gone(view: &View, trail: &[Spot], path: &[Name]) -> bool {
+    let ([.., parent, spot], Some(name)) = (trail, path.last()) else { return false };
+    let is_logged = |object| spot.deleted.iter().any(|it| it.seen.object == object);
+    spot.shown.is_none() && !parent.dirs.iter().flat_map(|dir| view.vacated_by(*dir, name)).all(is_logged)
 }
 
 /// Whether all who may read a file with `new` could read one with `old`.
