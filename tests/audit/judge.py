@@ -16,7 +16,6 @@ JUDGED = range(1, 41)
 LAG = 0.3        # by which a site's nodes may differ
 VACANCY = 1.8    # a save that leaves its name vacant for about 2 s may show elsewhere in steps
 PATIENCE = 20    # a call has waited if it took so long with nothing in its way
-RECLAIMING = 60  # for so long after a full disk has room again, ENOSPC is let pass
 # What a save may show, besides a whole version, while it is under way or after it was cut short.
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
@@ -408,7 +407,7 @@ class Judge:
             excused = self.faults("down", call.node, call.entered, call.t1) or call.op == "tree" and call.error in RACES
             excused = excused or call.op == "unlink" and call.error == "ENOENT"  # another site's editor was there first
             if call.error in ("ENOSPC", "EFAULT") and (call.op in ("save", "append") or call.verb in ("make", "save", "mkdir")):
-                excused = excused or self.faults("full", call.node, call.t0 - RECLAIMING, call.t1)
+                excused = excused or self.faults("full", call.node, call.t0, call.t1)
             self.expect(6, not call.error or excused, f"{call.op} {call.verb or ''} of {call.doc or call.thing} at {call.node} failed with {call.error}", call)
             end = call.t1 if call.t1 < math.inf else max(healed, call.t0)
             hindered = sum(min(fault.t1, end) - max(fault.t0, call.t0) for fault in self.faults("waits", call.node, call.t0, end))
