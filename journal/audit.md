@@ -249,3 +249,44 @@ In the same way, with one seed of each kind of run. **Of 8 seeds, 6 held.** The 
 
 In this round and the one before, no more than six seeds in a row have held, of the 30 that we ask. A rarer run cannot hold while directory locks do not,
 and a run of backups seldom can if it restores a primary that is cut off.
+
+## Five runs by a developer
+
+These were made by somebody who had written fixes, and are not an independent round. **Of 5 seeds, 3 held.** The two others were traced afterwards, from their records.
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| One fix before db4aeda | 1009 | upkeep | Held |
+| db4aeda | 1010 | editors | P4, in 6 checks: *Strayed*. Three versions were misnamed. |
+| | 1011 | wider | Held |
+| | 1012 | usual | Held |
+| | 1013 | editors | P4, in 15 checks: *Strayed*. Five versions were misnamed, and **two were in no file**. |
+
+*Strayed* is [next-editor-replaces-edit-in-backup](bugs/next-editor-replaces-edit-in-backup.md), by its stories: a save follows another site's slow rename to the backup's name.
+On the `stale-previous` documents it then ends as `NAME.previous` or a copy of that, and so is misnamed. On the `stale-attic` ones the backup is deleted, and the version with it.
+
+## At db4aeda
+
+The debug build, with nothing left out, one or two runs at a time, at a load of 50 to 170. **Of 9 seeds, 4 held.**
+
+| Seed | Kind | Calls | Verdict |
+|---|---|---|---|
+| 1101 | editors | 19,597 | P4: *Strayed*. One version was misnamed, and **two were in no file**. |
+| 1102 | rarer | 52,304 | *Folder*. *Mapping*, each time one that had outlived its node. P15: the judge's mistake, below. |
+| 1103 | editors | 19,015 | P4: *Strayed*. One version was misnamed. |
+| 1104 | backups | 56,532 | P20: *Restored*. Three deleted files were back. |
+| 1105 | wider | 36,334 | Held |
+| 1106 | upkeep | 40,151 | P12: **new, and not traced.** See below. |
+| 1107 | services | 38,477 | Held |
+| 1108 | sick | 42,892 | Held |
+| 1109 | usual | 46,601 | Held |
+
+**Seed 1106.** A leader was paused for 14 s, at a load of 130, just after all three nodes of its site had been renewed. It heard of the new leader as soon as it ran again, but its calls
+waited for 23 to 30 s more, while the other two nodes served. No answer was wrong, and it logged nothing. In other records a pause of 12 to 15 s costs 1 to 3 s more.
+
+**The judge's mistake.** A full disk refused a `close`, a duplicate of the descriptor kept its writes, and status rightly said `unsaved`. [That now passes](test-changes.md#since-db4aeda).
+
+The audit has become stricter in two ways. From seed 1104 on, runs of backups cut sites off again. From seed 1110 on, a save that begins after a full disk has its room back may not be refused.
+That had passed for a minute, which none of some 1,400 refusals in ten records needed.
+
+Seeds 1010, 1013 and 1101 were run again on a fix for *Strayed* before it was merged, and held. They are not counted.
