@@ -55,7 +55,7 @@ impl Threads {
 }
 
 impl Process {
-    fn of_thread(thread: u32) -> Option<Self> {
+    pub fn of_thread(thread: u32) -> Option<Self> {
         let status = read_proc(thread, "status")?;
         let pid = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
         // The second field is the program's name, which may itself hold spaces and brackets.

@@ -117,7 +117,7 @@ impl Adapter {
 
     /// The kernel decides as it opens a file whether its reads go through the gate. Each open begins with a lookup.
     fn gate_is_up(&self) -> impl Future<Output = ()> + Send + 'static {
-        let waiting = (!*self.guarded.borrow() && self.fs.has_neighbours()).then(|| self.guarded.clone());
+        let waiting = (!*self.guarded.borrow()).then(|| self.guarded.clone());
         async {
             if let Some(mut guarded) = waiting {
                 drop(guarded.wait_for(|guarded| *guarded).await);
@@ -530,7 +530,8 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn flush(&self, req: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        if fh == GATES_HANDLE {
+        // The gate also borrows programs' descriptors.
+        if fh == GATES_HANDLE || self.gate.has_thread(req.pid()) {
             return reply.ok();
         }
         let (fs, thread) = (self.fs.clone(), req.pid());

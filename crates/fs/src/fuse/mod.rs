@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -145,7 +146,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
             watchdog::start(device.1);
-            tokio::spawn(guard_among_neighbours(site, gate, device, guarded_sender));
+            tokio::spawn(guard(gate, device, fs.0.can_bypass.load(Ordering::Relaxed), guarded_sender));
         }
         let setting =
             early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
@@ -157,16 +158,11 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     mounting.await.expect("mounting does not panic")
 }
 
-/// On a site's only node nothing changes an open file behind the kernel's back, and reads are spared the gate.
-async fn guard_among_neighbours(site: Site, gate: Arc<Gate>, device: (u32, u32), done: watch::Sender<bool>) {
-    let mut group = site.log().group();
-    drop(site);
-    if group.wait_for(|group| group.nodes.len() > 1).await.is_ok()
-        && let Err(error) = hawser_site::blocking(move || gate.guard(device)).await
-    {
+async fn guard(gate: Arc<Gate>, device: (u32, u32), may_bypass: bool, done: watch::Sender<bool>) {
+    if let Err(error) = hawser_site::blocking(move || gate.guard(device, may_bypass)).await {
         tracing::warn!(
             %error,
-            "cannot use fanotify, so sendfile can miss saves while this node is paused or cut off; start it as root"
+            "cannot use fanotify, so sendfile can miss a save or send zeros during one; start the node as root"
         );
     }
     done.send_replace(true);

@@ -30,7 +30,10 @@ const MAX_MESSAGE_BYTES: usize = 1 << 24;
 #[derive(Serialize, Deserialize)]
 enum Request {
     /// The reply is `Result<(), String>`.
-    Guard(Device),
+    Guard {
+        device: Device,
+        may_bypass: bool,
+    },
     Inquire(Inquiry),
 }
 
@@ -75,8 +78,8 @@ impl Gate {
     }
 
     /// On return it guards every file that is opened on the mount, whose device this is. It blocks.
-    pub(crate) fn guard(&self, device: Device) -> Result<(), String> {
-        self.ask(&Request::Guard(device)).unwrap_or_else(|| Err("the gate has ended".into()))
+    pub(crate) fn guard(&self, device: Device, may_bypass: bool) -> Result<(), String> {
+        self.ask(&Request::Guard { device, may_bypass }).unwrap_or_else(|| Err("the gate has ended".into()))
     }
 
     /// It blocks.
@@ -108,8 +111,9 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
         let (mountpoint, guarded) = (mountpoint.clone(), guarded.clone());
         let answer = move || {
             let reply = match codec::decode(&request) {
-                Ok(Request::Guard(device)) => {
-                    let guarding = reads::guard(&mountpoint, device).map(|()| _ = guarded.set(device));
+                Ok(Request::Guard { device, may_bypass }) => {
+                    let guarding =
+                        reads::guard(&mountpoint, device, may_bypass).map(|()| _ = guarded.set(device));
                     codec::encode(&guarding.map_err(|error| error.to_string()))
                 }
                 Ok(Request::Inquire(inquiry)) => inquiry.answer(),

@@ -4,6 +4,9 @@
 //! that is paused or cut off cannot withdraw them in time. But `fanotify` can stop every read of a file system
 //! until a listener lets it pass. The gate lets such a call pass only after an `fstat`, which the node answers once
 //! it has brought the kernel up to date.
+//!
+//! That is not enough while the file changes: the kernel takes the size and the pages at different moments, and can
+//! send zeros that no version had. So the gate also sets `O_DIRECT` on the descriptor, which keeps such a call from both.
 
 use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -19,11 +22,12 @@ use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyResponse, InitFlags, MarkFlags, MaskFlags, Response,
 };
 use parking_lot::Mutex;
-use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, fadvise, statx};
+use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::Device;
 use crate::Errno;
+use crate::process::Process;
 use crate::system_call::SystemCall;
 
 /// These come to the node by themselves, where a signal can end their wait.
@@ -44,13 +48,15 @@ const MOST_IDLE_THREADS: usize = 8;
 /// for the gate, and first waits for whoever has a lease on that.
 struct Reads {
     stopped: Fanotify,
+    /// The mount's handles bypass the cache already, so `O_DIRECT` changes nothing about other calls.
+    may_bypass: bool,
     /// Held by the thread that waits for the next read.
     turn: Mutex<()>,
     idle_threads: AtomicUsize,
 }
 
 /// On return it guards every file that is opened on the mount.
-pub(super) fn guard(mountpoint: &Path, device: Device) -> io::Result<()> {
+pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::Result<()> {
     let top = rustix::fs::open(mountpoint, OFlags::PATH, Mode::empty())?;
     let path = PathBuf::from(format!("/proc/self/fd/{}", top.as_raw_fd()));
     if !is_on(&path, device) {
@@ -63,7 +69,7 @@ pub(super) fn guard(mountpoint: &Path, device: Device) -> io::Result<()> {
     let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
     let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
     stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
-    Arc::new(Reads { stopped, turn: Mutex::default(), idle_threads: 0.into() }).add_thread()
+    Arc::new(Reads { stopped, may_bypass, turn: Mutex::default(), idle_threads: 0.into() }).add_thread()
 }
 
 impl Reads {
@@ -80,7 +86,12 @@ impl Reads {
                 let _ = self.add_thread();
             }
             if let Some((caller, file)) = self.take_read() {
-                let is_plain = SystemCall::of(caller).is_some_and(|call| PLAIN_READS.contains(&call.number));
+                let call = SystemCall::of(caller);
+                if let Some(source) = call.and_then(source_of).filter(|_| self.may_bypass) {
+                    // Failing that, the call has the kernel's pages.
+                    let _ = bypass_cache(caller, source, file.as_fd());
+                }
+                let is_plain = call.is_some_and(|call| PLAIN_READS.contains(&call.number));
                 let may_pass = is_plain || catch_up(file.as_fd()).is_ok();
                 let response = if may_pass { Response::FAN_ALLOW } else { Response::FAN_DENY };
                 // It fails only if the caller has been killed.
@@ -120,6 +131,26 @@ pub(super) fn drop_all_pages(device: Device) -> io::Result<()> {
     is_done.recv_timeout(LONGEST_SEARCH).map(drop).map_err(io::Error::other)
 }
 
+/// The descriptor that a call copies from.
+fn source_of(call: SystemCall) -> Option<i32> {
+    match call.number {
+        libc::SYS_sendfile => Some(call.arguments[1] as i32),
+        libc::SYS_splice | libc::SYS_copy_file_range => Some(call.arguments[0] as i32),
+        _ => None,
+    }
+}
+
+/// Sets `O_DIRECT` on a descriptor of `thread`, if that is for `file`. The kernel looks at it once the call may pass.
+fn bypass_cache(thread: u32, descriptor: i32, file: BorrowedFd) -> Result<(), Errno> {
+    let process = Process::of_thread(thread).ok_or(Errno::SRCH)?;
+    let source = borrow(process.pid() as i32, descriptor)?;
+    let flags = fcntl_getfl(&source)?;
+    if flags.contains(OFlags::DIRECT) || identity(&source, "")? != identity(file, "")? {
+        return Ok(());
+    }
+    fcntl_setfl(&source, flags | OFlags::DIRECT)
+}
+
 /// Leaves the kernel with nothing of the file that is older than this call.
 fn catch_up(file: BorrowedFd) -> Result<(), Errno> {
     let size = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).map(|it| it.stx_size);
@@ -147,13 +178,22 @@ fn drop_pages((pid, descriptor): (i32, i32), device: Device) -> Result<(), Errno
     if !is_on(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), device) {
         return Ok(());
     }
+    fadvise(borrow(pid, descriptor)?, 0, None, Advice::DontNeed)
+}
+
+/// A duplicate of another process's descriptor. The node ignores the gate's close of it.
+fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
     let process = pidfd_open(Pid::from_raw(pid).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
-    let file = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
-    fadvise(file.as_fd(), 0, None, Advice::DontNeed)
+    pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
 }
 
 fn is_on(path: &Path, device: Device) -> bool {
-    let is_there = |file: Statx| (file.stx_dev_major, file.stx_dev_minor) == device;
+    identity(CWD, path).is_ok_and(|(found, _)| found == device)
+}
+
+/// A file's device and inode number.
+fn identity(from: impl AsFd, path: impl AsRef<Path>) -> Result<(Device, u64), Errno> {
     // With these flags the kernel asks no file system.
-    statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).is_ok_and(is_there)
+    let file = statx(from, path.as_ref(), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Ok(((file.stx_dev_major, file.stx_dev_minor), file.stx_ino))
 }
