@@ -1,9 +1,10 @@
-# A delivery waits five minutes for a receiver that has fallen silent
-Status: open
+# A delivery waited five minutes for a receiver that had fallen silent
+Status: fixed
 
 **How it showed.** In the review of [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md). The node that was taking in the saves of superseded nodes was paused
-or cut off midway, and another office that was up did not get them. They stay on the old disk meanwhile.
-**Cause.** By reading: the sender waits 300 s for each message (`MESSAGE_LIMIT` in `net/src/delivery.rs`), so that a megabyte can cross the slowest link. Nothing tells it a silent receiver from a slow one.
-**Fix.** None has been tried. A receiver could give a sign of life every few seconds.
-**Test.** `tests/defects/recovery/delivery-waits-for-silent-receiver.sh`, which is expected to fail. It pauses the receiver, and waits 45 s. Now and then the file arrives all the same; why has not been traced.
-**Cost.** None.
+or cut off midway, and another office that was up did not get them. They stayed on the old disk meanwhile.
+**Cause.** The sender waited 300 s for each message, so that a megabyte can cross the slowest link. Nothing told it a silent receiver from a slow one.
+**Fix.** The receiver sends an empty frame each second, whatever it is doing, and the sender listens also while it sends (`net/src/delivery.rs`). After 8 s of silence it tries the next node.
+If none takes the delivery, it is twice as patient in the next round, up to the old 300 s, so a link that often stalls is still used.
+**Test.** `tests/defects/recovery/delivery-waits-for-silent-receiver.sh` failed before, and passes now. The growing patience has no test.
+**Cost.** Some 100 bytes a second during a delivery. After a stall of 8 s the sender starts again elsewhere. The formats have changed.

@@ -121,7 +121,7 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
             match receiver {
                 Some(receiver) => {
                     greeting::answer(&mut stream, Ok(())).await?;
-                    shared.spawn(receiver(peer, Delivery(stream)));
+                    shared.spawn(receiver(peer, Delivery::to_take_in(stream)));
                     return Ok(());
                 }
                 None => Refusal::Starting,

@@ -29,6 +29,9 @@ const BYTES_AT_ONCE: u64 = 1 << 20;
 const FILES_AT_ONCE: usize = 256;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(20);
+/// How long a receiver may be silent. It doubles after each round in which one was, since that may be the link's way.
+const FIRST_PATIENCE: Duration = Duration::from_secs(8);
+const LAST_PATIENCE: Duration = Duration::from_secs(300);
 /// How long the receiver waits for saves that are on their way to it, before it takes them for ones that may be lost.
 const BYTES_IN_TRANSIT: Duration = Duration::from_secs(15);
 /// Longer than an election takes.
@@ -74,13 +77,9 @@ async fn send(to: &mut Delivery, message: &impl Serialize) -> io::Result<()> {
     to.send(&codec::encode(message)).await
 }
 
-async fn recv<T: DeserializeOwned>(from: &mut Delivery) -> io::Result<T> {
-    codec::decode(&from.recv().await?).map_err(io::Error::other)
-}
-
 async fn ask<T: DeserializeOwned>(sender: &mut Delivery, question: Ask) -> io::Result<T> {
     send(sender, &question).await?;
-    recv(sender).await
+    codec::decode(&sender.recv().await?).map_err(io::Error::other)
 }
 
 /// Refuses whom a link would be refused.
@@ -95,10 +94,10 @@ fn check(site: &Site, peer: Peer) -> io::Result<()> {
 impl Wan {
     /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
     pub(crate) async fn deliver(&self) {
-        let (site, mut pause) = (&self.0.site, FIRST_RETRY);
+        let (site, mut pause, mut patience) = (&self.0.site, FIRST_RETRY, FIRST_PATIENCE);
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
-            let attempt = self.deliver_to_any().await;
+            let attempt = self.deliver_to_any(&mut patience).await;
             match &attempt {
                 Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
                 Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
@@ -127,22 +126,30 @@ impl Wan {
     }
 
     /// Tries the site's own later nodes, then the primary, and then the rest. Says what stopped the first that answered.
-    async fn deliver_to_any(&self) -> Attempt {
+    async fn deliver_to_any(&self, patience: &mut Duration) -> Attempt {
         let (site, config) = (&self.0.site, &self.0.config);
         let mut routes = gateway::routes(site, &config.first_contact(), &config.other_sites);
         routes.sort_by_key(|route| !route.vital);
         let neighbours = (self.0.net.site(), site.log().outdated_by().unwrap_or_default());
         let sites = [neighbours].into_iter().chain(routes.into_iter().map(|it| (it.site, it.addresses)));
-        let mut failure = None;
+        let (mut failure, mut met_silence) = (None, false);
         for (id, addresses) in sites {
             for address in addresses {
-                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address).await else { continue };
+                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address, *patience).await else {
+                    continue;
+                };
                 let name = gateway::name(site, id);
                 match self.answer_receiver(peer, receiver).await {
                     Ok(leftovers) => return Ok((name, leftovers)),
-                    Err(error) => _ = failure.get_or_insert(format!("{name}: {error}")),
+                    Err(error) => {
+                        met_silence |= error.kind() == io::ErrorKind::TimedOut;
+                        failure.get_or_insert(format!("{name}: {error}"));
+                    }
                 }
             }
+        }
+        if met_silence {
+            *patience = LAST_PATIENCE.min(*patience * 2);
         }
         Err(failure.unwrap_or_else(|| "no node of the fleet answers".to_owned()))
     }
@@ -153,10 +160,12 @@ impl Wan {
         let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
         let keys = Keys { site: &key, authority: authority.as_ref() };
         let mut leftovers = Leftovers::new(Vector::default());
+        let mut question = receiver.recv().await?;
         loop {
-            let answer = match recv(&mut receiver).await? {
+            let answer = match codec::decode(&question).map_err(io::Error::other)? {
                 Ask::Begin(held) => {
                     leftovers = Leftovers::new(held);
+                    question = receiver.recv().await?;
                     continue;
                 }
                 Ask::Doubts => codec::encode(&block_in_place(|| site.view().tree().doubts())),
@@ -184,7 +193,7 @@ impl Wan {
                 }
                 Ask::End(outcome) => return outcome.map(|()| leftovers).map_err(io::Error::other),
             };
-            receiver.send(&answer).await?;
+            question = receiver.exchange(&answer).await?;
             if let Some(rate) = config.max_rate {
                 tokio::time::sleep(Duration::from_secs_f64(answer.len() as f64 / rate.get() as f64)).await;
             }
