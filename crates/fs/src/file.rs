@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hawser_model::{AttrChange, Body, Content, Time};
 use hawser_site::{Family, Position, Site, SitePin, View};
 use hawser_tree::{Basis, Ino, Item};
-use tokio::sync::{Mutex, RwLock};
+use tokio::sync::{Mutex, RwLock, watch};
 
 use crate::appends::HalfAppended;
 use crate::database::Index;
@@ -41,6 +41,8 @@ pub(crate) struct OpenFile {
     pub refreshing: Mutex<()>,
     /// The kernel has read pages of it into its cache.
     pub has_pages: AtomicBool,
+    /// Each is closed when such a read ends.
+    page_reads: parking_lot::Mutex<Vec<watch::Receiver<()>>>,
     /// SQLite has locked it as a database.
     pub is_database: AtomicBool,
     /// Since when this node has left its index to another, though that was free.
@@ -188,6 +190,7 @@ impl OpenFile {
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
             has_pages: has_pages.into(),
+            page_reads: Default::default(),
             is_database: false.into(),
             giving_way: Default::default(),
             is_autosaving: false.into(),
@@ -222,6 +225,23 @@ impl OpenFile {
         }
         // One that has a large mapping to save is not waited for.
         drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
+    }
+
+    /// The kernel is reading pages into its cache, until this is dropped.
+    pub fn begin_page_read(&self) -> watch::Sender<()> {
+        self.has_pages.store(true, Ordering::Relaxed);
+        let ((ended, has_ended), mut reads) = (watch::channel(()), self.page_reads.lock());
+        reads.retain(|read| read.has_changed().is_ok());
+        reads.push(has_ended);
+        ended
+    }
+
+    /// The kernel waits for those that are under way before it drops the pages, and no signal ends that wait.
+    pub async fn outwait_page_reads(&self) {
+        let reads = self.page_reads.lock().clone();
+        for mut read in reads {
+            let _ = read.changed().await;
+        }
     }
 
     /// Changes the unsaved writes, if there are any.

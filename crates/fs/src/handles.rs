@@ -180,6 +180,9 @@ impl FileSystem {
             },
         };
         let process = self.0.threads.process_of(caller.thread);
+        if access.truncate || !file.state.lock().await.pages.is_current() {
+            file.outwait_page_reads().await;
+        }
         file.outwait_refused_writes().await;
         self.discard_unlocked_writes_to(&file).await;
         if access.truncate {
@@ -296,7 +299,7 @@ impl FileSystem {
     /// Like [`Self::read`], for the kernel's cache.
     pub async fn read_pages(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
         let file = self.0.handles.get(handle)?.file.clone();
-        file.has_pages.store(true, Ordering::Relaxed);
+        let _reading = file.begin_page_read();
         let state = file.state.lock().await;
         let (of, is_index) = (state.pages.twins, state.index.is_some());
         drop(state);

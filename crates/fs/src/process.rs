@@ -179,6 +179,11 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
     pending.is_some_and(|signals| signals & (1 << (libc::SIGKILL - 1)) != 0)
 }
 
+/// Whether a thread has ended, even if its parent has not yet waited for it.
+pub(crate) fn is_dead(thread: u32) -> bool {
+    has_ended(thread) || read_proc(thread, "status").is_some_and(|status| status.contains("\nState:\tZ"))
+}
+
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
 }

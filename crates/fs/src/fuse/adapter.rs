@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::cache::KernelCache;
-use super::calls::Nature::{Change, Irrevocable, LockWait, Query};
+use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
 use super::node_ids::{BY_NUMBER, Directories, Place, ino};
@@ -460,7 +460,8 @@ impl fuser::Filesystem for Adapter {
                 None => fs.read_pages(handle, offset, size as usize).await,
             }
         };
-        self.run(req, Query, work, reply, move |reply, data| reply.data(&data))
+        let nature = if owner.is_some() { Query } else { Paging };
+        self.run(req, nature, work, reply, move |reply, data| reply.data(&data))
     }
 
     fn write(

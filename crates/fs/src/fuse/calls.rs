@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::process::is_being_killed;
+use crate::process::{is_being_killed, is_dead};
 use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.
@@ -30,6 +30,9 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub(super) enum Nature {
     /// It changes nothing, and is dropped.
     Query,
+    /// Like a query, for the kernel's cache. If that is reading ahead, no signal reaches it, and its pages stay
+    /// locked against other programs. So it is also dropped once its thread is dead. Whoever needs them asks again.
+    Paging,
     /// It may be in the site log already, so once begun it runs to its end.
     Change,
     /// Like a change, but it must begin too: the kernel has acted on it already, and never sends it again.
@@ -118,6 +121,19 @@ impl Calls {
     }
 
     async fn given_up(&self, nature: Nature, thread: u32, signal: &Notify) {
+        let died = async {
+            tokio::time::sleep(PATIENCE).await;
+            while !is_dead(thread) {
+                tokio::time::sleep(SILENCE).await;
+            }
+        };
+        tokio::select! {
+            () = self.interrupted(nature, thread, signal) => {}
+            () = died, if nature == Nature::Paging => {}
+        }
+    }
+
+    async fn interrupted(&self, nature: Nature, thread: u32, signal: &Notify) {
         let patient_until = Instant::now() + PATIENCE;
         signal.notified().await;
         if nature == Nature::LockWait {
@@ -127,7 +143,8 @@ impl Calls {
             .await
             .is_ok()
         {
-            if nature == Nature::Query && patient_until <= Instant::now() && is_being_killed(thread) {
+            let changes_nothing = matches!(nature, Nature::Query | Nature::Paging);
+            if changes_nothing && patient_until <= Instant::now() && is_being_killed(thread) {
                 return;
             }
             tokio::time::sleep(SILENCE / 4).await;
