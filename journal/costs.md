@@ -89,3 +89,5 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - The fixes for [what new seeds of the simulator found](simulation.md#after-the-bugs-were-mended) leave an extra conflict copy in rare cases, and take one more index lookup for each file that is adopted.
 - A moved file [remembers where it was last saved](bugs/next-editor-replaces-edit-in-backup.md), its next save has one more operation, and each node looks for strayed edits four times a second. The formats have changed.
 - A delete or a rename looks through [all processes that have read anything on its node](bugs/editor-that-runs-rm-leaves-no-copy.md), and takes a second round of the site log if one of them has missed a version.
+- A site of one node [has the gate too](bugs/sendfile-during-truncation-gives-zeros.md): each read takes a trip to it and breaks a write lease. `sendfile`, `splice` and `copy_file_range` have no cache, and leave `O_DIRECT` set on their source.
+- The receiver of a delivery [sends a sign of life each second](bugs/delivery-waits-for-silent-receiver.md), and one that is silent for 8 s is left for another. The formats have changed.

@@ -2,10 +2,11 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (5)
+## Tried, and still open (6)
 
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that is cut off, one `copy_file_range` stops at the file's old end
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
+- [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
@@ -14,7 +15,16 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waits five minutes for a receiver that has fallen silent
 - [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader cannot be killed while a mapping of its file waits for a silent node
+## Open, and not reached (9)
+
+- [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
+- [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
+- [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file comes back
+- [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
+- [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that is saved under the name of a conflict copy which has just been renamed takes the original's name
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gives zeros
+- [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
+- [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (342)
@@ -79,6 +89,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
+- [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
@@ -125,6 +136,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
 - [killed-node-sends-old-version](killed-node-sends-old-version.md): `sendfile` on a node that is killed sends an old version
+- [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader could not be killed while a mapping of its file waited for a silent node
 - [killed-reader-waits-for-silent-node](killed-reader-waits-for-silent-node.md): A program that waited for bytes which only a silent node might have could not be killed
 - [known-damage-is-invisible](known-damage-is-invisible.md): Known damage showed in nothing that can be monitored
 - [large-files-deadlock-for-room](large-files-deadlock-for-room.md): Two large files each took half of the room, and all incoming work stopped
@@ -293,6 +305,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
+- [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gave zeros
 - [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
 - [sendfile-reads-old-version](sendfile-reads-old-version.md): `sendfile` missed another node's save
 - [service-skips-change-of-case](service-skips-change-of-case.md): With `serve --user`, a rename that changed only the case did nothing

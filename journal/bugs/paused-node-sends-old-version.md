@@ -8,7 +8,7 @@ changes that (`fuse_splice_read`), as a first attempt with `FOPEN_DIRECT_IO` fou
 at once, and any other after an `fstat`, which the node answers only when it is fresh and has [refreshed the kernel](busy-node-sends-old-version.md). No clock is involved.
 When the node dies, the gate has the kernel drop the pages of the files that are still open, and ends.
 **Test.** `tests/defects/nodes/paused-node-sends-old-version.sh`, `cut-off-node-sends-old-version.sh` and `killed-node-sends-old-version.sh` failed before and pass now.
-**Cost.** Only on a site of several nodes. Each read takes a trip to the gate and an `open` by it: 4 KiB took 166 µs against 68 at the median, in one run of a debug build on a busy machine, and reads of 1 MiB were about as fast as before. One more process, which stays root, and one `fanotify`
+**Cost.** At first only on a site of several nodes, and [now on all](sendfile-during-truncation-gives-zeros.md). Each read takes a trip to the gate and an `open` by it: 4 KiB took 166 µs against 68 at the median, in one run of a debug build on a busy machine, and reads of 1 MiB were about as fast as before. One more process, which stays root, and one `fanotify`
 group, of which Linux allows a user 128. A read that is under way when the node dies may get `EPERM`. Every read breaks a write lease (`F_SETLEASE`).
 A node that is not started as root has no gate, says so in its log, and is as before.
 **What is left.** [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md). A mapping is read by the processor, with no call to stop. On a dead mount the kernel

@@ -1,9 +1,12 @@
-# A `sendfile` during a truncation on the same node gives zeros
-Status: open
+# A `sendfile` during a truncation on the same node gave zeros
+Status: fixed
 
-**How it showed.** It is what is left of [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md). It takes a few seconds of rewriting to show.
-**Cause.** The node has emptied the file while the kernel still has the old size, and the kernel fills a short answer up with zeros. No flag of a handle keeps `sendfile` from the cache.
-**Fix.** None has been built. The node could hold such an answer back until the kernel has the new size, but the writer may make the file long again before the reader looks at the page.
-It could give the old bytes until the truncating call has returned, but it is not told when that is, and later they would lie beyond the file's end.
-**Test.** `tests/defects/audited/sendfile-during-truncation-gives-zeros.sh`, which is expected to fail.
-**Cost.** None.
+**How it showed.** It is what was left of [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md). It took a few seconds of rewriting to show.
+**Cause.** The kernel takes a page and the file's size at different moments, and fills a short answer up with zeros. No flag that the node can give a handle keeps `sendfile` from the cache.
+Holding answers back cannot cure that: the node hears neither of readers that share a page, nor when one has looked at the size.
+**Fix.** `O_DIRECT` on the descriptor does keep it from the cache, and the kernel looks at that only after the gate has let the call pass. So the gate sets it on the source of each `sendfile`, `splice` and
+`copy_file_range` (`bypass_cache` in `fs/src/gate/reads.rs`), and the node answers those like a `read`. A site of one node now has the gate too.
+**Test.** `tests/defects/audited/sendfile-during-truncation-gives-zeros.sh` failed before, and passes now.
+**Cost.** A site of one node pays [for the gate](paused-node-sends-old-version.md) as the others do: a trip for each read, a `fanotify` group, and write leases. Those three calls have no cache and no reading ahead.
+The flag stays set, where `F_GETFL` shows it. If another thread changes that descriptor's flags in the moment in which the gate first does, its change can be lost.
+**What is left.** The gate must be there, and see the call. It cannot before Linux 6.6, on a node that is not started as root or may not trace programs, for `io_uring`, or for a 32-bit program. Those can open the file with `O_DIRECT` themselves.
