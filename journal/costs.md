@@ -91,3 +91,5 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - A delete or a rename looks through [all processes that have read anything on its node](bugs/editor-that-runs-rm-leaves-no-copy.md), and takes a second round of the site log if one of them has missed a version.
 - A site of one node [has the gate too](bugs/sendfile-during-truncation-gives-zeros.md): each read takes a trip to it and breaks a write lease. `sendfile`, `splice` and `copy_file_range` have no cache, and leave `O_DIRECT` set on their source.
 - The receiver of a delivery [sends a sign of life each second](bugs/delivery-waits-for-silent-receiver.md), and one that is silent for 8 s is left for another. The formats have changed.
+- The gate [traces a thread for a moment](bugs/cut-off-node-copies-to-old-end.md) if its `copy_file_range` has met a file's old end, and the service allows `ptrace` for that.
+- When a node stops or dies, a program that has a file open and mapped [gets `SIGBUS`](bugs/killed-node-maps-old-version.md) where it went on with the pages that it had.

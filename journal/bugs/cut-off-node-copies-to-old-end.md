@@ -1,13 +1,13 @@
-# On a node that is cut off, one `copy_file_range` stops at the file's old end
-Status: tried and failed
+# On a node that was cut off, one `copy_file_range` stopped at the file's old end
+Status: fixed
 
-**How it showed.** While [paused-node-sends-old-version](paused-node-sends-old-version.md) was being fixed. The call waits until the node is back, and then copies no more than the file
-used to have from that offset, which may be nothing. The next call is right.
-**Cause.** `vfs_copy_file_range` cuts the length to the size that the kernel has before it tells the file system or `fanotify` of the call.
-**Fix.** The gate stops this call too, and so mends its bytes, but cannot give it back its length. It could only refuse it, and cannot tell this call from one that
-merely overlaps an append, which must not fail.
-**Experiments**, on Linux 7.3, where it still shows. A listener that denies the call at the end of a file makes it fail with `EPERM`, so refusing is possible. But the event does not say what length is left, and
-the kind that does (`FAN_PRE_ACCESS`) is refused on FUSE with `EOPNOTSUPP`. So the gate would have to refuse every such call that a lapse of the lease overlaps, and an ordinary `cp` would fail at each election (P6).
-A `cp` is never wrong as it is: its `open` brings the size. Telling the kernel too large a size needs a node that runs, and the message that [made a seek lose data](paused-node-overwrites-saved-line.md).
-**Test.** `tests/defects/nodes/cut-off-node-copies-to-old-end.sh`, which is expected to fail.
-**Cost.** None.
+**How it showed.** While [paused-node-sends-old-version](paused-node-sends-old-version.md) was being fixed. The call waited until the node was back, and then copied no more than the file
+used to have from that offset, which may be nothing. The next call was right.
+**Cause.** `vfs_copy_file_range` cuts the length to the size that the kernel has before it tells the file system or `fanotify` of the call. No answer to either gives it back its length, and a refusal would break P6.
+**Fix.** A short copy is allowed, and an empty one has done nothing, so it can be made again. If the gate finds that the file has grown past the call's offset, it stops the thread on its way out
+with `ptrace`, and has the kernel restart the call (`fs/src/gate/copies.rs`).
+**Test.** `tests/defects/nodes/cut-off-node-copies-to-old-end.sh` failed before, and passes now. By hand, with the node paused, under `serve --user`, with an offset and a timer's signals: 12 of 12 calls copied the line.
+A program that followed a log with 8,000 such calls, beside appends on two nodes, had an exact copy.
+**Cost.** The service allows `ptrace`. Such a call runs twice.
+**What is left.** It is built only for x86-64, and fails for a thread that a debugger has. By reading, the gate also misses a call if the node comes back and refreshes the size
+between the call's start and the gate's first look. That has not been seen. To stop every call would close it, but the stop counts as a signal, which cuts short a call that has bytes to copy.

@@ -11,7 +11,7 @@ When the node dies, the gate has the kernel drop the pages of the files that are
 **Cost.** At first only on a site of several nodes, and [now on all](sendfile-during-truncation-gives-zeros.md). Each read takes a trip to the gate and an `open` by it: 4 KiB took 166 µs against 68 at the median, in one run of a debug build on a busy machine, and reads of 1 MiB were about as fast as before. One more process, which stays root, and one `fanotify`
 group, of which Linux allows a user 128. A read that is under way when the node dies may get `EPERM`. Every read breaks a write lease (`F_SETLEASE`).
 A node that is not started as root has no gate, says so in its log, and is as before.
-**What is left.** [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md). A mapping is read by the processor, with no call to stop. On a dead mount the kernel
-keeps the size, and any page that is mapped or still in a pipe.
+**What is left.** [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md), since fixed. A mapping is read by the processor, with no call to stop. On a dead mount the kernel
+keeps the size, and any page that is still in a pipe, or mapped [with no descriptor](killed-node-maps-old-version.md).
 **Review.** Run with the node paused: `splice`, `sendfile` from the start and from the old end, and `RWF_NOWAIT`, on descriptors for reading and for both, after a rewrite in place that kept the size,
 shortened the file or lengthened it. None of the 24 gave old bytes. `io_uring` was not tried.

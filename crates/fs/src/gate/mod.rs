@@ -3,6 +3,7 @@
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount.
 
+mod copies;
 mod reads;
 
 use std::collections::HashMap;

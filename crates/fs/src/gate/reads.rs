@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io, ptr, thread};
 
 use libc::fanotify_event_metadata as Event;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -26,6 +26,7 @@ use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::Device;
+use super::copies::{offset_of_copy, repeat_if_empty};
 use crate::Errno;
 use crate::process::Process;
 use crate::system_call::SystemCall;
@@ -86,19 +87,41 @@ impl Reads {
                 let _ = self.add_thread();
             }
             if let Some((caller, file)) = self.take_read() {
-                let call = SystemCall::of(caller);
-                if let Some(source) = call.and_then(source_of).filter(|_| self.may_bypass) {
-                    // Failing that, the call has the kernel's pages.
-                    let _ = bypass_cache(caller, source, file.as_fd());
-                }
-                let is_plain = call.is_some_and(|call| PLAIN_READS.contains(&call.number));
-                let may_pass = is_plain || catch_up(file.as_fd()).is_ok();
-                let response = if may_pass { Response::FAN_ALLOW } else { Response::FAN_DENY };
-                // It fails only if the caller has been killed.
-                let _ = self.stopped.write_response(FanotifyResponse::new(file.as_fd(), response));
+                self.answer(caller, file.as_fd());
             }
         }
         self.idle_threads.fetch_sub(1, Relaxed);
+    }
+
+    fn answer(&self, caller: u32, file: BorrowedFd) {
+        // It fails only if the caller has been killed.
+        let respond = |response| _ = self.stopped.write_response(FanotifyResponse::new(file, response));
+        // First, since the node may be bringing the kernel up to date at this moment.
+        let size_before = cached_size(file);
+        let call = SystemCall::of(caller);
+        if call.is_some_and(|call| PLAIN_READS.contains(&call.number)) {
+            return respond(Response::FAN_ALLOW);
+        }
+        let mut copies_from = None;
+        if let Some((call, source)) = call.and_then(|call| Some((call, source_of(caller, call, file)?))) {
+            if self.may_bypass {
+                // Failing that, the call has the kernel's pages.
+                let _ = bypass_cache(source.as_fd());
+            }
+            if call.number == libc::SYS_copy_file_range {
+                copies_from = offset_of_copy(call, source.as_fd());
+            }
+        }
+        if catch_up(file).is_err() {
+            return respond(Response::FAN_DENY);
+        }
+        match (copies_from, size_before, cached_size(file)) {
+            (Some(offset), Ok(before), Ok(now)) if (before..now).contains(&offset) => {
+                // It fails if a debugger has the thread.
+                let _ = repeat_if_empty(caller, || respond(Response::FAN_ALLOW));
+            }
+            _ => respond(Response::FAN_ALLOW),
+        }
     }
 
     /// Once the node has ended it waits for ever. To take a read then would fail it with `EPERM`.
@@ -125,44 +148,49 @@ impl Reads {
 }
 
 /// For when the node has ended. Reads go on waiting until the gate ends too, and must then find no pages.
+/// Nor must a mapping, which would go on showing them after other nodes' saves.
 pub(super) fn drop_all_pages(device: Device) -> io::Result<()> {
     let (done, is_done) = mpsc::channel();
     thread::spawn(move || done.send(descriptors().filter_map(|it| drop_pages(it, device).ok()).count()));
     is_done.recv_timeout(LONGEST_SEARCH).map(drop).map_err(io::Error::other)
 }
 
-/// The descriptor that a call copies from.
-fn source_of(call: SystemCall) -> Option<i32> {
-    match call.number {
-        libc::SYS_sendfile => Some(call.arguments[1] as i32),
-        libc::SYS_splice | libc::SYS_copy_file_range => Some(call.arguments[0] as i32),
-        _ => None,
-    }
+/// The descriptor that a call of `thread` copies from, if that is for `file`.
+fn source_of(thread: u32, call: SystemCall, file: BorrowedFd) -> Option<OwnedFd> {
+    let descriptor = match call.number {
+        libc::SYS_sendfile => call.arguments[1],
+        libc::SYS_splice | libc::SYS_copy_file_range => call.arguments[0],
+        _ => return None,
+    };
+    let source = borrow(Process::of_thread(thread)?.pid() as i32, descriptor as i32).ok()?;
+    (identity(&source, "").ok()? == identity(file, "").ok()?).then_some(source)
 }
 
-/// Sets `O_DIRECT` on a descriptor of `thread`, if that is for `file`. The kernel looks at it once the call may pass.
-fn bypass_cache(thread: u32, descriptor: i32, file: BorrowedFd) -> Result<(), Errno> {
-    let process = Process::of_thread(thread).ok_or(Errno::SRCH)?;
-    let source = borrow(process.pid() as i32, descriptor)?;
-    let flags = fcntl_getfl(&source)?;
-    if flags.contains(OFlags::DIRECT) || identity(&source, "")? != identity(file, "")? {
-        return Ok(());
-    }
-    fcntl_setfl(&source, flags | OFlags::DIRECT)
+/// The kernel looks at the flag only once the call may pass.
+fn bypass_cache(source: BorrowedFd) -> Result<(), Errno> {
+    let flags = fcntl_getfl(source)?;
+    if flags.contains(OFlags::DIRECT) { Ok(()) } else { fcntl_setfl(source, flags | OFlags::DIRECT) }
 }
 
 /// Leaves the kernel with nothing of the file that is older than this call.
 fn catch_up(file: BorrowedFd) -> Result<(), Errno> {
-    let size = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).map(|it| it.stx_size);
     for _ in 0..TRIES_TO_STAT {
-        match size(AtFlags::STATX_FORCE_SYNC) {
-            Ok(answer) if answer == size(AtFlags::STATX_DONT_SYNC)? => break,
+        match size(file, AtFlags::STATX_FORCE_SYNC) {
+            Ok(answer) if answer == cached_size(file)? => break,
             Ok(_) => {}
             // The call then meets that error itself.
             Err(_) => return fadvise(file, 0, None, Advice::DontNeed),
         }
     }
     Ok(())
+}
+
+fn cached_size(file: BorrowedFd) -> Result<u64, Errno> {
+    size(file, AtFlags::STATX_DONT_SYNC)
+}
+
+fn size(file: BorrowedFd, how: AtFlags) -> Result<u64, Errno> {
+    statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).map(|it| it.stx_size)
 }
 
 /// Every descriptor of every process.
@@ -175,10 +203,26 @@ fn descriptors() -> impl Iterator<Item = (i32, i32)> {
 }
 
 fn drop_pages((pid, descriptor): (i32, i32), device: Device) -> Result<(), Errno> {
-    if !is_on(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), device) {
+    let path = PathBuf::from(format!("/proc/{pid}/fd/{descriptor}"));
+    // A mount that answers is a new one, which has been given the same number.
+    if !is_on(&path, device) || statx(CWD, &path, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).is_ok() {
         return Ok(());
     }
-    fadvise(borrow(pid, descriptor)?, 0, None, Advice::DontNeed)
+    let file = borrow(pid, descriptor)?;
+    drop_mapped_pages(file.as_fd());
+    fadvise(file, 0, None, Advice::DontNeed)
+}
+
+/// FUSE drops all of a file's pages when a handle that bypasses the cache is mapped, and does not ask the node.
+#[expect(unsafe_code, reason = "no crate offers this call safely")]
+fn drop_mapped_pages(file: BorrowedFd) {
+    // SAFETY: the kernel chooses the address, and nothing can use the mapping.
+    unsafe {
+        let page = libc::mmap(ptr::null_mut(), 1, libc::PROT_NONE, libc::MAP_PRIVATE, file.as_raw_fd(), 0);
+        if page != libc::MAP_FAILED {
+            libc::munmap(page, 1);
+        }
+    }
 }
 
 /// A duplicate of another process's descriptor. The node ignores the gate's close of it.
