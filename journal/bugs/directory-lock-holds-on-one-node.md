@@ -8,5 +8,6 @@ Status: tried and failed
 closes and changes of that directory got no event from `flock`, so the gate has none either.
 The gate could hold a lock of its own in place of another node's. But once programs on two nodes have the directory open, it would have to do so on one of them before either calls.
 That refuses a free lock to `flock -n` whenever somebody is listing the directory elsewhere, and each listing would have to go through the site log. We did not build it.
+Outside FUSE, a security module is asked before each lock. One in BPF could refuse all locks on the mount's directories, but not make them wait for another node. It needs a kernel that has that switched on, and was not tried.
 **Test.** `tests/defects/admitted/directory-lock-holds-on-one-node.sh`, which is expected to fail.
 **Cost.** Lock a file.
