@@ -16,6 +16,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (347)
+## Fixed (342)
+## Fixed (335)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -26,6 +28,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
+- [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted

@@ -26,7 +26,7 @@ use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
-use crate::object::Position;
+use crate::object::{Dismissal, Position};
 use crate::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
@@ -205,10 +205,8 @@ impl Tree<'_> {
         for (id, was) in changed.iter().filter(|(_, was)| !was.is_empty()) {
             let is = view.record(*id).faces(*id);
             for old in was.iter().filter(|old| is.iter().all(|face| face.line != old.line)) {
-                for branch in view.branches_from(old.seen).into_iter().filter(|it| it.head.body != old.body) {
-                    let deletion = branch.deletion();
-                    gone.extend(deletion.map(|it| ((it.lamport, it.by.site, branch.head.body), old.clone())));
-                }
+                let deleted = view.deleted_after(old.seen).into_iter().filter(|(_, body)| *body != old.body);
+                gone.extend(deleted.map(|(by, body)| ((by.lamport, by.by.site, body), old.clone())));
             }
         }
         let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
@@ -358,14 +356,23 @@ impl View<'_> {
         at == end
     }
 
-    /// The branch that a version is on, and the forks that descend from it.
-    fn branches_from(&self, seen: Seen) -> Vec<Branch> {
+    /// The deletes of versions that were made from `seen`, each with the bytes that its author saw.
+    fn deleted_after(&self, seen: Seen) -> Vec<(Dismissal, Body)> {
         let Some(object) = self.object(seen.object) else { return Vec::new() };
         let Some(found) = self.find(&object, seen) else { return Vec::new() };
-        let descends = |(branch, it): &(usize, &Branch)| {
-            object.descends(Position { branch: *branch, depth: it.head.depth }, found.position())
+        let deleted = |(index, branch): (usize, &Branch)| {
+            let delete = branch.dismissed.filter(|it| !it.absorbed)?;
+            let position = Position { branch: index, depth: delete.depth };
+            if !object.descends(position, found.position()) || position == found.position() {
+                return None;
+            } else if delete.depth == branch.head.depth {
+                return Some((delete, branch.head.body.clone()));
+            }
+            // Another site has saved on top of it.
+            let mut older = self.superseded(seen.object).filter_map(|old| self.find(&object, old));
+            Some((delete, older.find(|old| old.position() == position)?.version.body))
         };
-        object.branches.iter().enumerate().filter(descends).map(|(_, branch)| branch.clone()).collect()
+        object.branches.iter().enumerate().filter_map(deleted).collect()
     }
 
     /// Whether nothing has a place, and no program here may be about to refill it.
