@@ -36,6 +36,7 @@ impl Edit<'_, '_> {
             Ok(file) => self.save_shown(&file, save)?,
             Err(_) => self.save_unshown(save)?,
         };
+        self.keep_new(ino, false);
         if save.manner != Manner::Append || save.built_on != Some(save.content) {
             self.note_save(ino, save.manner);
         }
@@ -87,7 +88,6 @@ impl Edit<'_, '_> {
         } else if stale.is_some() || !self.resume(save, Some(file), &inode) {
             self.save_over(file, inode, stale, self.may_reclaim(file, save));
         }
-        self.keep_new(save.ino, false);
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
         self.urgent |= save.public.is_some();
