@@ -43,6 +43,11 @@ pub enum Unfit {
     /// See the message.
     #[error("somebody at this site is writing to it")]
     Open,
+    /// See the message.
+    #[error(
+        "the version to keep is withheld, because its directory was opened up without it, and must be saved again first"
+    )]
+    Withheld,
     /// It is no longer shown.
     #[error(transparent)]
     Gone(#[from] CallError),
@@ -100,7 +105,7 @@ impl View<'_> {
                 let holder = holder.ok_or(Unfit::NoOriginal)?;
                 self.require_disposable(&item)?;
                 premises.push((contested.clone(), holder.clone()));
-                [vec![Call::Unlink(at, None)], self.reaffirm(contested, holder)].concat()
+                [vec![Call::Unlink(at, None)], self.reaffirm(contested, holder)?].concat()
             }
             (Resolution::KeepCopy, true, _) => match holder {
                 Some(holder) => {
@@ -116,8 +121,8 @@ impl View<'_> {
                 let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, conflict.time));
                 let beside = At { dir: at.dir, name };
                 premises.extend(holder.clone().map(|holder| (contested.clone(), holder)));
-                let original = holder.map_or(Vec::new(), |holder| self.reaffirm(contested, holder));
-                [vec![rename_to_free(beside.clone())?], self.reaffirm(beside, item), original].concat()
+                let original = holder.map_or(Ok(Vec::new()), |holder| self.reaffirm(contested, holder))?;
+                [vec![rename_to_free(beside.clone())?], self.reaffirm(beside, item)?, original].concat()
             }
             (Resolution::Redo, false, ConflictKind::MoveMove | ConflictKind::MoveCycle) => {
                 let wanted = conflict.wanted.as_deref().and_then(|path| self.at_outside(path, item.ino));
@@ -153,19 +158,21 @@ impl View<'_> {
     /// Saves the version that is kept once more. Until the primary has decided, two sites can disagree on
     /// which is the original, and each delete what the other keeps. A delete gives way to a save.
     /// A newer version that is on its way is no reason not to: that may be another site keeping the copy.
-    fn reaffirm(&self, at: At, kept: Item) -> Vec<Call> {
-        match kept.body {
+    fn reaffirm(&self, at: At, kept: Item) -> Result<Vec<Call>, Unfit> {
+        let is_newest = || self.branch_of(kept.seen).is_some_and(|it| it.head.id == kept.seen.version);
+        Ok(match kept.body {
             Body::Directory => Vec::new(),
             // Its writer's save will do as well.
             _ if self.is_being_written(kept.ino) => Vec::new(),
-            // Saved again, its bytes would be open to all. The version that replaces it is a save already.
+            // Saved again, its bytes would be open to all. A version that replaces it is a save already.
+            _ if self.is_withheld(&kept) && is_newest() => return Err(Unfit::Withheld),
             _ if self.is_withheld(&kept) => Vec::new(),
             Body::File(content) => vec![Call::overwrite(kept.ino, content, kept.mtime)],
             body => vec![
                 Call::Unlink(at.clone(), None),
                 Call::Create { at, body, attrs: kept.attrs, held_by: None, basis: None },
             ],
-        }
+        })
     }
 
     fn require_disposable(&self, item: &Item) -> Result<(), Unfit> {
