@@ -20,6 +20,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (335)
 ## Fixed (336)
 ## Fixed (337)
+## Fixed (338)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -160,6 +161,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mapping-undoes-another-nodes-writes](mapping-undoes-another-nodes-writes.md): A mapping undid what another node had saved in the same page
 - [mapping-undoes-appends](mapping-undoes-appends.md): A mapping put zeros over records that had been appended to its page
 - [mapping-undoes-synced-writes](mapping-undoes-synced-writes.md): A mapping undid another program's synced writes
+- [merge-gives-locked-name-to-changed-file](merge-gives-locked-name-to-changed-file.md): A locked file lost its name to a file of a directory that merged with its own
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back

@@ -54,6 +54,10 @@ impl Tree<'_> {
         let Some((lock, dir)) = self.view().lock_over(place).zip(before.directory_of(place.parent)) else {
             return;
         };
+        // What a merge has only now brought to the name is the newcomer, though it had that name in its own directory.
+        if before.lock_over(place).is_none() {
+            return;
+        }
         for was in before.things(&dir, &before.key(&place.name)) {
             let Some((kept, faces)) = self.view().what_is_lost(&was) else { continue };
             faces.iter().for_each(|face| self.alter(face, lock, |face| face.kept = Some(kept)));
