@@ -21,6 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (336)
 ## Fixed (337)
 ## Fixed (338)
+## Fixed (339)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -190,6 +191,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
 - [old-first-disk-serves-alone-after-boot](old-first-disk-serves-alone-after-boot.md): A disk from when the site had one node served alone after a boot
 - [old-handle-lets-new-file-age](old-handle-lets-new-file-age.md): A new file that was saved through an old handle no longer counted as new
+- [old-handle-overwrites-finished-successor](old-handle-overwrites-finished-successor.md): A save through an old handle overwrote a colleague's save that its program had seen only half-written
 - [old-handle-overwrites-open-successor](old-handle-overwrites-open-successor.md): A save through an old handle overwrote another program's save in a file that was still open
 - [old-handle-overwrites-unread-equal-version](old-handle-overwrites-unread-equal-version.md): A stale editor left no copy if another site saved the same bytes again while it had the file open
 - [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script

@@ -70,9 +70,12 @@ impl Edit<'_, '_> {
         // The holder is another inode, so even a save from this site is not the caller's to overwrite.
         // Nor is a backup, though it has the very bytes that the caller read.
         let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
-        // A version that is still being written changes without the caller seeing it.
-        let is_whole = holder.iter().all(|slot| self.slot(*slot).hold.is_none());
-        match same_file && is_whole && self.has_seen(&holder, basis, &inode) {
+        // A version of this site's may have been written on under the id that the caller saw.
+        let is_known = holder.iter().all(|slot| {
+            let Face { author, body, .. } = self.face(*slot).clone();
+            self.slot(*slot).hold.is_none() && (author.site != self.by.site || body == inode.body)
+        });
+        match same_file && is_known && self.has_seen(&holder, basis, &inode) {
             true => self.put(dir, &holder, &inode),
             false => self.keep_both(dir, &holder, inode, stale),
         }
