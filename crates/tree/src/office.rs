@@ -165,8 +165,10 @@ impl View<'_> {
         let mut ops = Vec::from_iter(versions.into_iter().map(|version| op(version, Action::Missing)));
         // The older version that it does hold becomes the fallback, which its heir must then fetch.
         let is_fallback = |old: &OldVersion| {
-            let head = record.object.as_ref().map(|object| &object.branches[old.branch].head);
-            old.version.stored && head.is_some_and(|head| ops.iter().any(|op| op.seen.version == head.id))
+            let branch = record.object.as_ref().map(|object| &object.branches[old.branch]);
+            let mut newest =
+                branch.into_iter().flat_map(|it| [Some(it.head.id), it.fallback.map(|(_, id)| id)]);
+            old.version.stored && newest.any(|id| ops.iter().any(|op| Some(op.seen.version) == id))
         };
         let held = Vec::from_iter(record.landed_versions().map(|(old, _)| old).filter(is_fallback));
         ops.extend(held.into_iter().map(|old| op(old.version.id, Action::Stored)));
