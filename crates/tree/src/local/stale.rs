@@ -67,15 +67,12 @@ impl Edit<'_, '_> {
         // The caller has not seen the copy either, so that stays as it is.
         self.yield_number(&copy, &inode);
         inode.hold.iter_mut().for_each(|hold| hold.public = None);
-        // The holder is another inode, so even a save from this site is not the caller's to overwrite.
-        // Nor is a backup, though it has the very bytes that the caller read.
+        // The holder is another inode, so it is not the caller's to overwrite, even if its process has read it: a version may
+        // be written on under one id. Only the same bytes need no copy, and not those of a backup or of a file that is open.
         let same_file = holder.iter().any(|slot| self.face(*slot).seen.object == basis.object);
-        // A version of this site's may have been written on under the id that the caller saw.
-        let is_known = holder.iter().all(|slot| {
-            let Face { author, body, .. } = self.face(*slot).clone();
-            self.slot(*slot).hold.is_none() && (author.site != self.by.site || body == inode.body)
-        });
-        match same_file && is_known && self.has_seen(&holder, basis, &inode) {
+        let is_equal =
+            holder.iter().all(|slot| self.slot(*slot).hold.is_none() && self.face(*slot).body == inode.body);
+        match same_file && is_equal && self.has_seen(&holder, basis, &inode) {
             true => self.put(dir, &holder, &inode),
             false => self.keep_both(dir, &holder, inode, stale),
         }
