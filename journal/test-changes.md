@@ -90,3 +90,9 @@ Read at db4aeda, by somebody who had written none of them.
 | The simulator finds the original of a copy whose name has been shortened (f61dc22) | Accepted, after a failing run, because the check was wrong. It had taken another copy for the side that a delete keeps, or none. It now goes by the hash in the name, and demands the same of the right side. The scripts that replay histories find them among the fixed ones too. |
 | The simulator's reference knows `SavedAt` and `CopiedBack` (9819062) | Accepted. They change nothing that is shown, and no check has changed. The simulator never makes the copies that they lead to, so only scripts and the audit try those. |
 | The simulator's reference shows the greater of two merged values of an attribute (b81a6d3) | Accepted. [The rule changed](bugs/merged-file-regains-removed-attribute.md) in both, `docs/conflicts.md` says so, and it still demands one exact value. |
+The simulator finds the original of a copy whose name has been shortened, by the hash in that name. It had taken another copy for the side that a delete keeps, or none. It demands the same of the right one.
+The scripts that replay its histories find them among the fixed ones too.
+The simulator's reference knows the operations `SavedAt` and `CopiedBack`, which change nothing that is shown, and its saves are never blind. No check has changed.
+The simulator's reference shows the greater of two values that merged things have for one attribute, where it showed the first. [The rule changed](bugs/merged-file-regains-removed-attribute.md), and it still demands one exact value.
+
+The simulator no longer takes a rename for a save if the call ends a draft, the renamed file keeps its version, and its move is skipped for another site's (seed 2100000798). What such a move replaces is deleted, as after any other.

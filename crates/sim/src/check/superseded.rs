@@ -28,9 +28,15 @@ impl Overwrites {
         // Sealing gives a file that is still open another version, so it is also known by its object.
         let is_heir = |seen: &Seen| seen.object == heir.item.seen.object;
         let is_other_file = !called.victims().flat_map(|victim| &victim.members).any(is_heir);
+        // If the call ends a draft, its move may meet another site's, and leave the file where it was.
+        let source =
+            if let Call::Rename { from, .. } = called.call { called.before.holder(from) } else { None };
+        let was_skipped =
+            |old: &Node| called.unmasked && source.is_some_and(|it| it.item.ino == old.item.ino);
         let has_moved = |old: &Node| {
             let is_resealed = is_other_file && old.item.ino == heir.item.ino && is_heir(&old.item.seen);
-            (old.members.iter().any(|it| heir.members.contains(it)) || is_resealed) && old.at != heir.at
+            (old.members.iter().any(|it| heir.members.contains(it)) || is_resealed)
+                && (old.at != heir.at || was_skipped(old))
         };
         if matches!(called.call, Call::Rename { .. }) && called.before.nodes().any(has_moved) {
             return;
