@@ -1,7 +1,7 @@
 //! Loads a directory or a tar stream into a site, far faster than copying it through the mount.
 //!
 //! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
-//! majority, and still earlier ones are named. Nothing in the tree is replaced or opened up, and a file
+//! majority, and still earlier ones are named. Nothing that the tree had before is replaced or opened up, and a file
 //! that is there with the same size, time and rights is not read again, so an import that was interrupted is simply run again.
 
 mod archive;
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
 pub use header::{TAR_BLOCK_BYTES, tar_header};
+use memory::Paths;
 use packer::{Batch, Packer};
 
 /// Batches that may wait for each of the two later stages.
@@ -146,6 +147,7 @@ async fn load(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     let (mut batches, mut position, mut at_once) = (Vec::new(), site.view().position(), 1);
+    let mut refused = Paths::default();
     while secured.recv_many(&mut batches, at_once).await > 0 {
         let shipments: Vec<_> = batches.iter().flat_map(|batch| &batch.shipments).cloned().collect();
         let mut outcomes = Vec::new().into_iter();
@@ -156,8 +158,9 @@ async fn load(
             };
             outcomes = replies.into_iter();
         }
-        progress
-            .send_modify(|progress| batches.drain(..).for_each(|batch| progress.add(batch, &mut outcomes)));
+        progress.send_modify(|progress| {
+            batches.drain(..).for_each(|batch| progress.add(batch, &mut outcomes, &mut refused))
+        });
         let before = std::mem::replace(&mut position, site.view().position());
         at_once = if position.0 - before.0 > 1 { 1 } else { (at_once + 1).min(BATCHES_AT_ONCE) };
     }
@@ -165,8 +168,18 @@ async fn load(
 }
 
 impl Progress {
-    fn add(&mut self, batch: Batch, outcomes: &mut impl Iterator<Item = Result<(), CallError>>) {
-        let Batch { shipments, saved, unchanged, mut problems, closed, .. } = batch;
+    fn add(
+        &mut self,
+        batch: Batch,
+        outcomes: &mut impl Iterator<Item = Result<(), CallError>>,
+        refused: &mut Paths,
+    ) {
+        let Batch { shipments, saved, unchanged, mut problems, closed, repeated, .. } = batch;
+        for path in repeated.iter().filter(|path| refused.remove(path)) {
+            self.failed -= 1;
+            let start = format!("{}: ", spell(path));
+            self.problems.extract_if(.., |problem| problem.starts_with(&start)).next();
+        }
         let goods =
             shipments.iter().flat_map(|shipment| shipment.goods.iter().map(move |thing| (shipment, thing)));
         for ((shipment, thing), outcome) in goods.zip(outcomes) {
@@ -174,6 +187,7 @@ impl Progress {
                 Ok(()) => self.imported += 1,
                 Err(error) => {
                     let path = shipment.directory.iter().chain([&thing.name]);
+                    refused.insert(path.clone());
                     problems.push(format!("{}: {error}", spell(path)));
                 }
             }

@@ -1,6 +1,6 @@
 //! What the source has said so far. It is kept by a secret hash of the path, since there may be many millions.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use hawser_model::{Attrs, Body, Name};
@@ -61,7 +61,7 @@ impl Directories {
     }
 }
 
-/// A fingerprint of the content and the rights of all that a later hard link may name.
+/// A fingerprint of the content and the rights of all that a later entry may link to, or replace.
 #[derive(Default)]
 pub(crate) struct Originals {
     prints: BTreeMap<u64, u32>,
@@ -69,9 +69,9 @@ pub(crate) struct Originals {
 }
 
 impl Originals {
-    /// `None` says that it was left out.
-    pub fn note(&mut self, path: &[Name], thing: Option<(&Body, &Attrs)>) {
-        self.prints.insert(self.secret.hash_one(path), self.print(thing));
+    /// `None` says that it was left out. It `is_new` if its name in the tree was free.
+    pub fn note(&mut self, path: &[Name], thing: Option<(&Body, &Attrs)>, is_new: bool) {
+        self.prints.insert(self.secret.hash_one(path), self.print(thing, is_new));
     }
 
     pub fn has(&self, path: &[Name]) -> bool {
@@ -79,10 +79,37 @@ impl Originals {
     }
 
     pub fn is(&self, path: &[Name], body: &Body, attrs: &Attrs) -> bool {
-        self.prints.get(&self.secret.hash_one(path)) == Some(&self.print(Some((body, attrs))))
+        self.is_new(path, body, attrs) || self.matches(path, body, attrs, false)
     }
 
-    fn print(&self, thing: Option<(&Body, &Attrs)>) -> u32 {
-        self.secret.hash_one(thing.map(|(body, attrs)| (body, attrs.access_hash()))) as u32
+    /// Like [`Self::is`], for what this very import has put in the tree.
+    pub fn is_new(&self, path: &[Name], body: &Body, attrs: &Attrs) -> bool {
+        self.matches(path, body, attrs, true)
+    }
+
+    fn matches(&self, path: &[Name], body: &Body, attrs: &Attrs, is_new: bool) -> bool {
+        self.prints.get(&self.secret.hash_one(path)) == Some(&self.print(Some((body, attrs)), is_new))
+    }
+
+    fn print(&self, thing: Option<(&Body, &Attrs)>, is_new: bool) -> u32 {
+        self.secret.hash_one((thing.map(|(body, attrs)| (body, attrs.access_hash())), is_new)) as u32
+    }
+}
+
+/// A set of paths.
+#[derive(Default)]
+pub(crate) struct Paths {
+    hashes: HashSet<u64>,
+    secret: RandomState,
+}
+
+impl Paths {
+    pub fn insert<'a>(&mut self, path: impl IntoIterator<Item = &'a Name>) {
+        self.hashes.insert(self.secret.hash_one(Vec::from_iter(path)));
+    }
+
+    /// Returns whether it was there.
+    pub fn remove(&mut self, path: &[Name]) -> bool {
+        self.hashes.remove(&self.secret.hash_one(Vec::from_iter(path)))
     }
 }

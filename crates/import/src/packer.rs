@@ -7,8 +7,9 @@ use std::path::{Component, Path};
 
 use hawser_content::{Purpose, Saved};
 use hawser_model::{AttrChange, Attrs, Body, Kind, Name, Time};
+use hawser_replica::Command;
 use hawser_site::Site;
-use hawser_tree::{Call, Imported, Ino, Item, Listed, Protection, Shipment, placeholder};
+use hawser_tree::{Call, Imported, Ino, Item, Listed, Plan, Protection, Shipment, placeholder};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
@@ -36,6 +37,8 @@ pub(crate) struct Batch {
     pub unchanged: u64,
     pub problems: Vec<String>,
     pub closed: Vec<String>,
+    /// Paths that come a second time. It no longer matters if the tree refused them in an earlier batch.
+    pub repeated: Vec<Vec<Name>>,
     /// Dropped once the batch is in the tree, for whoever waits for that.
     sign: Option<oneshot::Sender<()>>,
     is_shipment_open: bool,
@@ -109,20 +112,20 @@ impl Packer {
                 && item.attrs.same_access(&found.attrs)
         };
         if let Ok(path) = self.names(found.path)
-            // If the source has a path twice, the tree has the first of them, however alike they look.
-            && self.originals.as_ref().is_none_or(|originals| !originals.has(&path))
+            // If the source has a path twice, the two may differ, however alike they look.
+            && !self.has_had(&path)
             && let Some(item) = self.in_tree(&path).filter(same)
         {
-            self.originals.iter_mut().for_each(|it| it.note(&path, Some((&item.body, &item.attrs))));
+            self.originals.iter_mut().for_each(|it| it.note(&path, Some((&item.body, &item.attrs)), false));
             self.batch.unchanged += 1;
             return self.count();
         }
         match open().map_err(Error::Source).and_then(|reader| self.store(reader)) {
             Ok(saved) if saved.content.size == size => {
-                let body = Body::File(saved.content);
+                let (body, is_new) = (Body::File(saved.content), self.make_way(found.path)?);
                 self.batch.content_bytes += size;
                 self.batch.saved.push(saved);
-                self.add(found, body)
+                self.pack(found, body, is_new)
             }
             Ok(_) => self.problem(found.path, "it was cut short, or changed while it was read"),
             Err(Error::Source(error)) => self.problem(found.path, error),
@@ -133,31 +136,70 @@ impl Packer {
     /// Adds a copy of something that came earlier in the source, since the tree has no hard links.
     /// Its bytes and its rights are the original's, as they are on any file system.
     pub fn copy(&mut self, found: Found, original: &Path) -> Result<(), Error> {
-        let mut linked = self.original(original);
+        // `tar` writes that for a file that it is given twice.
+        if found.path == original && self.names(original).is_ok_and(|path| self.has_had(&path)) {
+            return Ok(());
+        }
+        let mut linked = self.original(original, original);
         if linked.is_none() {
             self.settle()?;
-            linked = self.original(original);
+            // An earlier run may have made this copy, and then replaced the original.
+            linked = self.original(original, original).or_else(|| self.original(original, found.path));
         }
         let Some(Item { body, attrs, .. }) = linked else {
             let reason = format!("it is a link to {}, which was not imported", original.display());
             return self.problem(found.path, reason);
         };
-        if let Body::File(content) = body {
-            let pin = self.site.content().pin(content);
-            self.batch.saved.push(Saved { content, pin, fresh: Vec::new() });
-        }
-        self.add(Found { attrs, ..found }, body)
+        let saved = match body {
+            Body::File(content) => {
+                Some(Saved { content, pin: self.site.content().pin(content), fresh: Vec::new() })
+            }
+            _ => None,
+        };
+        let is_new = self.make_way(found.path)?;
+        self.batch.saved.extend(saved);
+        self.pack(Found { attrs, ..found }, body, is_new)
     }
 
-    /// What the tree has at `path`, if that is what the source had there.
-    fn original(&mut self, path: &Path) -> Option<Item> {
-        let path = self.names(path).ok()?;
-        let item = self.in_tree(&path)?;
+    /// What the tree has at `in_tree`, if that is what the source had at `path`.
+    fn original(&mut self, path: &Path, in_tree: &Path) -> Option<Item> {
+        let (path, in_tree) = (self.names(path).ok()?, self.names(in_tree).ok()?);
+        let item = self.in_tree(&in_tree)?;
         self.originals.as_ref()?.is(&path, &item.body, &item.attrs).then_some(item)
     }
 
     /// Adds something whose content is at hand.
-    pub fn add(&mut self, mut found: Found, body: Body) -> Result<(), Error> {
+    pub fn add(&mut self, found: Found, body: Body) -> Result<(), Error> {
+        let is_new = self.make_way(found.path)?;
+        self.pack(found, body, is_new)
+    }
+
+    /// If an archive has a path twice, the last counts. So this removes the earlier one, if this very import has made it
+    /// and nobody has touched it since. Returns whether the name is free. It may send the batch.
+    fn make_way(&mut self, path: &Path) -> Result<bool, Error> {
+        let Some(path) = self.originals.as_ref().and(self.names(path).ok()) else { return Ok(false) };
+        if self.has_had(&path) {
+            self.settle()?;
+            self.batch.repeated.push(path.clone());
+        }
+        let Some(item) = self.in_tree(&path) else { return Ok(true) };
+        if !self.originals.as_ref().is_some_and(|it| it.is_new(&path, &item.body, &item.attrs)) {
+            return Ok(false);
+        }
+        let at = self.site.view().tree().locate(item.ino);
+        let Some(at) = at.filter(|_| !self.site.view().tree().is_being_written(item.ino)) else {
+            return Ok(false);
+        };
+        let (calls, unlocked) = (vec![Call::Unlink(at.clone(), None)], vec![item.ino]);
+        let plan = Plan { premises: vec![(at, item)], unlocked, calls, is_final: true, ..Plan::default() };
+        // If it stays, the tree refuses the later one, and that is reported.
+        Ok(Handle::current()
+            .block_on(self.site.execute(Command::CarryOut { uid: self.owner.0, plan }))
+            .is_ok())
+    }
+
+    /// `is_new` is what [`Self::make_way`] said.
+    fn pack(&mut self, mut found: Found, body: Body, is_new: bool) -> Result<(), Error> {
         // The two were read at different moments.
         if !found.attrs.limit_mode_to_list() {
             return self.problem(found.path, "its access control list is damaged");
@@ -181,7 +223,7 @@ impl Packer {
         if body.is_directory() {
             self.directories.note(&directory, Some(Protection::of(&found.attrs)));
         } else if let Some(originals) = &mut self.originals {
-            originals.note(&directory, Some((&body, &found.attrs)));
+            originals.note(&directory, Some((&body, &found.attrs)), is_new);
         }
         let name = directory.pop().expect("the tree has its root");
         let link = if let Body::Symlink(target) = &body { target.len() } else { 0 };
@@ -253,7 +295,7 @@ impl Packer {
     pub fn problem(&mut self, path: &Path, reason: impl Display) -> Result<(), Error> {
         if let Ok(path) = self.names(path) {
             self.directories.note(&path, None);
-            self.originals.iter_mut().for_each(|originals| originals.note(&path, None));
+            self.originals.iter_mut().for_each(|originals| originals.note(&path, None, false));
             // Further things must not join a shipment that is already on its way there.
             self.batch.is_shipment_open = false;
         }
@@ -336,6 +378,10 @@ impl Packer {
         let names =
             named.map(|part| Name::new(part.as_os_str().as_bytes()).map_err(|error| error.to_string()));
         self.to.iter().cloned().map(Ok).chain(names).collect()
+    }
+
+    fn has_had(&self, path: &[Name]) -> bool {
+        self.originals.as_ref().is_some_and(|originals| originals.has(path))
     }
 
     fn is_placeholder(&self, path: &[Name]) -> bool {
