@@ -9,5 +9,5 @@ With no fault at all, a slow link did the same, and the history gave an owner wh
 `Call::Withhold` names the directories above the file and its owner at that moment, so a later `chown` gives nothing, and is no longer refused. A backup of bytes that are withheld from their owner goes to their author, or to root.
 **Test.** `owner-reads-withheld-bytes.sh`, `owner-reads-old-bytes-on-slow-link.sh` and `owner-digs-up-withheld-bytes.sh` in `tests/defects/access` failed before and pass now.
 **Cost.** A barrier does not tell whom an access list admitted. After a change of such a list, an owner or a deleter who did not save the version needs root to get it back. The version of records was raised.
-**Limit.** A site that has not heard of an overwrite can give away the version that it shows. That `chown` is concurrent with the write, and one machine could have taken it first.
+**Limit.** A site that has not heard of an overwrite can give away the version that it shows. See [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md).
 **Review.** Run with a paused node and with a slow link. The owner touched, truncated, moved, exchanged and renamed the files over others or to a backup's name, changed their modes and attributes, and opened one with `O_RDONLY | O_TRUNC`. He read no old bytes.

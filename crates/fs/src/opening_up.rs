@@ -84,6 +84,7 @@ impl FileSystem {
             let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
             !rows.tree().was_within_reach(
                 &version,
+                &file.attrs,
                 file.place.parent,
                 Reader { uid: caller.uid, groups: &groups },
             )

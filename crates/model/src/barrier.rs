@@ -18,6 +18,9 @@ pub const MAX_BARRIERS: usize = 1024;
 /// The group's and the others' rights to list and enter.
 const OPEN_TO_ALL: u16 = 0o055;
 
+/// The group's and the others' rights to read.
+const READABLE_TO_ALL: u16 = 0o044;
+
 /// Something that keeps people from a file's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Barrier {
@@ -26,6 +29,13 @@ pub enum Barrier {
     Directory([u8; 8]),
     /// The file's own permissions, which are taken to admit only the user who then owned it.
     Owner(u32),
+    /// The permissions of a file that not everybody may read.
+    File {
+        /// Its owner.
+        owner: u32,
+        /// A hash of whom else they admit.
+        readers: [u8; 8],
+    },
 }
 
 /// A set of barriers.
@@ -49,7 +59,7 @@ impl Barrier {
                 _ if found.contains(&barrier) => {}
                 // The innermost ones then count as one, which differs if any of them does.
                 Some(last) if found.len() == MAX_ON_A_PATH => {
-                    found[MAX_ON_A_PATH - 1] = Self::hash(&(last, barrier))
+                    found[MAX_ON_A_PATH - 1] = Self::Directory(hash(&(last, barrier)))
                 }
                 _ => found.push(barrier),
             }
@@ -57,17 +67,23 @@ impl Barrier {
         found.into_iter().collect()
     }
 
-    /// Whether it is known to admit this user. Of a directory with an access list, the hash does not tell.
+    /// Whether it is known to admit this user. Where there is an access list, the hash does not tell.
     pub fn surely_admits(self, uid: u32, groups: &[u32]) -> bool {
-        let shared = groups.iter().map(|group| Attrs::new(0o750, uid, *group));
-        self == Self::Owner(uid)
-            || shared.chain([Attrs::new(0o700, uid, 0)]).any(|directory| directory.barrier() == Some(self))
+        let shared = |owner| groups.iter().map(move |group| Attrs::new(0o750, owner, *group));
+        match self {
+            Self::Directory(_) => {
+                shared(uid).chain([Attrs::new(0o700, uid, 0)]).any(|it| it.barrier() == Some(self))
+            }
+            Self::Owner(owner) => owner == uid,
+            Self::File { owner, .. } => {
+                owner == uid || shared(owner).any(|it| it.file_barrier() == Some(self))
+            }
+        }
     }
+}
 
-    fn hash(what: &impl Serialize) -> Self {
-        let hash = blake3::hash(&codec::encode(what));
-        Self::Directory(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
+fn hash(what: &impl Serialize) -> [u8; 8] {
+    *blake3::hash(&codec::encode(what)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 impl Attrs {
@@ -85,7 +101,16 @@ impl Attrs {
         // An owner counts as one of a group that is let in, or each folder of a shared project would be a barrier of its own.
         let owner = (list.is_some() || rights >> 3 != 0o5).then_some(self.uid);
         (rights != OPEN_TO_ALL || list.is_some() || nt_list.is_some())
-            .then(|| Barrier::hash(&(rights, owner, group, list, nt_list)))
+            .then(|| Barrier::Directory(hash(&(rights, owner, group, list, nt_list))))
+    }
+
+    /// The barrier that a file with these attributes is, unless everybody may read it.
+    pub fn file_barrier(&self) -> Option<Barrier> {
+        let (list, nt_list) = (self.xattrs.get(ACCESS_ACL), self.nt_acl());
+        let rights = self.mode & READABLE_TO_ALL;
+        let group = (list.is_some() || rights >> 3 != rights & 0o7).then_some(self.gid);
+        (rights != READABLE_TO_ALL || list.is_some() || nt_list.is_some())
+            .then(|| Barrier::File { owner: self.uid, readers: hash(&(rights, group, list, nt_list)) })
     }
 }
 

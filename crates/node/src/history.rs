@@ -121,7 +121,7 @@ pub(crate) fn may_have(caller: &Caller, view: &View, Remains { branch, by, .. }:
         Body::Directory => caller.may_browse(&branch.attrs),
         _ => reader.may_recover(&branch.attrs, &involved),
     };
-    is_allowed && view.was_within_reach(&branch.head, branch.place.parent, reader)
+    is_allowed && view.was_within_reach(&branch.head, &branch.attrs, branch.place.parent, reader)
 }
 
 impl Node {

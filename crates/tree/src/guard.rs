@@ -14,6 +14,8 @@
 //!
 //! Barriers also go on purpose: Kari cleans `bid/prices`, and then opens `bid` or moves the file out. Other sites get
 //! that in the same order, but the new bytes come later. Until then they show the old version, and *withhold* it.
+//! A file's own permissions count as a barrier for that, so a site that gives the old version away or opens it up, without
+//! having seen the new one, shares nothing once it has heard of that.
 
 use std::collections::BTreeMap;
 
@@ -129,6 +131,13 @@ impl View<'_> {
         Barrier::along(self.lineage(directory).iter().skip(1).map(|(_, branch)| branch.attrs.barrier()))
     }
 
+    /// Those barriers, and the one that a file in `directory` is itself if it has `attrs`.
+    pub(crate) fn barriers_of_file(&self, attrs: &Attrs, directory: ObjectId) -> Barriers {
+        let mut barriers = self.barriers(directory);
+        barriers.extend(attrs.file_barrier());
+        barriers
+    }
+
     /// The attributes of a directory and of those above it, deleted or not.
     pub(crate) fn attrs_above(&self, directory: ObjectId) -> impl Iterator<Item = Attrs> {
         self.lineage(directory).into_iter().map(|(_, branch)| branch.attrs)
@@ -177,7 +186,10 @@ impl View<'_> {
 
     /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
     pub(crate) fn concealment(&self, old: &Face) -> Option<Op> {
-        let barriers = self.barriers(old.place.parent);
+        let barriers = match old.body.kind() {
+            Kind::File => self.barriers_of_file(&old.attrs, old.place.parent),
+            _ => self.barriers(old.place.parent),
+        };
         (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
     }
 
@@ -191,25 +203,31 @@ impl View<'_> {
     pub fn withheld_version(&self, file: &Item) -> Option<Version> {
         let object = file.body.bytes_apart().and_then(|_| self.object(file.seen.object))?;
         let version = self.find(&object, file.seen)?.version;
-        (!self.fallen_barriers(&version, file.place.parent).is_empty()).then_some(version)
+        (!self.fallen_barriers(&version, &file.attrs, file.place.parent).is_empty()).then_some(version)
     }
 
-    /// Whether a reader who can enter `directory` now could also pass what protected a version there when it was
+    /// Whether a reader who can enter `directory` now could also pass what protected a version there, which now has `attrs`, when it was
     /// deleted or saved over. To own it proves nothing: it may have been given away since, or been out of its owner's reach.
-    pub fn was_within_reach(&self, version: &Version, directory: ObjectId, reader: Reader) -> bool {
-        has_passed(reader, &self.fallen_barriers(version, directory), version.by.uid)
+    pub fn was_within_reach(
+        &self,
+        version: &Version,
+        attrs: &Attrs,
+        directory: ObjectId,
+        reader: Reader,
+    ) -> bool {
+        has_passed(reader, &self.fallen_barriers(version, attrs, directory), version.by.uid)
     }
 
-    /// The barriers behind which a version was deleted, saved over or confined, and which are not above `directory`.
-    pub fn fallen_barriers(&self, version: &Version, directory: ObjectId) -> Barriers {
+    /// The barriers behind which a version was deleted, saved over or confined, and which do not protect a file with `attrs` in `directory`.
+    fn fallen_barriers(&self, version: &Version, attrs: &Attrs, directory: ObjectId) -> Barriers {
         let barriers = &version.concealed_by | &version.confined_to;
-        if barriers.is_empty() { barriers } else { &barriers - &self.barriers(directory) }
+        if barriers.is_empty() { barriers } else { &barriers - &self.barriers_of_file(attrs, directory) }
     }
 
     /// The attributes with which somebody who may read `version`, which had `attrs`, restores it in `directory`. Nothing
     /// withholds the new version, so if a barrier has fallen, it is for its owner alone.
     pub fn attrs_for_restore(&self, version: &Version, mut attrs: Attrs, directory: ObjectId) -> Attrs {
-        if version.body.kind() == Kind::File && !self.fallen_barriers(version, directory).is_empty() {
+        if version.body.kind() == Kind::File && !self.fallen_barriers(version, &attrs, directory).is_empty() {
             attrs.mode &= !0o077;
         }
         attrs
@@ -217,8 +235,9 @@ impl View<'_> {
 
     /// Likewise, where the bytes go on as another version without such a reader's word. See [`kept_private`].
     pub fn attrs_for_reuse(&self, version: &Version, attrs: Attrs, directory: ObjectId) -> Attrs {
+        let fallen = self.fallen_barriers(version, &attrs, directory);
         match version.body.kind() {
-            Kind::File => kept_private(attrs, &self.fallen_barriers(version, directory), version.by.uid),
+            Kind::File => kept_private(attrs, &fallen, version.by.uid),
             _ => attrs,
         }
     }

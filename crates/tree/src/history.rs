@@ -137,7 +137,7 @@ impl View<'_> {
                 || is_involved
                 || matches!(standing, Standing::Current | Standing::Incoming);
             let directory = if standing == Standing::Current { branch.place.parent } else { old.parent };
-            let is_readable = is_readable && self.was_within_reach(&old.version, directory, reader);
+            let is_readable = is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
             if is_reachable && (is_owner || read_all_since) {
                 versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
             }

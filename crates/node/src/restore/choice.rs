@@ -101,7 +101,8 @@ pub(super) fn contents(
     let sources: BTreeSet<_> = members.chain(predecessors.iter().copied()).collect();
     // Not even the name of what was deleted while the directory was closed to the caller.
     let is_known = |it: &Remains| {
-        line.admits(it) && view.was_within_reach(&it.branch.head, it.branch.place.parent, caller.as_reader())
+        let Branch { head, attrs, place, .. } = &it.branch;
+        line.admits(it) && view.was_within_reach(head, attrs, place.parent, caller.as_reader())
     };
     let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
     for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(is_known) {

@@ -183,6 +183,20 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
     assert!(story.0.shown(SKARV).find("f").is_some() && !is_secret_open_aboard(&story));
 }
 
+#[test]
+fn nor_is_it_opened_up_by_a_site_that_lacks_the_new_version() {
+    for opening in [chmod("f", 0o644), Act::Chown("f".into(), OLA)] {
+        for has_heard in [false, true] {
+            let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+            let story = by(start, BERGEN, KARI, &[write("f", "secret"), chmod("f", 0o600)]).settle();
+            let story = by(story, BERGEN, KARI, &[write("f", "clean")]);
+            let story = if has_heard { story.step(Step::Talk(BERGEN, SKARV)) } else { story };
+            let story = by(story, SKARV, 0, std::slice::from_ref(&opening)).step(Step::Talk(BERGEN, SKARV));
+            assert!(!is_secret_open_aboard(&story), "{opening:?}");
+        }
+    }
+}
+
 /// Kari does `acts` in her home, and they are still a draft.
 fn caught_at_home(acts: &[Act]) -> Story {
     let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));

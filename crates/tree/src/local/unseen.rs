@@ -183,8 +183,8 @@ impl Tree<'_> {
         if std::mem::replace(&mut face.place, of.clone()) != face.place {
             face.arrival.by = face.author;
         }
-        face.attrs =
-            kept_private(face.attrs, &(&barriers - &view.barriers(face.place.parent)), face.author.uid);
+        let fallen = &barriers - &view.barriers_of_file(&face.attrs, face.place.parent);
+        face.attrs = kept_private(face.attrs, &fallen, face.author.uid);
         let name = view.free_copy_name(dir, &face, &[]);
         let is_delete_in_draft = view.is_deleted_in_draft(face.seen);
         let (ino, Face { seen, place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
