@@ -61,6 +61,7 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator expects no closed mode where it compares only bytes (05cc04a) | Accepted. It takes an allowance away where no mode is compared. |
 | The audit knows that a clean stop sets an unfinished rewrite aside (6d9b6ee) | **One outcome is added, after a failing run, and accepted because the check was wrong.** It passes one copy for each failed call that met a stop, with that call's bytes. |
 | The simulator takes a confined version for a concealed one (f90d6b7) | Accepted. It is a new mark, and gets the same narrow allowance for a closed mode. |
+| The simulator takes a version for concealed by its own permissions only if those have changed | Saves over private files now carry that mark. Without this change the allowance for a closed mode would have spread to all of them. |
 | The simulator allows that copy after a directory has been replaced (4e62ad4) | Accepted, though it was not announced or made a commit of its own. It is still one copy of the very version that the same user removed unseen, but may now be in any directory, and follow a delete. |
 
 Since a second reading found the new `each-large-fork-slows-site.sh` less strict than the old, the old one is back, unchanged. It passed 40 runs of 40 on a busy machine. The new one stays beside it, as `each-large-fork-adds-work.sh`.

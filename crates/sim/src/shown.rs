@@ -25,7 +25,7 @@ pub struct Node {
     pub item: Item,
     /// The versions that show as this one thing.
     pub members: Vec<Seen>,
-    /// Who saved those of them that the log has as saved over or deleted behind a closed directory.
+    /// Who saved those of them that the log has as saved over or deleted behind a closed directory, or with other readers than now.
     pub concealed: Vec<u32>,
 }
 
@@ -139,7 +139,8 @@ fn children(view: &View, parent: &Node) -> Checked<Vec<Node>> {
                 Vec::from_iter(view.members_of(item.ino).into_iter().flatten().map(|(seen, _)| seen));
             let versions = members.iter().filter_map(|seen| view.find(&view.object(seen.object)?, *seen));
             let concealed = versions.filter(|found| {
-                !found.version.concealed_by.is_empty() || !found.version.confined_to.is_empty()
+                found.version.concealed_by.iter().any(|barrier| Some(*barrier) != item.attrs.file_barrier())
+                    || !found.version.confined_to.is_empty()
             });
             let concealed = concealed.map(|found| found.version.by.uid).collect();
             nodes.push(Node { at: Some(At { dir, name: listed.name }), path, item, members, concealed });
