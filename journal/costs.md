@@ -73,6 +73,7 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - The close of a written file reads one file in `/proc`. A program that closes a duplicate in the middle of a rewrite, and then pauses for 20 s, [shows other sites that state](bugs/open-file-withholds-its-save.md).
 - A program that closes a duplicate half-way through a rewrite, and then empties the file to start again, [shows other sites that half](bugs/rewrite-through-duplicate-undoes-its-saves.md).
 - A save over a file that not everybody may read [names its permissions](bugs/late-chown-opens-old-bytes.md), in one more operation. The formats have changed.
+- A change of rights that meets a `chown` [can leave the file more closed than either wanted](bugs/former-owner-opens-new-owners-file.md). It is a new kind of operation, so the formats have changed.
 - A retired site refuses changes once it is told. A handover to a site that has just lost a node waits for a pass over its tree.
 - A node that was restored while its bucket was down needs a restart after the outage. A bucket that cannot be listed counts as down.
 - Each node that starts or returns is sent [all that Samba's users have read](bugs/returning-node-misses-samba-editor.md).

@@ -69,9 +69,8 @@ a home. And a save left out its guard because an earlier one covered it, while t
 
 ## What is left
 
-- Rights are checked where a call is made. If root gives Kari's file to Ola while Kari, at sea, makes it 0644, it is 0644.
+- Rights are checked where a call is made. If root gives Kari's file to Ola while Kari, at sea, writes to it, her save stands. But she [cannot open it up](bugs/former-owner-opens-new-owners-file.md).
 - A save on a version that the fleet has forgotten makes the file its saver's. The simulator found the owner's later `chmod 600` and save going to that saver too (seed 1830004794).
-  So a change of access now names the owner again, while the file is tentative and was last saved by somebody else or is in conflict. That can undo a concurrent `chown` of such a file.
-  It misses one case: at a restored site the owner saves after the other user, and only then closes the file. Marking the owner as assumed in the replicated state would be exact, and needs a new operation.
+  So such a branch is marked as having an assumed owner, and a change of access by a site that still knows the real one gives it back.
 - If a directory is opened and then closed again in the same way, somebody who saw it open counts as having passed it.
 - A program that has a file or directory open goes on writing to it after a move that its user has not noticed, if nothing had been saved or moved there to guard it.

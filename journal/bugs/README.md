@@ -2,8 +2,9 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (5)
+## Tried, and still open (6)
 
+- [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
@@ -15,7 +16,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (353)
+## Fixed (356)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -100,6 +101,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [forged-handshake-test-outlasts-the-greeting-limit](forged-handshake-test-outlasts-the-greeting-limit.md): The test of forged handshakes could take longer than a silent connection may stay open
 - [forgotten-in-one-batch-hides-own-save](forgotten-in-one-batch-hides-own-save.md): A restored site hid its own save until it had fetched it again
 - [fork-takes-replacers-owner](fork-takes-replacers-owner.md): A private edit became a conflict copy with another user's owner and mode
+- [former-owner-opens-new-owners-file](former-owner-opens-new-owners-file.md): A former owner opened up what the new owner had saved
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
@@ -111,6 +113,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
 - [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
+- [import-keeps-first-of-two](import-keeps-first-of-two.md): Of a path that an archive has twice, `import` kept the first
 - [import-lets-user-take-over-directory](import-lets-user-take-over-directory.md): A second import handed a directory to whoever had made that name on the old server
 - [import-merges-directories-by-case](import-merges-directories-by-case.md): The files of a private `Plans` went into an open `plans`
 - [import-misses-zeroed-end-of-archive](import-misses-zeroed-end-of-archive.md): An import did not notice that the rest of an archive was zeros
@@ -135,6 +138,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-forks-stall-site](large-forks-stall-site.md): One user's copies of a file with large attributes stalled everybody's saves
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
+- [late-chown-opens-old-bytes](late-chown-opens-old-bytes.md): A site that had not heard of an overwrite gave the old bytes away for good
 - [late-rename-sends-no-delta](late-rename-sends-no-delta.md): A save whose rename came late was not sent as a delta
 - [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
 - [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead

@@ -82,7 +82,7 @@ impl Barrier {
     }
 }
 
-fn hash(what: &impl Serialize) -> [u8; 8] {
+pub(crate) fn hash(what: &impl Serialize) -> [u8; 8] {
     *blake3::hash(&codec::encode(what)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 

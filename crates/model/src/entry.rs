@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES, ObjectId, Op,
-    Origin, Time,
+    AccessChange, Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES,
+    ObjectId, Op, Origin, Time,
 };
 
 /// The most operations in one entry.
@@ -109,8 +109,10 @@ impl Entry {
     }
 
     fn check_op(&self, op @ Op { seen, action }: &Op) -> Result<(), EntryError> {
-        let suits_root =
-            matches!(action, Action::SetAttrs(_) | Action::NoteLoss { .. } | Action::Close { .. });
+        let suits_root = matches!(
+            action,
+            Action::SetAttrs(_) | Action::SetAccess(_) | Action::NoteLoss { .. } | Action::Close { .. }
+        );
         require(seen.object != ObjectId::ROOT || suits_root, EntryError::Root)?;
         require(op.made().is_none_or(|made| made.version.serial > 0), EntryError::Counter)?;
         match action {
@@ -125,7 +127,7 @@ impl Entry {
                 require(body.is_valid() && !body.is_directory(), EntryError::Body)
             }
             Action::SetAside { attrs, .. } => require(attrs.is_valid(), EntryError::Attrs),
-            Action::SetAttrs(changes) => {
+            Action::SetAttrs(changes) | Action::SetAccess(AccessChange { changes, .. }) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
             Action::Conceal(barriers) | Action::Confine(barriers) => {

@@ -3,6 +3,7 @@
 //! Everything here is plain data. A value that decodes is well formed by itself; whether it makes
 //! sense against a tree is for `hawser-tree` to say.
 
+mod access_change;
 mod acl;
 mod attrs;
 mod barrier;
@@ -19,6 +20,7 @@ mod office;
 mod op;
 mod time;
 
+pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
 pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time, VersionId,
+    AccessChange, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time,
+    VersionId,
 };
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
@@ -144,6 +145,8 @@ pub enum Action {
     SavedAt(Place),
     /// The version has followed a move that it was concurrent with, and now has a conflict copy at the place where it was saved.
     CopiedBack,
+    /// Changes attributes, and with them who may use the file.
+    SetAccess(AccessChange),
 }
 
 /// Names one [`Action::Keep`] of a file.

@@ -40,14 +40,6 @@ impl Object {
 }
 
 impl View<'_> {
-    /// Whether a version may come of another user's save on a forgotten one, which would make the file theirs. Only its
-    /// commit will tell. So an owner who changes who may read the file meanwhile also says whose it is.
-    pub(crate) fn may_change_owner(&self, seen: Seen) -> bool {
-        let is_at_risk =
-            |it: Branch| it.head.by.uid != it.attrs.uid || it.fork.is_some() || !it.notes.is_empty();
-        self.object_and_status(seen.object).1 && self.branch_of(seen).is_some_and(is_at_risk)
-    }
-
     /// The place that a save on `basis` would begin at.
     pub(crate) fn beginning_of_save(&self, basis: Seen) -> Place {
         let Some(mut object) = self.object(basis.object) else { return recovered_place(basis.object) };
@@ -69,6 +61,7 @@ pub(crate) fn recover(object: &mut Option<Object>, op: &Op, context: &Context) -
     let (arrival, by) = (context.arrival, context.arrival.by);
     let mut branch =
         Branch::new(recovered_place(op.seen.object), arrival, Attrs::new(FILE_MODE, by.uid, 0), head);
+    branch.assumed_owner = Some(by.uid);
     branch.note(NoteKind::Recovered, by);
     *object = Some(Object { branches: vec![branch] });
     Outcome::Recovered

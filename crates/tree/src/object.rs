@@ -44,6 +44,8 @@ pub struct Branch {
     pub trail: Option<Box<Trail>>,
     /// The attributes of its newest version.
     pub attrs: Attrs,
+    /// Whoever began it, by a save on a version that had been forgotten with its owner.
+    pub assumed_owner: Option<u32>,
     /// The changes of attributes that came for its older versions after they were superseded, in order.
     pub late_changes: Vec<LateChange>,
     /// The barriers that keep its work private.
@@ -372,6 +374,7 @@ impl Branch {
             former_places: Vec::new(),
             trail: None,
             attrs,
+            assumed_owner: None,
             late_changes: Vec::new(),
             guarding: Guarding::default(),
             head,

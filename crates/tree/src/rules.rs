@@ -159,7 +159,12 @@ pub fn apply(
             if branch.head.id != seen.version.id {
                 let twin = object.twin_of(&new).filter(|_| is_forgotten);
                 let attrs = twin.map_or_else(|| attrs_seen(object, &seen), |twin| twin.attrs.clone());
-                fork(object, &seen, (new, attrs), context);
+                let assumed_owner = if is_forgotten {
+                    Some(context.arrival.by.uid)
+                } else {
+                    object.branches[seen.branch].assumed_owner
+                };
+                fork(object, &seen, (new, attrs), context).assumed_owner = assumed_owner;
                 return Ok(if is_forgotten { Outcome::ForkedFromForgotten } else { Outcome::Forked });
             }
             around.keep_old_version(op.seen.object, seen);
@@ -217,6 +222,18 @@ pub fn apply(
             }
             let old = attrs_seen(object, &seen);
             Ok(set_attrs(object, changes, &seen, old))
+        }
+        Action::SetAccess(change) => {
+            let assumed_owner = branch.assumed_owner;
+            if !is_forgotten {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            let old = attrs_seen(object, &seen);
+            let changes = match is_forgotten {
+                true => change.changes.clone(),
+                false => change.changes_for(&old, context.arrival.by.uid, assumed_owner),
+            };
+            Ok(set_attrs(object, &changes, &seen, old))
         }
         Action::ReplaceAttrs(attrs) => {
             let old = attrs_seen(object, &seen);
@@ -371,7 +388,12 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     Outcome::RevivedByWrite
 }
 
-fn fork(object: &mut Object, seen: &OldVersion, (new, attrs): (Version, Attrs), context: &Context) {
+fn fork<'a>(
+    object: &'a mut Object,
+    seen: &OldVersion,
+    (new, attrs): (Version, Attrs),
+    context: &Context,
+) -> &'a mut Branch {
     let sibling = &object.branches[seen.branch];
     let mut fork = Branch::new(sibling.place.clone(), context.arrival, attrs, new);
     fork.guarding = sibling.guarding.for_fork();
@@ -384,6 +406,7 @@ fn fork(object: &mut Object, seen: &OldVersion, (new, attrs): (Version, Attrs), 
         fork.note(NoteKind::DeleteMetEdit, removal.by);
     }
     object.branches.push(fork);
+    object.branches.last_mut().expect("just pushed")
 }
 
 /// Deleted ancestors count, because they are shown again as soon as something is in them.

@@ -51,6 +51,7 @@ impl Reference {
         let place = Place { parent: ObjectId::RECOVERED, name };
         let line = self.begin_line(seen.object, *version, place, deed);
         self.add_version(*version, line, None, (body, *mtime, Attrs::new(0o600, deed.uid, 0)), deed);
+        self.lines[line].assumed_owner = Some(deed.uid);
         self.lines[line].note(Recovered, deed);
         Rule::WriteRecovers
     }

@@ -40,6 +40,8 @@ struct Line {
     arrival: Deed,
     /// The name that it wanted, if it is a pinned copy.
     pinned_from: Option<Name>,
+    /// Who began it by a save on a forgotten version.
+    assumed_owner: Option<u32>,
     /// The barriers that work in it relies on.
     relied_on: Barriers,
     /// Each move that took it to another directory.
@@ -174,6 +176,7 @@ impl Reference {
             place,
             arrival,
             pinned_from: None,
+            assumed_owner: None,
             relied_on: Barriers::new(),
             journeys: Vec::new(),
             late_touch: None,

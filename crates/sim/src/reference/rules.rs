@@ -109,6 +109,7 @@ impl Reference {
                     if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
                 self.lines[index].pinned_from = line.pinned_from;
                 self.lines[index].journeys = line.journeys;
+                self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
                 self.add_version(
                     *version,
                     index,
@@ -185,6 +186,18 @@ impl Reference {
                     self.meet_replacement(index, seen.version, deed);
                 }
                 self.set_attrs(index, *seen, attrs.uid, changes)
+            }
+            Action::SetAccess(change) if !is_known => {
+                self.set_attrs(index, *seen, attrs.uid, &change.changes)
+            }
+            Action::SetAccess(change) => {
+                self.meet_replacement(index, seen.version, deed);
+                self.set_attrs(
+                    index,
+                    *seen,
+                    attrs.uid,
+                    &change.changes_for(&attrs, deed.uid, line.assumed_owner),
+                )
             }
             Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
             Action::Stored | Action::Create { .. } => Rule::Stored,

@@ -3,7 +3,7 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
+use hawser_model::{AccessChange, Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
 
 use super::claim::is_draft;
 use super::draft::Cause;
@@ -180,12 +180,6 @@ impl Tree<'_> {
                 if before.attrs != attrs {
                     changes = before.attrs.changes_to(&attrs);
                     changes.extend(before.attrs.limit_without_list(&attrs));
-                    if !before.attrs.same_access(&attrs)
-                        && before.attrs.uid == attrs.uid
-                        && view.may_change_owner(before.seen)
-                    {
-                        changes.push(AttrChange::Uid(attrs.uid));
-                    }
                 }
                 if before.seen != seen {
                     emit(before.seen, write);
@@ -229,7 +223,15 @@ impl Tree<'_> {
             emit(seen, Action::Claim { apart: face.apart });
         }
         if !changes.is_empty() {
-            emit(seen, Action::SetAttrs(changes));
+            let regranted = slot
+                .shown_before()
+                .filter(|it| it.attrs != face.attrs && it.attrs.access_hash() != face.attrs.access_hash());
+            match regranted {
+                Some(before) => {
+                    emit(seen, Action::SetAccess(AccessChange::new(&before.attrs, changes, &face.attrs)))
+                }
+                None => emit(seen, Action::SetAttrs(changes)),
+            }
         }
         (slot, Some(face))
     }
