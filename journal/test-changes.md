@@ -97,3 +97,6 @@ The simulator's reference knows the operations `SavedAt` and `CopiedBack`, which
 The simulator's reference shows the greater of two values that merged things have for one attribute, where it showed the first. [The rule changed](bugs/merged-file-regains-removed-attribute.md), and it still demands one exact value.
 
 The simulator no longer takes a rename for a save if the call ends a draft, the renamed file keeps its version, and its move is skipped for another site's (seed 2100000798). What such a move replaces is deleted, as after any other.
+
+The simulator no longer counts `--keep original` as a new save if the original is withheld because it has been saved over in private (seed 8829003249). **That is less strict, after a failing run.** The check demanded
+that those bytes outlive the save that replaced them, which `withheld-version-escapes.sh` forbids in the open. The conflicts guide did not say so, and now does. A withheld version with no successor still counts.

@@ -151,11 +151,18 @@ impl World {
             }
             return Ok(());
         }
-        self.tally.count("call: a conflict resolved");
         // The second premise is the original.
         let original =
             plan.premises.get(1).filter(|_| *how == Resolution::KeepOriginal).map(|(_, item)| item);
-        let kept = original.filter(|it| !self.view(site).is_being_written(it.ino)).map(|it| it.body.clone());
+        // One that was saved over in private gives way to that save.
+        let is_scrubbed = |it: &Item| {
+            view.is_withheld(it)
+                && view.branch_of(it.seen).is_some_and(|line| line.head.id != it.seen.version)
+        };
+        let kept = original
+            .filter(|it| !view.is_being_written(it.ino) && !is_scrubbed(it))
+            .map(|it| it.body.clone());
+        self.tally.count("call: a conflict resolved");
         for call in plan.calls {
             self.call(site, user, call)?;
         }
