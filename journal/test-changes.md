@@ -100,3 +100,5 @@ The simulator no longer takes a rename for a save if the call ends a draft, the 
 
 The simulator no longer counts `--keep original` as a new save if the original is withheld because it has been saved over in private (seed 8829003249). **That is less strict, after a failing run.** The check demanded
 that those bytes outlive the save that replaced them, which `withheld-version-escapes.sh` forbids in the open. The conflicts guide did not say so, and now does. A withheld version with no successor still counts.
+
+`replays`, in the scripts' library, takes the whole name of a history. Nothing else about it has changed.

@@ -5,4 +5,4 @@
 #   and the state that was being held is published.
 . "$(dirname "$0")/../lib.sh"
 
-replays 1900096694 1900105128
+replays seed-1900096694 seed-1900105128

@@ -5,4 +5,4 @@
 #   Both copies go, and the simulator says that one should have been kept.
 . "$(dirname "$0")/../lib.sh"
 
-replays 1900099700
+replays seed-1900099700

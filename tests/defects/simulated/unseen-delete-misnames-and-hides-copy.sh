@@ -5,4 +5,4 @@
 #   The save comes back as a copy of the temporary name, and its own site shows it nowhere for a while.
 . "$(dirname "$0")/../lib.sh"
 
-replays 1900101722
+replays seed-1900101722
