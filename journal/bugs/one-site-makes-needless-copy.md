@@ -1,0 +1,8 @@
+# Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
+Status: open
+
+**How it showed.** In kept histories of the simulator with a few steps changed at random, and in no new seed. `NoNeedlessConflict` is broken.
+**Cause.** By reading: the first program has carried another site's version on (`adopt`), and the second's basis is older than that, so it counts as not having seen it.
+**Fix.** None has been tried. A looser rule could lose a version, where this one makes a copy.
+**Test.** `tests/defects/simulated/one-site-makes-needless-copy.sh`, which is expected to fail.
+**Cost.** None.
