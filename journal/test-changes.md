@@ -102,3 +102,4 @@ The simulator no longer counts `--keep original` as a new save if the original i
 that those bytes outlive the save that replaced them, which `withheld-version-escapes.sh` forbids in the open. The conflicts guide did not say so, and now does. A withheld version with no successor still counts.
 
 `replays`, in the scripts' library, takes the whole name of a history. Nothing else about it has changed.
+The checker lets a patch whose write lost its mount leave one conflict copy with its half, as other rewrites may ([why](bugs/checker-did-not-know-a-stopped-patch.md)).

@@ -21,7 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (356)
+## Fixed (357)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -55,6 +55,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
 - [calls-fail-with-estale](calls-fail-with-estale.md): `chmod` and `O_CREAT` could fail with `ESTALE`
 - [changing-nodes-under-load-loses-saves](changing-nodes-under-load-loses-saves.md): Growing, replacing and shrinking a site under load lost its history
+- [checker-did-not-know-a-stopped-patch](checker-did-not-know-a-stopped-patch.md): The checker took half a patch, set aside by a clean stop, for a torn file
 - [checker-forgot-that-a-lost-node-was-killed](checker-forgot-that-a-lost-node-was-killed.md): The checker forgot that a disaster had killed the node that it loses
 - [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten

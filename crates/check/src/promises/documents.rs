@@ -132,12 +132,14 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
     let was_barred = save.pattern == Pattern::Create
         && saved.call.failed_with(&[rustix::io::Errno::ROFS])
         && saved.call.site() == look.call.site();
-    let left_empty = was_barred || save.pattern.empties() && (saved.came_apart() || half_known());
+    let left_empty = was_barred
+        || save.pattern.empties() && (saved.came_apart() || half_known())
+        || set_aside && save.pattern != Pattern::Patch;
     !evidence.before(look.call.end, saved.call.start)
         && match look.seen {
             Seen::Whole(version) => version == save.version,
             Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart() || is_half_restored()),
-            Seen::Empty | Seen::Size(0) => being_written || left_empty || set_aside || saved.cut_short(),
+            Seen::Empty | Seen::Size(0) => being_written || left_empty || saved.cut_short(),
             Seen::Torn(version) => {
                 being_written || (set_aside || is_partial) && version == Some(save.version)
             }

@@ -47,7 +47,7 @@ impl Saved<'_> {
             && !self.call.acknowledged()
             && !matches!(&self.call.outcome, Outcome::Failed(error) if error.text.starts_with("stat"))
             && !self.found_no_room("open")
-            || self.save.pattern == Pattern::Vim && self.lost_its_mount_in_a_write()
+            || matches!(self.save.pattern, Pattern::Vim | Pattern::Patch) && self.lost_its_mount_in_a_write()
     }
 
     fn lost_its_mount_in_a_write(&self) -> bool {

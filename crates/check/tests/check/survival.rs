@@ -231,6 +231,22 @@ fn half_of_a_save_by_rename_and_create_is_only_ever_a_copy() {
 }
 
 #[test]
+fn half_of_a_patch_is_only_ever_a_copy_and_never_an_empty_one() {
+    let copy = "own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg";
+    let half = Seen::Torn(Some(Version(2)));
+    for wrong in [(OWN, half), (copy, Seen::Empty)] {
+        only_if_guilty(WholeVersions, |story, guilty| {
+            story.save_own_twice(Pattern::Patch).outcome = aborted_write();
+            story.fault(FaultKind::Stop, &["ship-1"], 5.05, 6.0);
+            story.ends_with(OWN, 1);
+            story.tree.insert(copy.into(), Entry { seen: Some(half), ..Entry::default() });
+            let (path, seen) = if guilty { wrong } else { (copy, half) };
+            story.read(8.0, "shore-1", path, seen);
+        });
+    }
+}
+
+#[test]
 fn a_rewrite_that_was_cut_off_explains_one_copy_and_one_record() {
     let copy = |tag| format!("own/ship/1-0/plan (conflict from ship 2027-01-04 {tag}).dwg");
     only_if_guilty(NoNeedlessConflict, |story, guilty| {
