@@ -95,3 +95,4 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - The receiver of a delivery [sends a sign of life each second](bugs/delivery-waits-for-silent-receiver.md), and one that is silent for 8 s is left for another. The formats have changed.
 - The gate [traces a thread for a moment](bugs/cut-off-node-copies-to-old-end.md) if its `copy_file_range` has met a file's old end, and the service allows `ptrace` for that.
 - When a node stops or dies, a program that has a file open and mapped [gets `SIGBUS`](bugs/killed-node-maps-old-version.md) where it went on with the pages that it had.
+- `ETXTBSY` [takes a second](bugs/running-program-is-overwritten.md).

@@ -33,6 +33,9 @@ pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
 /// How long a close waits to learn which descriptors a process has.
 pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
+/// The kernel tells of a handle's end only after its program has gone on.
+const LAST_RELEASE_WITHIN: Duration = Duration::from_secs(1);
+
 /// One open of a file or directory, however many descriptors share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HandleId(pub u64);
@@ -48,6 +51,8 @@ pub struct Access {
     pub append: bool,
     /// `O_TRUNC`.
     pub truncate: bool,
+    /// To run it.
+    pub execute: bool,
     /// The caller lacks the privilege to truncate a file and leave it set-user-id.
     pub drop_set_id: bool,
 }
@@ -180,6 +185,7 @@ impl FileSystem {
             },
         };
         let process = self.0.threads.process_of(caller.thread);
+        self.check_not_busy(&file, access).await?;
         if access.truncate || !file.state.lock().await.pages.is_current() {
             file.outwait_page_reads().await;
         }
@@ -241,6 +247,26 @@ impl FileSystem {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
         Ok(handle.opened(&state, unchanged))
+    }
+
+    /// A file cannot be run and written at once. Linux does not see to that where the [gate](crate::gate) stops reads.
+    async fn check_not_busy(&self, file: &OpenFile, access: Access) -> Result<()> {
+        let was_run = file.was_run.fetch_or(access.execute, Ordering::Relaxed);
+        if !(access.execute || was_run && (access.write || access.truncate)) {
+            return Ok(());
+        }
+        let is_in_the_way = |other: &Handle| {
+            other.file.ino == file.ino
+                && if access.execute { other.access.write } else { other.access.execute }
+        };
+        let until = Instant::now() + LAST_RELEASE_WITHIN;
+        while !self.0.handles.those(is_in_the_way).is_empty() {
+            if Instant::now() > until {
+                return Err(Errno::TXTBSY);
+            }
+            tokio::time::sleep(LAST_RELEASE_WITHIN / 200).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn add_handle(

@@ -31,11 +31,15 @@ pub(super) fn errno(errno: Errno) -> fuser::Errno {
     fuser::Errno::from_i32(errno.raw_os_error())
 }
 
+/// The kernel's `FMODE_EXEC`.
+const OPEN_TO_RUN: i32 = 0x20;
+
 pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
     Access {
         read: flags.acc_mode() != OpenAccMode::O_WRONLY,
         write: flags.acc_mode() != OpenAccMode::O_RDONLY,
         append: flags.0 & libc::O_APPEND != 0,
+        execute: flags.0 & OPEN_TO_RUN != 0,
         truncate: flags.0 & libc::O_TRUNC != 0,
         drop_set_id,
     }

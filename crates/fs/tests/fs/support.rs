@@ -7,7 +7,7 @@ use hawser_tree::Ino;
 
 pub const USER: Caller = Caller { uid: 1000, gid: 100, umask: 0, thread: 0 };
 pub const READ: Access =
-    Access { read: true, write: false, append: false, truncate: false, drop_set_id: false };
+    Access { read: true, write: false, append: false, truncate: false, execute: false, drop_set_id: false };
 pub const UPDATE: Access = Access { write: true, ..READ };
 pub const REWRITE: Access = Access { read: false, truncate: true, ..UPDATE };
 pub const APPEND: Access = Access { read: false, append: true, ..UPDATE };
