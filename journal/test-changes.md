@@ -61,7 +61,6 @@ Each was read by somebody who had not written it, to see whether the test is as 
 | The simulator expects no closed mode where it compares only bytes (05cc04a) | Accepted. It takes an allowance away where no mode is compared. |
 | The audit knows that a clean stop sets an unfinished rewrite aside (6d9b6ee) | **One outcome is added, after a failing run, and accepted because the check was wrong.** It passes one copy for each failed call that met a stop, with that call's bytes. |
 | The simulator takes a confined version for a concealed one (f90d6b7) | Accepted. It is a new mark, and gets the same narrow allowance for a closed mode. |
-| The simulator takes a version for concealed by its own permissions only if those have changed | Saves over private files now carry that mark. Without this change the allowance for a closed mode would have spread to all of them. |
 | The simulator allows that copy after a directory has been replaced (4e62ad4) | Accepted, though it was not announced or made a commit of its own. It is still one copy of the very version that the same user removed unseen, but may now be in any directory, and follow a delete. |
 
 Since a second reading found the new `each-large-fork-slows-site.sh` less strict than the old, the old one is back, unchanged. It passed 40 runs of 40 on a busy machine. The new one stays beside it, as `each-large-fork-adds-work.sh`.
@@ -91,15 +90,10 @@ Read at db4aeda, by somebody who had written none of them.
 | The simulator finds the original of a copy whose name has been shortened (f61dc22) | Accepted, after a failing run, because the check was wrong. It had taken another copy for the side that a delete keeps, or none. It now goes by the hash in the name, and demands the same of the right side. The scripts that replay histories find them among the fixed ones too. |
 | The simulator's reference knows `SavedAt` and `CopiedBack` (9819062) | Accepted. They change nothing that is shown, and no check has changed. The simulator never makes the copies that they lead to, so only scripts and the audit try those. |
 | The simulator's reference shows the greater of two merged values of an attribute (b81a6d3) | Accepted. [The rule changed](bugs/merged-file-regains-removed-attribute.md) in both, `docs/conflicts.md` says so, and it still demands one exact value. |
-The simulator finds the original of a copy whose name has been shortened, by the hash in that name. It had taken another copy for the side that a delete keeps, or none. It demands the same of the right one.
-The scripts that replay its histories find them among the fixed ones too.
-The simulator's reference knows the operations `SavedAt` and `CopiedBack`, which change nothing that is shown, and its saves are never blind. No check has changed.
-The simulator's reference shows the greater of two values that merged things have for one attribute, where it showed the first. [The rule changed](bugs/merged-file-regains-removed-attribute.md), and it still demands one exact value.
-
-The simulator no longer takes a rename for a save if the call ends a draft, the renamed file keeps its version, and its move is skipped for another site's (seed 2100000798). What such a move replaces is deleted, as after any other.
-
-The simulator no longer counts `--keep original` as a new save if the original is withheld because it has been saved over in private (seed 8829003249). **That is less strict, after a failing run.** The check demanded
-that those bytes outlive the save that replaced them, which `withheld-version-escapes.sh` forbids in the open. The conflicts guide did not say so, and now does. A withheld version with no successor still counts.
-
-`replays`, in the scripts' library, takes the whole name of a history. Nothing else about it has changed.
-The checker lets a patch whose write lost its mount leave one conflict copy with its half, as other rewrites may ([why](bugs/checker-did-not-know-a-stopped-patch.md)).
+| The audit excuses a refusal only while the disk is full (6132224) | Stricter |
+| The simulator knows a move that is skipped as it is sealed (7c21d8c) | **Less strict, after a failing run, and accepted because the check was wrong.** A rename of an unchanged version was never a save for this check, which told it by the new place. It now also does if the call ends a draft and leaves that very file where it was. It does not look for the other site's move. |
+| The simulator takes a version for concealed by its own permissions only if those have changed (2e280c8) | Accepted, as the cost of a fix. Saves over private files now carry that mark, and the allowance for a closed mode would have spread to all of them. It is still wider than at db4aeda, by the files whose permissions have changed. |
+| The simulator's reference knows `SetAccess` (338af32) | Accepted, though it is no commit of its own. No check has changed. The reference calls the same `changes_for` as the tree, so it would not see a mistake in that: only its unit test and the scripts would. |
+| The simulator lets a kept version give way to a private save over it (aa5047f) | **Less strict, after a failing run, and accepted because the check was wrong.** Somebody who had seen those bytes had replaced them, which P1 allows, and `withheld-version-escapes.sh` demands that this very `resolve` succeeds and does not open them up. The outcome is old, but `docs/conflicts.md` gave it only afterwards. It asks the rows under test whether the version is withheld. |
+| `replays` takes the whole name of a history (1c46663) | Accepted. The same histories are replayed. |
+| The checker knows that a stop sets half a patch aside (1615510) | **One outcome is added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave it before, for any rewrite. It needs a write that lost its mount, and passes only as a copy that is not empty. The nearest guilty histories have a test. |
