@@ -7,7 +7,9 @@ Seeds 1010, 1013 and 1101 had relatives: edits that stayed under the backup's na
 The next one to touch the backup may be any process, at any site, the edit's own too.
 **Fix.** The log now says which versions have followed a move that their authors had not heard of (`Branch::trail`). A save by somebody who has heard says so (`Action::SavedAt`).
 Such a version gets a conflict copy where it was saved (`tree/src/local/astray.rs`): at once if a program that had read the file there has put a new one in its place, and otherwise when
-it is replaced or deleted unread while that name has another file. No name or pause decides it. It also stays where it went, in case the move was a renumbering.
+it is replaced or deleted unread and that name has another file, or gets one within ten minutes. No name or pause decides it. It also stays where it went, in case the move was a renumbering.
 **Test.** `tests/defects/audited/next-editor-replaces-edit-in-backup.sh` and `edit-strays-into-backup.sh` failed before, and pass. The simulator plays the new operations' rules, but never makes these copies.
+**Two gaps, mended.** A review found that `rsync` passed for having read the edit, since it opens a file before it replaces it, and that nothing was kept if the backup was deleted while the drawing's name had been empty for seconds.
+Only a read now counts, and the edit is held in any case. Both are in the second script.
 **Cost.** After a renumbering that met an edit, replacing or deleting the edited drawing unread leaves a copy under its old number, once. An `rm -r` that meets such a drawing and goes on for over a minute can find its directory not empty.
-A moved file's row has one more place, and its next save one more operation. The data format and the version of records were raised.
+Deleting such an edit unread frees its bytes up to ten minutes later. A moved file's row has one more place, and its next save one more operation. The data format and the version of records were raised.

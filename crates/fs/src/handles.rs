@@ -117,7 +117,7 @@ pub(crate) struct Handle {
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Basis>>,
     /// See [`hawser_tree::Save::is_blind`].
-    pub is_blind: bool,
+    pub is_blind: AtomicBool,
     /// The process, and the name that it opened.
     document: Option<(Process, Address)>,
     /// The size of a version that was new to it when it opened that, until it has read any of it. Otherwise 0.
@@ -231,9 +231,10 @@ impl FileSystem {
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
-            way.unread =
-                reads && state.size() > 0 && basis.is_some_and(|basis| basis.seen != state.item.seen);
-            (way.name, way.is_blind) = (Some(name), !reads && basis.is_none());
+            let is_new =
+                || basis.map_or_else(|| view.has_strayed(state.item.seen), |it| it.seen != state.item.seen);
+            way.unread = reads && state.size() > 0 && is_new();
+            (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
                 editors.saw(editor, name, state.item.seen);
             } else {
@@ -288,7 +289,7 @@ impl FileSystem {
             writer: Mutex::new(Program { uid: caller.uid, id: process.map_or(0, Process::pid) }),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
-            is_blind,
+            is_blind: is_blind.into(),
             document,
             unread_bytes: if unread { state.size() } else { 0 }.into(),
             bypasses_cache: self.bypasses_cache(access),
@@ -356,9 +357,10 @@ impl FileSystem {
             && offset < handle.unread_bytes.load(Ordering::Relaxed)
             && handle.unread_bytes.swap(0, Ordering::Relaxed) > 0
             && self.counts_as_seen(&handle, document)
-            && handle.basis.lock().take().is_some()
+            && !handle.knows_content.swap(true, Ordering::Relaxed)
         {
-            handle.knows_content.store(true, Ordering::Relaxed);
+            *handle.basis.lock() = None;
+            handle.is_blind.store(false, Ordering::Relaxed);
             let seen = handle.file.state.lock().await.item.seen;
             self.0.editors.lock().saw(handle.editor(), document.1, seen);
         }
@@ -839,7 +841,7 @@ impl Handle {
         Program { uid: self.uid, id: self.process.map_or(0, Process::pid) }
     }
 
-    fn editor(&self) -> Option<Editor> {
+    pub fn editor(&self) -> Option<Editor> {
         Editor::new(self.process, self.uid)
     }
 

@@ -208,7 +208,7 @@ impl FileSystem {
         }
         self.outwait_release_of(&at).await;
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let remover = self.announce_removal(caller, editor, &at, self.address(caller, &at)).await;
+        let remover = self.announce_removal(editor, &at, self.address(caller, &at)).await;
         self.call_for(caller.into(), Call::Unlink(at, remover)).await?.map(drop).map_err(Cause::errno)
     }
 
@@ -262,7 +262,7 @@ impl FileSystem {
         let editor = self.renaming_editor(caller, [source_name, target_name]);
         let target = self.version_at(&to);
         let basis = self.0.editors.lock().basis(editor, target_name, target);
-        let remover = self.announce_removal(caller, editor, &from, source_name).await;
+        let remover = self.announce_removal(editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;

@@ -264,6 +264,11 @@ impl FileSystem {
             _ if unsaved.writers.keys().any(can_read) => Manner::Update,
             _ => Manner::Patch,
         };
+        let mut writers = unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
+        let blind = writers.find(|handle| handle.is_blind.load(Ordering::Relaxed));
+        if let Some(editor) = blind.as_ref().and_then(|it| it.editor()).filter(|_| content.size == 0) {
+            self.announce_emptying(editor, ino).await;
+        }
         let save = Save {
             ino,
             content,
@@ -273,7 +278,7 @@ impl FileSystem {
             manner,
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
-            is_blind: unsaved.writers.keys().any(|it| self.0.handles.get(*it).is_ok_and(|it| it.is_blind)),
+            is_blind: blind.is_some(),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name && !state.has_replaced_copy,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),

@@ -8,7 +8,7 @@
 
 sites bergen skarv
 B=$(mnt bergen-1) S=$(mnt skarv-1)
-by_program="stays attic" by_script="moved-over copied-over deleted aboard"
+by_program="stays attic" by_script="moved-over copied-over opened-first deleted deleted-slowly aboard"
 for name in $by_program $by_script read later scrapped; do
     must mkdir -p "$B/$name/attic"
     must save "$B/$name/hull.dwg" "as built"
@@ -39,6 +39,12 @@ must mv "$B/moved-over/hull.dwg" "$B/moved-over/hull.previous"
 must save "$B/moved-over/hull.dwg" "edited again"
 must cp "$B/copied-over/hull.dwg" "$B/copied-over/hull.previous"
 must rm "$B/deleted/hull.previous"
+must does editor "with open('$B/opened-first/hull.previous'), open('$B/opened-first/new', 'w') as file: file.write('synced')
+os.rename('$B/opened-first/new', '$B/opened-first/hull.previous')"
+must mv "$B/deleted-slowly/hull.dwg" "$B/deleted-slowly/attic/hull.dwg"
+settle
+must rm "$B/deleted-slowly/hull.previous"
+must save "$B/deleted-slowly/hull.dwg" "edited again"
 must mv "$S/aboard/hull.dwg" "$S/aboard/hull.previous"
 must save "$S/aboard/hull.dwg" "edited again"
 must cp "$B/later/hull.dwg" "$B/later/hull.previous"

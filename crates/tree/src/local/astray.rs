@@ -5,7 +5,7 @@
 //! which versions have [strayed](crate::object::Trail) like that. Such a version gets a conflict copy where it was saved:
 //!
 //! - at once, if a program here had read the file at that place, and has put a new one there;
-//! - otherwise when a program that has not read it replaces or deletes it, while that place has another file.
+//! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
 //!
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
 
@@ -31,8 +31,8 @@ const LONGEST_VACANCY_SECONDS: u64 = 600;
 pub(crate) enum Stray {
     /// The file has left this place to make way for its next version.
     MadeWay(Place),
-    /// The record's [unseen](Record::unseen) version had strayed from a place, and was destroyed unread.
-    Destroyed { from: Place, at: Time },
+    /// The record's [unseen](Record::unseen) version had strayed from a place, and was destroyed unread. That place `was_in_use` then.
+    Destroyed { from: Place, was_in_use: bool, at: Time },
 }
 
 impl Record {
@@ -52,6 +52,12 @@ impl View<'_> {
         self.records_with_strays().into_iter().filter(is_due).filter(is_settled).collect()
     }
 
+    /// Whether a version has followed a move by somebody who had not seen it.
+    pub fn has_strayed(&self, version: Seen) -> bool {
+        let record = self.record(version.object);
+        record.living().any(|branch| branch.head.id == version.version && branch.strayed_from().is_some())
+    }
+
     fn records_with_strays(&self) -> Vec<ObjectId> {
         let rows = self.rows.scan(Table::Meta, ROW, ROW);
         rows.map(|(key, _)| Key::split_object(&key[ROW.len()..]).0).collect()
@@ -68,9 +74,10 @@ impl View<'_> {
                 let faces = record.faces(id).into_iter().filter(is_due);
                 faces.map(|face| (self.unseen(face), place.clone())).collect()
             }
-            (Some(Stray::Destroyed { from, .. }), Some(unseen))
+            (Some(Stray::Destroyed { from, was_in_use, .. }), Some(unseen))
                 if self.directory_of(from.parent).is_some()
-                    && self.file_at(from).or_else(|| self.file_at(&unseen.face.place)).is_some() =>
+                    && (self.file_at(from).is_some()
+                        || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
             {
                 vec![(*unseen, from.clone())]
             }
@@ -80,7 +87,9 @@ impl View<'_> {
 
     /// Whether a stray was destroyed along with the document that it belonged to.
     fn has_expired(&self, id: ObjectId, now: Time) -> bool {
-        let Some(Stray::Destroyed { from, at }) = self.record(id).stray.map(|it| *it) else { return false };
+        let Some(Stray::Destroyed { from, at, .. }) = self.record(id).stray.map(|it| *it) else {
+            return false;
+        };
         self.directory_of(from.parent).is_none() || seconds_between(at, now) >= LONGEST_VACANCY_SECONDS
     }
 
@@ -93,15 +102,15 @@ impl View<'_> {
             && seconds_between(*at, now) < LONGEST_DELETING_SECONDS
     }
 
-    /// The strays that `call` may destroy unread. Ask before it is made.
-    pub(super) fn strays_at_risk(&self, call: &Call) -> Vec<(Unseen, Place)> {
+    /// The strays that `call` may destroy unread, each with its place and whether that is in use. Ask before it is made.
+    pub(super) fn strays_at_risk(&self, call: &Call) -> Vec<(Unseen, Place, bool)> {
         let named = |at: &At| self.thing_named(&self.directory(at.dir).ok()?, &at.name);
         let files = match call {
             Call::Unlink(at, by) => vec![(named(at), by.map(|by| by.read))],
             Call::Rename { from, to, basis, remover, .. } => {
                 vec![(named(from), remover.map(|by| by.read)), (named(to), basis.map(|basis| basis.seen))]
             }
-            Call::Save(save) if save.is_blind && save.manner == Manner::Rewrite => {
+            Call::Save(save) if save.is_blind && save.manner != Manner::Append => {
                 vec![(self.thing(save.ino).ok(), None)]
             }
             _ => return Vec::new(),
@@ -113,7 +122,7 @@ impl View<'_> {
             let is_read = file.faces.iter().any(|face| Some(face.seen) == read);
             let dir = self.directory_of(from.parent)?;
             let is_in_use = self.file_at(&from).is_some() || !self.left_name(&dir, &from.name).is_empty();
-            (is_in_use && !is_read).then(|| (self.unseen(Face { attrs: file.attrs(), ..face.clone() }), from))
+            (!is_read).then(|| (self.unseen(Face { attrs: file.attrs(), ..face.clone() }), from, is_in_use))
         };
         files.into_iter().filter_map(at_risk).collect()
     }
@@ -147,8 +156,8 @@ impl View<'_> {
 
 impl Tree<'_> {
     /// Call it after a call, with what [`View::strays_at_risk`] said before.
-    pub(super) fn hold_strays(&mut self, strays: Vec<(Unseen, Place)>) {
-        for (unseen, from) in strays {
+    pub(super) fn hold_strays(&mut self, strays: Vec<(Unseen, Place, bool)>) {
+        for (unseen, from, was_in_use) in strays {
             let (view, was) = (self.view(), &unseen.face);
             // A backup goes on as another object, of which the log knows no trail.
             let goes_on = |is: &Face| is.place == was.place || !is_backup_of(&was.place.name, &is.place.name);
@@ -157,7 +166,7 @@ impl Tree<'_> {
             // Somebody may also have put it back themselves.
             let is_back = view.file_at(&from).is_some_and(|file| file.leader().body == was.body);
             if !is_kept && !is_back {
-                let stray = Some(Box::new(Stray::Destroyed { from, at: self.now }));
+                let stray = Some(Box::new(Stray::Destroyed { from, was_in_use, at: self.now }));
                 let id = ObjectId(self.header.next_version());
                 self.store(id, Record { stray, unseen: Some(Box::new(unseen)), ..Record::default() });
             }

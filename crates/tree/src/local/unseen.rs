@@ -157,6 +157,10 @@ impl Tree<'_> {
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
                 let is_save = (author.site, author.uid) == (view.site(), uid)
                     || !is_backup && view.thing(face.ino).is_err();
+                // Whoever removed it has saved a successor, and so was not working for the bystander.
+                let is_replaced =
+                    || view.branch_of(face.seen).is_some_and(|it| it.head.id != face.seen.version);
+                let is_save = is_save && !(removal.is_bystander && is_replaced());
                 let needs_copy =
                     is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file);
                 if is_save {
