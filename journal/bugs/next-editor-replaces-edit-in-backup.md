@@ -13,3 +13,6 @@ it is replaced or deleted unread and that name has another file, or gets one wit
 Only a read now counts, and the edit is held in any case. Both are in the second script.
 **Cost.** After a renumbering that met an edit, replacing or deleting the edited drawing unread leaves a copy under its old number, once. An `rm -r` that meets such a drawing and goes on for over a minute can find its directory not empty.
 Deleting such an edit unread frees its bytes up to ten minutes later. A moved file's row has one more place, and its next save one more operation. The data format and the version of records were raised.
+**Review.** Run on two sites, one of two nodes: seven slow savers against five kinds of edit (`sed -i` and `vim` among them), and then sixteen ways to destroy the backup, from any node. 11 of 151 cases lost the edit, by the two gaps above.
+After they were mended none of 139 did. No case without concurrency made a copy, and `rm -r` of the whole folder left nothing. Copies of private edits stayed closed, and a lock, a link, a database and `git reset` each left the copy.
+The edit is only in the history if a directory has taken its old name, or once `logrotate` has aged it out. Crashes of nodes were not run.
