@@ -22,6 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (358)
+## Fixed (359)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -354,6 +355,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stop-calls-half-a-file-finished](stop-calls-half-a-file-finished.md): After a stop, status did not say that a half-written new file was unfinished
 - [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
+- [strayed-copy-takes-over-a-draft](strayed-copy-takes-over-a-draft.md): The copy of a strayed edit made its author the one who had deleted it
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had
 - [superseded-site-confirms-saves](superseded-site-confirms-saves.md): A superseded site confirms saves while it is cut off
@@ -370,6 +372,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
+- [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node

@@ -1,7 +1,10 @@
 //! However a program saves, other sites get one new version of the same file.
 
+use hawser_model::ObjectId;
+use hawser_replica::{Command, execute};
 use hawser_sim::history::{Act, Step};
 use hawser_sim::programs::Program;
+use hawser_tree::View;
 
 use crate::story::*;
 
@@ -552,4 +555,20 @@ fn an_unseen_edit_is_a_copy_of_no_name_that_its_file_was_not_moved_aside_from() 
         assert!(shown[0].starts_with("f (conflict from ") && shown[0].ends_with(").dwg=at sea"), "{shown:?}");
         assert_eq!(shown[1..], ["f.dwg=ashore", "old/"]);
     }
+}
+
+#[test]
+fn the_copy_of_a_strayed_edit_does_not_make_its_author_the_one_who_deleted_it() {
+    let story = Story::after(&[write("f", "old"), write("g", "other")]).at(TERNE, &[write("f", "at sea")]);
+    let story = story.at(SKARV, &[mv("f", "aside")]).at(SKARV, &[write("f", "ashore")]).settle();
+    let story = story.step(Step::Do(SKARV, 7, mv("g", "aside")));
+    let (mut rows, now) =
+        (story.0.rows(SKARV).clone(), story.0.shown(SKARV).find("aside").unwrap().item.ctime);
+    let strays = View::new(&rows).strays(now);
+    assert_eq!(strays.len(), 1);
+    for command in [Command::CopyStrays(strays), Command::Seal] {
+        rows.apply(execute(&rows, now, &command).changes);
+    }
+    let deleters = Vec::from_iter(View::new(&rows).remains(ObjectId::ROOT, None).map(|it| it.by.uid));
+    assert_eq!(deleters, [7]);
 }

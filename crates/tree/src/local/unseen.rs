@@ -68,12 +68,12 @@ impl View<'_> {
         load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
     }
 
-    /// Whether a draft that is waiting to be sealed deletes `version`.
-    fn is_deleted_in_draft(&self, version: Seen) -> bool {
+    /// Whether a draft of `uid`'s that is waiting to be sealed deletes `version`.
+    fn is_deleted_in_draft(&self, uid: u32, version: Seen) -> bool {
         let record = self.record(version.object);
         let draft = record.draft().and_then(|id| self.draft(id));
         let mut removed = record.sketch.iter().flat_map(|it| &it.slots).filter(|slot| slot.now.is_none());
-        draft.is_some_and(|draft| !draft.is_in_doubt && !draft.is_stuck)
+        draft.is_some_and(|draft| draft.uid == uid && !draft.is_in_doubt && !draft.is_stuck)
             && removed.any(|slot| slot.shown_before().is_some_and(|before| before.seen == version))
     }
 
@@ -189,8 +189,9 @@ impl Tree<'_> {
         }
         let fallen = &barriers - &view.barriers_of_file(&face.attrs, face.place.parent);
         face.attrs = kept_private(face.attrs, &fallen, face.author.uid);
-        let name = view.free_copy_name(dir, &face, &[]);
-        let is_delete_in_draft = view.is_deleted_in_draft(face.seen);
+        let rivals = view.things(dir, &view.key(&face.place.name));
+        let name = view.free_copy_name(dir, &face, &Vec::from_iter(rivals.iter().map(|it| &it.name)));
+        let is_delete_in_draft = view.is_deleted_in_draft(uid, face.seen);
         let (ino, Face { seen, place, body, mtime, attrs, .. }) = (self.header.next_ino(), face);
         let mut edit = Edit::new(self, uid);
         // If the copy is in one entry with the delete, a site that has the bytes shows them throughout.
