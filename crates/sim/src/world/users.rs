@@ -140,6 +140,10 @@ impl World {
         {
             let is_masked = self.view(site).drafts().iter().any(|draft| draft.masking)
                 || !held_back(&self.view(site)).is_empty();
+            // A locked copy that has never left its draft goes at once, and with it the lock for which a change was waiting.
+            let (_, copy) = &plan.premises[0];
+            let is_awaited = view.frozen().iter().any(|frozen| frozen.lock == Some(copy.ino));
+            let is_masked = is_masked || is_awaited && view.object(copy.seen.object).is_none();
             ensure!(is_masked, Promise::Posix, "nothing has changed, and {plan:?} is refused");
             // Whoever looks again, once all has come through, is not refused.
             let (rows, _) = self.sites[site].let_all_through(self.wall_clock(site));
