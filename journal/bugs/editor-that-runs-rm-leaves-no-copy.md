@@ -12,4 +12,4 @@ and for ten minutes at most if it only has the same user, and the remover works 
 **Cost.** A delete or a rename looks through the node's table of processes, reads `/proc` if another has the name, and takes a second round of the site log if that has missed a version.
 A shell that has itself read or written a file keeps the bytes of another site's later version, once it has deleted that, until it ends or fills the name. A delete on another node still counts as somebody else's.
 **Review.** Run with a stale shell and 27 ways to have others take a step. `rm`, `find`, `xargs`, `gzip`, `mv -b`, `install` and `rm -r` left the copy, and `truncate` did once it had been mended. The version is only in the history if another process writes
-the bytes (`cp`, `shred`, `mv` from another file system, `sed >t; mv t f`), if the new file is renamed twice, if the shell only appends after `truncate`, or if `rm` runs on another node. Of nine ordinary sequences, one made a needless copy: the shell reads the file under the name that it has moved it to.
+the bytes (`cp`, `shred`, `mv` from another file system, `sed >t; mv t f`), if the new file is renamed twice, if the shell only appends after `truncate`, or if `rm` runs on another node. Of ten ordinary sequences, one made a needless copy: the shell reads the file under the name that it has moved it to.
