@@ -8,3 +8,4 @@ still stays, or an archive could replace any file by first naming it as it is. W
 **Test.** `tests/defects/fleet/import-keeps-first-of-two.sh` failed before and passes now.
 **Cost.** Each repeated path waits for all before it, and leaves the earlier file in the history. These are still left out, and named: the later entry if an interrupted run made the earlier,
 and one that meets a directory with other rights or is no directory itself.
+**Review.** Run against GNU tar, twice over: hard links before and after a replacement, a link replaced by a link, a file and a symbolic link replacing each other, a file replaced by a directory, and `./d/x` after `d/x`. The bytes and the modes of files were the same. Folded case was not tried.

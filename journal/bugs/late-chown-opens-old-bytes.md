@@ -9,3 +9,4 @@ whichever was the primary. A site that had heard of the save, and still lacked i
 **Cost.** One more operation for each save over, or delete of, a file that not everybody may read. If such a change meets a save, those who were admitted only by an access list get `EACCES` until the new bytes land,
 and cannot have the old version. The formats have changed.
 **What was left.** [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md).
+**Review.** Run with either site as the primary: a save by rename and a truncation against `chown`, and saves against `setfacl` and against a move with `chmod`. Ola got no old bytes from the history. Bytes that are still on their way were not tried.
