@@ -6,4 +6,5 @@
 . "$(dirname "$0")/../lib.sh"
 
 replays a-handle-is-older-than-its-files-name \
-    a-stale-editor-at-one-site-meets-an-exchange
+    a-stale-editor-at-one-site-meets-an-exchange \
+    seed-2000065452
