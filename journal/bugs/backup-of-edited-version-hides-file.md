@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It does so for whichever version was deleted (`deleted_after`, `tree/src/frozen.rs`).
 **Test.** `a-backup-is-made-of-a-version-that-another-site-has-saved-over.ron` failed before, and passes.
 **Cost.** The other site's save shows there only once the backup has landed too. To find the deleted version, the file's history is read.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

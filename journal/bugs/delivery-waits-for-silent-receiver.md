@@ -8,3 +8,4 @@ or cut off midway, and another office that was up did not get them. They stayed 
 If none takes the delivery, it is twice as patient in the next round, up to the old 300 s, so a link that often stalls is still used.
 **Test.** `tests/defects/recovery/delivery-waits-for-silent-receiver.sh` failed before, and passes now. The growing patience has no test.
 **Cost.** Some 100 bytes a second during a delivery. After a stall of 8 s the sender starts again elsewhere. The formats have changed.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -7,3 +7,4 @@ and the merged files become a copy, whose held state is published. In the first 
 **Fix.** The merged files are parted. Those that are still being written take the save, and only the others become the copy, or stay one (`part_open_from_whole`, `tree/src/local/stale.rs`). So the file also keeps its history.
 **Test.** `tests/defects/simulated/displaced-open-file-is-published-early.sh` failed before, and passes. `an-open-copy-that-has-merged-takes-its-name-back.ron` reaches the same code for a copy, and passed before too.
 **Cost.** None.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

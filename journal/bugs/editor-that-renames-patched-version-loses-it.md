@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** A file that this site has saved on top of another site's version counts as another site's here too (`may_hold_foreign_work`, `tree/src/local/stale.rs`). Only reading or saving it makes it known.
 **Test.** `tests/defects/saves/editor-that-renames-patched-version-loses-it.sh` failed before in the first of its five ways, and passes.
 **Cost.** A program that moves such a file unread to a name which it has read, and then overwrites it there, can leave a copy.
+**Review.** Run with the vessel's version patched twice, edited by `sed -i`, given another mode, replaced by a copy of itself, and moved through another directory. Its work was kept as one copy each time.
+An editor that had read the patched version, and one whose file only it had saved, left no copy. No flaw was found.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It also maps each such file privately, which makes FUSE drop all pages without asking the node (`drop_mapped_pages` in `fs/src/gate/reads.rs`). It now leaves alone a living mount that has been given the dead one's number.
 **Test.** `tests/defects/nodes/killed-node-maps-old-version.sh` failed before, and passes now.
 **Cost.** Such a program gets `SIGBUS` after its node has stopped, also for a restart, as it already did for a page that it had not read. Its descriptor is dead by then too.
+**Review.** Run once with a writable shared mapping and a private one, and the node started again. Neither showed the old version, and a new open had the new one. The code was not read.

@@ -8,3 +8,4 @@ through a mapping, and `cat` then read the file. Both were killed, and `cat` was
 **Test.** `tests/defects/nodes/killed-reader-waits-behind-mapping.sh` and `killed-reader-waits-behind-live-mapping.sh` failed before, and pass now.
 **Cost.** None known.
 **What is left.** [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md).
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Only a name that was locked before the command is given back (`give_back`, `tree/src/locked_names.rs`).
 **Test.** `a-merge-brings-a-changed-rival-to-a-locked-name.ron` failed before, and passes.
 **Cost.** None.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

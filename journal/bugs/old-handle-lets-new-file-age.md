@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Every save does (`save`, `tree/src/local/save.rs`).
 **Test.** `a-save-through-an-old-handle-keeps-its-file-new.ron` failed before, and passes.
 **Cost.** None.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The version that has the name is kept as a copy, unless the save has the same bytes (`save_over`, `tree/src/local/stale.rs`).
 **Test.** `an-old-handle-saw-its-successor-only-half-written.ron` and `an-old-handle-saves-after-its-process-has-read-the-holder.ron` failed before, and pass.
 **Cost.** A program that has really read that version, and then saves through its old handle, leaves a needless copy.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -7,3 +7,5 @@ The command deleted the moved file, which the user had not looked at.
 **Fix.** It covers the conflict's own path too.
 **Test.** `tests/defects/history/redo-deletes-file-that-has-moved.sh` failed before for both moves, and passes.
 **Cost.** After any such move, a conflict has to be listed again.
+**Review.** Run with two such files that changed places, and two whose directories did: all four old ids were refused. A file that was moved away and back, and one that stayed, were deleted by their old ids.
+Two sites listed the same 15 ids. No flaw was found.

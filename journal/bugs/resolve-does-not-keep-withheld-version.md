@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It refuses, and says that the file must be saved again first (`reaffirm`, `tree/src/resolution.rs`).
 **Test.** `two-sites-keep-opposite-sides-and-one-is-withheld.ron` failed before, and passes.
 **Cost.** Such a conflict cannot be settled in that file's favour until somebody has saved it, or by hand.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -8,3 +8,5 @@ Status: fixed
 No test reaches that refusal; it is for a stuck draft, or a delete at the same moment.
 **Test.** `tests/defects/history/restore-across-a-restart-brings-older-file.sh` failed 4 of 4 times before, and passes now.
 **Cost.** None.
+**Review.** Read, and run without a restart: a directory deleted twice and restored at once on another node, a name whose later file was renamed away, a file deleted while open, and one deleted just after a save. None was refused,
+and each brought the last deleted one. A file that lived for under two seconds leaves nothing, as the documents say, so `restore` then brings the one before it without a word.

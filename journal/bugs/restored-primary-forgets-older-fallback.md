@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It does so in both cases (`missing_of`, `tree/src/office.rs`).
 **Test.** `a-restored-primary-lacks-the-fallback-as-it-hands-over.ron` failed before, and passes.
 **Cost.** None.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

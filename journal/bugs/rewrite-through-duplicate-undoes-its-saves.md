@@ -9,3 +9,6 @@ Any other write through that open still makes the close a pause, since a program
 the name then has the last whole version, and the conflict copy has what was closed, with the program's own later writes. That was run, for a write at the end.
 **Test.** `tests/defects/admitted/rewrite-through-duplicate-undoes-its-saves.sh` failed before, and passes.
 **Cost.** Other sites get each such save when the next begins. A program that closes a duplicate half-way, and then empties the file to start again, shows them that half.
+**Review.** Run on two sites, with a kill 5 s and 27 s into a half-written save: after 40 saves, through `fdopen`, with `O_APPEND`, with an `fsync` after each, and beside another site's save. The last save had the name
+each time, and the other site saw no half. A program that overwrites without emptying still loses its saves: [overwrite-through-duplicate-undoes-its-saves](overwrite-through-duplicate-undoes-its-saves.md). One that empties the file by name or through another open
+has saved an empty file by that, and the name can be left with it. Through another open, its last save was then in no file.

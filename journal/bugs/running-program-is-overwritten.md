@@ -6,3 +6,6 @@ Status: fixed
 **Fix.** The node knows an `open` by `exec`, and refuses that beside a writer, and a writer beside that (`check_not_busy` in `fs/src/handles.rs`). As in Linux, this holds on one machine only.
 **Test.** `tests/defects/saves/running-program-is-overwritten.sh` failed before, and passes now.
 **Cost.** The refusal takes a second, since the other handle's release may be on its way.
+**Review.** Run on a site of three nodes. Refused: `truncate`, `O_TRUNC`, an append, a write after a rename, and running a file that was being created or was mapped for writing. Allowed: six ways of replacing a running program
+and then writing and running the new one, changing its attributes, editing a running script, and 60 rounds of writing and then running at once. By reading, the check and the new handle are not one step,
+so an `exec` and an `open` at the same moment could both succeed. Twelve tries did not show that.

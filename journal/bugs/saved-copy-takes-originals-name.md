@@ -9,3 +9,5 @@ and a save through such a handle takes that name back if the file is a copy. The
 by being renamed over one, on any node (`has_replaced_copy` in `fs/src/file.rs`).
 **Test.** `saved-copy-takes-originals-name.sh` and `saved-copy-takes-originals-name-by-other-ways.sh` in `tests/defects/saves` failed before, the second in all its five ways, and pass.
 **Cost.** None known.
+**Review.** Run on sites of three nodes and one: a copy saved by `sed -i`, by `install`, in place, three times with a backup, after a delete on another node, and by an open temporary file that another node renamed
+or that was synced later. Each stayed under the copy's name. Two ways of saving the original kept its name. No flaw was found. No node was failed.

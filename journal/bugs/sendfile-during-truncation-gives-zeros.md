@@ -11,3 +11,4 @@ Holding answers back cannot cure that: the node hears neither of readers that sh
 Those three calls have no cache and no reading ahead: a `sendfile` of 64 MiB took 0.14 s against 0.10.
 The flag stays set, where `F_GETFL` shows it. If another thread changes that descriptor's flags in the moment in which the gate first does, its change can be lost.
 **What is left.** The gate must be there, and see the call. It cannot before Linux 6.6, on a node that is not started as root or may not trace programs, for `io_uring`, or for a 32-bit program. Those can open the file with `O_DIRECT` themselves.
+**Review.** Only harm to ordinary use was looked for, on three nodes. After `sendfile` or `splice`, unaligned reads and writes, a shared mapping and `O_APPEND` on that descriptor were right, and so was `cp`. The race was not run again, nor the code read.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A copy joins only a draft of the same user's (`is_deleted_in_draft`, `tree/src/local/unseen.rs`).
 **Test.** `the_copy_of_a_strayed_edit_does_not_make_its_author_the_one_who_deleted_it`, in the simulator, failed before, and passes.
 **Cost.** The author's site may show that edit nowhere, until it has landed the copy.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

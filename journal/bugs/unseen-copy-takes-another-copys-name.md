@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It avoids those too (`add_copy`, `tree/src/local/unseen.rs`).
 **Test.** `the-copy-of-an-unseen-version-wants-another-copys-name.ron` failed before, and passes.
 **Cost.** None.
+**Review.** Only the change was read, and nothing was run. No flaw was found.

@@ -10,3 +10,4 @@ unseen version: the copy is made if the program fills the name. A copy joins the
 **Test.** `tests/defects/simulated/unseen-delete-misnames-and-hides-copy.sh` failed before, and passes. So do `an_edit_that_is_deleted_with_an_editors_backup_stays_in_sight_of_its_author` and
 `an_unseen_edit_is_a_copy_of_no_name_that_its_file_was_not_moved_aside_from`, in the simulator.
 **Cost.** The copy leaves its site with the delete, after 2 s. A temporary name with no usual ending cannot be told from a document's, and may still give the copy its name.
+**Review.** Only the change was read, and nothing was run. No flaw was found.
