@@ -12,3 +12,4 @@ A program that followed a log with 8,000 such calls, beside appends on two nodes
 **What is left.** It is built only for x86-64, and fails for a thread that a debugger has. By reading, the gate also misses a call if the node comes back and refreshes the size
 between the call's start and the gate's first look. That has not been seen. To stop every call would close it, but the stop counts as a signal, which cuts short a call that has bytes to copy.
 **Review.** Run once with four threads that copied at given offsets while the node was cut off. Each got the new line, and a copy at the real end gave nothing. The code was not read.
+**Review.** Only read, apart from ordinary copies with no fault, which were right. No flaw was found beyond those above.

@@ -9,3 +9,4 @@ If none takes the delivery, it is twice as patient in the next round, up to the 
 **Test.** `tests/defects/recovery/delivery-waits-for-silent-receiver.sh` failed before, and passes now. The growing patience has no test.
 **Cost.** Some 100 bytes a second during a delivery. After a stall of 8 s the sender starts again elsewhere. The formats have changed.
 **Review.** Only the change was read, and nothing was run. No flaw was found.
+**Review.** Run once each with the receiver cut off instead of paused, and with no fault on a link of 1 Mbit/s and 1.2 s. Both delivered. Loss and `--max-rate` were not tried.

@@ -9,3 +9,4 @@ through a mapping, and `cat` then read the file. Both were killed, and `cat` was
 **Cost.** None known.
 **What is left.** [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md).
 **Review.** Only the change was read, and nothing was run. No flaw was found.
+**Review.** Run once with `sendfile` as the reader, and `SIGTERM` for it while the viewer lived. Both ended.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Each user has a queue.
 **Test.** `tests/defects/access/large-forks-stall-large-attributes.sh` failed before and passes now.
 **Cost.** Any other call now waits for one such call from each user on each node.
+**Review.** Run once with the bystander as an ordinary user, who also changes the mode and renames her file. The slowest round took 1 s. Several hostile users were not tried.

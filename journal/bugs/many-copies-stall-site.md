@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `tests/defects/access/many-copies-stall-site.sh` was written to fail at 0e48e28. It passed in four runs of four since.
 
 **Cost.** None known. A save still takes longer the more copies its name has, and their number has no bound.
+**Review.** Run once with a `fchmod`, a listing and a `stat` of every copy after each save. None of the other user's 84 saves waited 10 s.

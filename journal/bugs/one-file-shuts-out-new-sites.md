@@ -13,3 +13,4 @@ would not do, since forks inherit them.
 
 **Cost.** The protocol between sites and the site log's commands changed. An audit does not name such a file among those that differ. A file
 of over 256 MiB of metadata, some two thousand such forks, is still refused.
+**Review.** Run once with attributes that compress well, so that the piece is short on the link and long in memory. The rebuilt site caught up. The bound of 256 MiB was not tried.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Each read is taken and answered by a thread of its own, and one is always left waiting for the next.
 **Test.** `tests/defects/nodes/one-lease-stops-all-reads.sh` failed before and passes now.
 **Cost.** A thread for each read that is waiting, up to 1,024. Beyond that, further reads wait too. The holder's own read still breaks its lease, and waits for that: `fanotify` can only open the file or fail the read.
+**Review.** Run with 100 threads that read under the lease: another user was not held up. With 1,100 he was: [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md).

@@ -10,3 +10,5 @@ written over (`fs/src/opening_up.rs`).
 **Test.** `tests/defects/access/opening-a-folder-outruns-unsent-writes.sh` failed before and passes now.
 **Cost.** Such a call takes a round trip to the other nodes, and their saves' time. It waits 2 s for a node that has just fallen silent, and 5 s at most. One new message.
 **What was left.** [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md), since fixed.
+**Review.** Run on three nodes with six kinds of unsaved change on other nodes (a mapping with no descriptor, a write, a punched hole, a truncation, `O_APPEND | O_TRUNC`, `sendfile`), two levels down,
+against six ways of opening up (`chmod`, `setfacl`, `chown`, a move, an exchange, the files' own modes). Another user read no old bytes at either site.

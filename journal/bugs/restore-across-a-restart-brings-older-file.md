@@ -10,3 +10,5 @@ No test reaches that refusal; it is for a stuck draft, or a delete at the same m
 **Cost.** None.
 **Review.** Read, and run without a restart: a directory deleted twice and restored at once on another node, a name whose later file was renamed away, a file deleted while open, and one deleted just after a save. None was refused,
 and each brought the last deleted one. A file that lived for under two seconds leaves nothing, as the documents say, so `restore` then brings the one before it without a word.
+**Review.** Run with 14 restores of a directory and 14 with `--since` across such a restart: all brought the second file. With no fault, a file that was deleted while open for reading or for appending, or made and deleted
+within a moment, came back as it last was. After a rename away, the name's earlier file came back. Nothing was refused, so that refusal is still unseen.

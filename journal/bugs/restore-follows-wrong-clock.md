@@ -13,3 +13,4 @@ when it heard of a delete. It now counts a delete as no earlier than the file's 
 `a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back`.
 
 **Cost.** None known. What it left is [fixed too](restore-since-misses-slow-clocks-delete.md).
+**Review.** Run with a clock ten days fast and ten days slow, whose site made the earlier deletes and the restore, for a file and for a directory. The last holders came back, and an earlier delete stayed.

@@ -14,3 +14,4 @@ batches from an exporter whose link it would refuse.
 
 **Cost.** The format of bundles changed. An honest bundle from before the revocation or the retirement is refused too; export again with the
 new keys, or use `site rescue`.
+**Review.** Run with a revoked and a retired exporter, at the primary and at another site that had heard. All four were refused, and nothing showed. A site that has not heard still lets the thief in: [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md).

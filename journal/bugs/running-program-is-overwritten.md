@@ -9,3 +9,4 @@ Status: fixed
 **Review.** Run on a site of three nodes. Refused: `truncate`, `O_TRUNC`, an append, a write after a rename, and running a file that was being created or was mapped for writing. Allowed: six ways of replacing a running program
 and then writing and running the new one, changing its attributes, editing a running script, and 60 rounds of writing and then running at once. By reading, the check and the new handle are not one step,
 so an `exec` and an `open` at the same moment could both succeed. Twelve tries did not show that.
+**Review.** Run: an append, `truncate` by name and by descriptor and `O_RDONLY | O_TRUNC` on a running program, and running one that is open for writing, all gave `ETXTBSY`. 150 rounds of copying and running gave none, on a busy machine.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It goes by the rule for all bytes that go on as another version (`kept_private` in `tree/src/guard.rs`).
 **Test.** `tests/defects/access/unseen-version-comes-back-to-its-owner.sh` failed before and passes now.
 **Cost.** If its directory has been opened up during the pause, such a copy may belong to whoever saved it, or to root.
+**Review.** Run once with the file renamed before it is deleted, quickly and slowly. Its owner read no old bytes.
