@@ -289,4 +289,43 @@ waited for 23 to 30 s more, while the other two nodes served. No answer was wron
 The audit has become stricter in two ways. From seed 1104 on, runs of backups cut sites off again. From seed 1110 on, a save that begins after a full disk has its room back may not be refused.
 That had passed for a minute, which none of some 1,400 refusals in ten records needed.
 
-Seeds 1010, 1013 and 1101 were run again on a fix for *Strayed* before it was merged, and held. They are not counted.
+Seeds 811, 1010, 1013 and 1101 were run again on a fix for *Strayed* before it was merged, and held. They are not counted.
+
+## After db4aeda
+
+While the fixes came in, with nothing left out, two runs at a time, at a load of 50 to 850. **Of 23 seeds, 17 held.**
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| 9819062 | 1110 | editors | 18,010 | Held |
+| | 1111 | wider | 47,478 | Held |
+| | 1112 | editors | 19,437 | Held |
+| 109b3d1 | 1113 | rarer | 50,570 | *Folder*. *Mapping*, each time one that had outlived its node. That part was fixed before c17b68d. |
+| | 1114 | upkeep | 58,464 | Held |
+| | 1115 | services | 39,306 | Held |
+| 7c21d8c | 1116 | editors | 18,213 | Held |
+| | 1117 | sick | 32,222 | Held |
+| | 1118 | usual | 26,576 | Held |
+| | 1119 | backups | 28,027 | P20: *Restored*. P12: as 1106, at two nodes and a load of 200. |
+| | 1120 | wider | 30,224 | Held |
+| c17b68d | 1121 | rarer | 45,140 | *Folder* |
+| 7c21d8c | 1122 | wider | 42,654 | Held |
+| | 1123 | editors | 18,608 | Held |
+| | 1124 | rarer | 48,965 | *Folder*. *Mapping*, in one read just after its node was told to stop. |
+| 338af32 | 1125 | upkeep | 40,884 | P20: *Restored* |
+| | 1126 | services | 28,732 | Held |
+| 9fe7a02 | 1127 | wider | 43,578 | Held |
+| | 1128 | editors | 18,443 | Held |
+| | 1129 | backups | 37,198 | Held |
+| | 1130 | sick | 37,195 | Held |
+| a3acdde | 1131 | usual | 35,770 | Held |
+| | 1132 | editors | 19,123 | P4: one version is a copy of its backup's name. See below. |
+
+No run lost a save. Runs of editors, which had broken P4 four times in a row, now mostly hold.
+
+**Seed 1132.** A site that was cut off was killed between a slow editor's renames, so the document's name stayed vacant, and nobody could open it again. The vessel's concurrent save followed that rename.
+It ended as a conflict copy of the backup's name, with records. [The fix for *Strayed*](bugs/next-editor-replaces-edit-in-backup.md) makes its copy only once the name has a file again.
+The conflicts guide lets an edit follow a rename, so the judge may ask too much here. It has not been changed.
+
+**Seeds 1106 and 1119** are **not traced**. Three nodes that had been paused for 10 to 16 s, all while leading, kept calls waiting for up to 36 s more, and their waits then shrank step by step. That looks like a
+node which applies the log hardly faster than its neighbours add to it. A script that paused a node for 15 s, beside eight programs that saved without a break, saw a wait of 6 s in both of two timed runs at a load of 90.

@@ -47,6 +47,12 @@ A **gap** is a fault that is not tried. Reading shows what a check would pass, a
 | | A name must stay only for forks of one object | Gap. P10's missing name is judged on real fleets. |
 | 15 | The code under test is asked whether a place was committed, and any site that was ever entrusted counts | Gone. The reference decides, and the present primary must have the bytes. |
 
+## Since then
+
+Every later excuse has a verdict in [test-changes.md](test-changes.md). The audit lists [its own](../tests/audit/README.md#what-it-lets-pass). One that it did not list,
+for `ENOSPC` in the minute after a full disk had room again, is gone. Two gaps in the simulator are new. It never makes the copy of an edit that has followed a slow editor's backup,
+and its reference shares with the tree the rule for a former owner's change of rights.
+
 ## Saves that come apart
 
 Few saves come apart in an ordinary run. So before excuse 6 went, nine seeds were run with a client that was changed for the purpose: nearly half of the saves that vacate a shared document's name

@@ -97,18 +97,4 @@ Read at db4aeda, by somebody who had written none of them.
 | The simulator lets a kept version give way to a private save over it (aa5047f) | **Less strict, after a failing run, and accepted because the check was wrong.** Somebody who had seen those bytes had replaced them, which P1 allows, and `withheld-version-escapes.sh` demands that this very `resolve` succeeds and does not open them up. The outcome is old, but `docs/conflicts.md` gave it only afterwards. It asks the rows under test whether the version is withheld. |
 | `replays` takes the whole name of a history (1c46663) | Accepted. The same histories are replayed. |
 | The checker knows that a stop sets half a patch aside (1615510) | **One outcome is added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave it before, for any rewrite. It needs a write that lost its mount, and passes only as a copy that is not empty. The nearest guilty histories have a test. |
-The simulator finds the original of a copy whose name has been shortened, by the hash in that name. It had taken another copy for the side that a delete keeps, or none. It demands the same of the right one.
-The scripts that replay its histories find them among the fixed ones too.
-The simulator's reference knows the operations `SavedAt` and `CopiedBack`, which change nothing that is shown, and its saves are never blind. No check has changed.
-The simulator's reference shows the greater of two values that merged things have for one attribute, where it showed the first. [The rule changed](bugs/merged-file-regains-removed-attribute.md), and it still demands one exact value.
-
-The simulator no longer takes a rename for a save if the call ends a draft, the renamed file keeps its version, and its move is skipped for another site's (seed 2100000798). What such a move replaces is deleted, as after any other.
-
-The simulator no longer counts `--keep original` as a new save if the original is withheld because it has been saved over in private (seed 8829003249). **That is less strict, after a failing run.** The check demanded
-that those bytes outlive the save that replaced them, which `withheld-version-escapes.sh` forbids in the open. The conflicts guide did not say so, and now does. A withheld version with no successor still counts.
-
-`replays`, in the scripts' library, takes the whole name of a history. Nothing else about it has changed.
-The checker lets a patch whose write lost its mount leave one conflict copy with its half, as other rewrites may ([why](bugs/checker-did-not-know-a-stopped-patch.md)).
-
-The simulator lets a resolution be refused as out of date if it deletes a locked copy that has never left its draft, while another site's change waits for that lock (seed 2000061927). **Less strict by that case, after a failing run.** The
-check said that nothing had changed, but the original had been replaced. Once the draft is sealed the same resolution succeeds, and the check still demands that it does once all has come through.
+| The simulator knows that a change may wait for a copy that is still a draft (514569a) | **Less strict, after a failing run, and accepted because the check was wrong.** It said that nothing had changed, where another site's change was waiting for that copy's lock. It passes a refusal, which destroys nothing, and still demands that the resolution succeeds once all has come through. |
