@@ -25,7 +25,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (360)
+## Fixed (361)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -100,6 +100,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
 - [editor-that-renames-patched-version-loses-it](editor-that-renames-patched-version-loses-it.md): A stale editor that renamed a file away and back replaced another site's work, if a colleague had patched that
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
+- [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md): A stale editor that gave up a slow save, and saved later, left no copy
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
 - [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
 - [exchange-outruns-unsent-writes](exchange-outruns-unsent-writes.md): An exchange published bytes that had been written over in private

@@ -8,3 +8,5 @@ Status: fixed
 **Cost.** A program that moves such a file unread to a name which it has read, and then overwrites it there, can leave a copy.
 **Review.** Run with the vessel's version patched twice, edited by `sed -i`, given another mode, replaced by a copy of itself, and moved through another directory. Its work was kept as one copy each time.
 An editor that had read the patched version, and one whose file only it had saved, left no copy. No flaw was found.
+**Review.** Run in 24 ways: patched or not, three places aside, with and without pauses, and two kinds of save. Twenty kept the version. The four with a pause under `.bak` lost it:
+see [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md).

@@ -11,3 +11,4 @@ by being renamed over one, on any node (`has_replaced_copy` in `fs/src/file.rs`)
 **Cost.** None known.
 **Review.** Run on sites of three nodes and one: a copy saved by `sed -i`, by `install`, in place, three times with a backup, after a delete on another node, and by an open temporary file that another node renamed
 or that was synced later. Each stayed under the copy's name. Two ways of saving the original kept its name. No flaw was found. No node was failed.
+**Review.** Run in 11 ways on a site of two nodes, among them `sed -i`, repeated saves, and an open file that is renamed or exchanged over the copy, also from the other node. The original always kept its name.

@@ -16,7 +16,7 @@ use super::edit::{Edit, Inode};
 use super::{Journal, is_backup_of};
 use crate::face::Face;
 use crate::guard::kept_private;
-use crate::record::Record;
+use crate::record::{Adopted, Record};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
 use crate::{At, Call, Ino, NO_NODE, Remover, RenameMode, Tree, View};
@@ -163,6 +163,9 @@ impl Tree<'_> {
                 let is_save = is_save && !(removal.is_bystander && is_replaced());
                 let needs_copy =
                     is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file);
+                if matches!(call, Call::Rename { .. }) {
+                    self.adopt_if_back(face, file.leader());
+                }
                 if is_save {
                     self.note_made_way(face.seen, ino);
                 }
@@ -171,6 +174,17 @@ impl Tree<'_> {
                 }
                 self.let_go_of_unseen(&[removal]);
             }
+        }
+    }
+
+    /// A version that is renamed back from a backup's name may be this site's own file by then, and is still unseen.
+    fn adopt_if_back(&mut self, was: &Face, is: &Face) {
+        if is.body == was.body && is.seen != was.seen {
+            let (id, serial) = (is.seen.object, self.header.serial);
+            self.store(
+                id,
+                Record { adopted: Some(Adopted { seen: was.seen, serial }), ..self.view().record(id) },
+            );
         }
     }
 
