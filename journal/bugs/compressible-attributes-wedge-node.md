@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** `Site::admit_rewrite` takes both sizes: the plain one for the memory, and the compressed one for the disk.
 **Test.** `tests/defects/nodes/compressible-attributes-wedge-node.sh` failed before and passes now.
 **Cost.** While over 2 MB of rows wait in memory on a full disk, such files too cannot be renamed or deleted.
+**Review.** Run once with `mv`, `chmod`, `chown` and `setfattr -x` in place of the deletes, and attributes of repeated text. Each succeeded or was refused, and all files could be deleted once there was room.

@@ -2,7 +2,7 @@
 Status: fixed
 
 **How it showed.** Kari cleaned or deleted her private files while another site gave them to Ola, or opened them up. After the sites had met, Ola got the old bytes from the history at both,
-whichever was the primary. A site that had heard of the save, and still lacked its bytes, showed them to him after a `chown`.
+whichever was the primary. By reading, a site that had heard of the save, and still lacked its bytes, showed the old ones to him after a `chown`.
 **Cause.** A save named the closed directories above the version that it replaced, but not that version's own permissions.
 **Fix.** Those are a barrier too (`Barrier::File`). If they have changed since, the version is withheld from all whom they did not surely admit, by the rule that directories have.
 **Test.** `tests/defects/access/late-chown-opens-old-bytes.sh` failed before and passes now. Also `nor_is_it_opened_up_by_a_site_that_lacks_the_new_version`.
