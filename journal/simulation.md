@@ -269,9 +269,31 @@ towards busy backups and slow, stale editors, [one failed](bugs/old-handle-overw
 `scripts/break-rules` had eight stale patterns. At 9e4d292 it then caught 112 of 113 breaks. The last, a stale editor's revival in a private directory, now has a history written by hand, which catches it.
 At 7a03291 **all 113 were caught**.
 
+## From seed 2000000000
+
+Consecutive seeds, on builds that had the fixes so far. Three were changed or rebased before they landed, and are not named.
+
+| Seeds, less 2000000000 | Build | Failed | |
+|---|---|---|---|
+| 0 to 19,999 | db4aeda | 3 | [8844](bugs/backup-of-edited-version-hides-file.md), [13401](bugs/old-handle-lets-new-file-age.md), [18752](bugs/displaced-open-file-is-published-early.md) |
+| to 23,749 | 2c9ff48 | 1 | [21134](bugs/resolve-does-not-keep-withheld-version.md) |
+| to 51,999 | two others | 0 | |
+| to 63,999 | 7c21d8c | 1 | 61927, the check's |
+| to 70,499 | 02826dd | 2 | [65061](bugs/unseen-copy-takes-another-copys-name.md); [65452](bugs/one-site-makes-needless-copy.md), open |
+| to 78,749 | another | 0 | |
+| to 92,749 | 865177e4 | 1 | [81200](bugs/stale-save-becomes-the-copy.md), open |
+| 200 each from 100,000, 101,000 and so on to 104,000 | a5555b88 | 0 | |
+
+Seeds 2100000798 and 8829003249 failed in other runs, and were the checks' ([test-changes.md](test-changes.md)).
+
+**Changing the kept histories finds more, and sooner.** A private program took one at random, and put in, swapped or dropped up to six steps. Some 177,000 of those found
+[a lost lock on a name](bugs/merge-gives-locked-name-to-changed-file.md), [an overwritten save](bugs/old-handle-overwrites-finished-successor.md), [an early `committed`](bugs/restored-primary-forgets-older-fallback.md),
+and most of what is open. Many failures were repeats, and those were sorted by their first lines alone.
+
 ## Open
 
-- **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 105,750, on many builds, 34 failed: 2 of the 6,000 at 55f24b5.
+- **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 93,750, on nine builds, 8 failed, and two of those still do. So a campaign must be expected to fail.
+- The histories that still fail are in `crates/sim/tests/open/`. The scripts in `tests/defects/simulated/` replay them, as the README's [known issues](../README.md#known-issues).
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.

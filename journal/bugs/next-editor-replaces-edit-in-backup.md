@@ -16,3 +16,4 @@ Deleting such an edit unread frees its bytes up to ten minutes later. A moved fi
 **Review.** Run on two sites, one of two nodes: seven slow savers against five kinds of edit (`sed -i` and `vim` among them), and then sixteen ways to destroy the backup, from any node. 11 of 151 cases lost the edit, by the two gaps above.
 After they were mended none of 139 did. No case without concurrency made a copy, and `rm -r` of the whole folder left nothing. Copies of private edits stayed closed, and a lock, a link, a database and `git reset` each left the copy.
 The edit is only in the history if a directory has taken its old name, or once `logrotate` has aged it out. Crashes of nodes were not run.
+**Review in the simulator.** A private build made these copies whenever time passed: 66 times in 2,933 seeds, and no promise was broken. Reading found [one fault](strayed-copy-takes-over-a-draft.md), which is fixed. No real fleet was run for this.
