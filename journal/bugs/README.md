@@ -28,7 +28,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename can still be deleted without a copy
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (361)
+## Fixed (362)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -44,6 +44,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
+- [broken-save-after-another-takes-edit-along](broken-save-after-another-takes-edit-along.md): A save that broke off just after another took another site's edit to the backup's name
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
 - [bucket-outage-hangs-long-save](bucket-outage-hangs-long-save.md): A bucket's outage hung the second half of a long save
 - [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
