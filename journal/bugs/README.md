@@ -12,7 +12,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (13)
+## Open, and not reached (12)
 
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor leaves no copy if other processes take unusual steps of its save
@@ -25,10 +25,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [stale-save-becomes-the-copy](stale-save-becomes-the-copy.md): A stale editor's save becomes the copy, where it should take the name
-- [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename can still be deleted without a copy
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (362)
+## Fixed (363)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -364,6 +363,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
 - [strayed-copy-takes-over-a-draft](strayed-copy-takes-over-a-draft.md): The copy of a strayed edit made its author the one who had deleted it
+- [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had
 - [superseded-site-confirms-saves](superseded-site-confirms-saves.md): A superseded site confirms saves while it is cut off

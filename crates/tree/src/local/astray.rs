@@ -76,8 +76,7 @@ impl View<'_> {
             }
             (Some(Stray::Destroyed { from, was_in_use, .. }), Some(unseen))
                 if self.directory_of(from.parent).is_some()
-                    && (self.file_at(from).is_some()
-                        || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
+                    && (self.is_taken(from) || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
             {
                 vec![(*unseen, from.clone())]
             }
@@ -105,7 +104,7 @@ impl View<'_> {
     /// The strays that `call` may destroy unread, each with its place and whether that is in use. Ask before it is made.
     pub(super) fn strays_at_risk(&self, call: &Call) -> Vec<(Unseen, Place, bool)> {
         let named = |at: &At| self.thing_named(&self.directory(at.dir).ok()?, &at.name);
-        let files = match call {
+        let mut files = match call {
             Call::Unlink(at, by) => vec![(named(at), by.map(|by| by.read))],
             Call::Rename { from, to, basis, remover, .. } => {
                 vec![(named(from), remover.map(|by| by.read)), (named(to), basis.map(|basis| basis.seen))]
@@ -113,15 +112,23 @@ impl View<'_> {
             Call::Save(save) if save.is_blind && save.manner != Manner::Append => {
                 vec![(self.thing(save.ino).ok(), None)]
             }
-            _ => return Vec::new(),
+            _ => Vec::new(),
         };
+        // A file that has just been renamed goes on as another object, with no trail, if a new one takes its name.
+        if let Call::Create { at, basis, .. } | Call::Rename { to: at, basis, .. } = call
+            && let Ok(dir) = self.directory(at.dir)
+        {
+            let faces = self.left_name(&dir, &at.name).into_iter().flat_map(|id| self.record(id).faces(id));
+            files.extend(faces.map(|face| (self.thing(face.ino).ok(), basis.map(|basis| basis.seen))));
+        }
         let at_risk = |(file, read): (Option<Thing>, Option<Seen>)| {
             // A conflict copy is in plain sight, and whoever deletes it means to.
             let file = file.filter(|file| !file.is_directory() && !file.is_copy())?;
             let (face, from) = file.faces.iter().find_map(|face| Some((face, self.strayed_from(face)?)))?;
             let is_read = file.faces.iter().any(|face| Some(face.seen) == read);
             let dir = self.directory_of(from.parent)?;
-            let is_in_use = self.file_at(&from).is_some() || !self.left_name(&dir, &from.name).is_empty();
+            let is_in_use =
+                self.thing_named(&dir, &from.name).is_some() || !self.left_name(&dir, &from.name).is_empty();
             (!is_read).then(|| (self.unseen(Face { attrs: file.attrs(), ..face.clone() }), from, is_in_use))
         };
         files.into_iter().filter_map(at_risk).collect()
@@ -145,6 +152,10 @@ impl View<'_> {
         let record = self.record(face.seen.object);
         let branch = record.living().find(|branch| branch.head.id == face.seen.version)?;
         branch.strayed_from().filter(|from| !self.is_same_place(from, &face.place)).cloned()
+    }
+
+    fn is_taken(&self, place: &Place) -> bool {
+        self.directory_of(place.parent).is_some_and(|dir| self.thing_named(&dir, &place.name).is_some())
     }
 
     fn is_same_place(&self, a: &Place, b: &Place) -> bool {
