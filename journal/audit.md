@@ -293,7 +293,7 @@ Seeds 811, 1010, 1013 and 1101 were run again on a fix for *Strayed* before it w
 
 ## After db4aeda
 
-While the fixes came in, with nothing left out, two runs at a time, at a load of 50 to 850. **Of 23 seeds, 17 held.**
+While the fixes came in, with nothing left out, two runs at a time, at a load of 50 to 850. **Of 26 seeds, 19 held.**
 
 | Commit | Seed | Kind | Calls | Verdict |
 |---|---|---|---|---|
@@ -320,12 +320,15 @@ While the fixes came in, with nothing left out, two runs at a time, at a load of
 | | 1130 | sick | 37,195 | Held |
 | a3acdde | 1131 | usual | 35,770 | Held |
 | | 1132 | editors | 19,123 | P4: one version is a copy of its backup's name. See below. |
+| | 1133 | editors | 19,044 | P4: one version has its backup's name, as in 1132 |
+| | 1134 | editors | 19,289 | Held |
+| | 1135 | wider | 55,554 | Held |
 
 No run lost a save. Runs of editors, which had broken P4 four times in a row, now mostly hold.
 
-**Seed 1132.** A site that was cut off was killed between a slow editor's renames, so the document's name stayed vacant, and nobody could open it again. The vessel's concurrent save followed that rename.
+**Seeds 1132 and 1133.** In the first, a site that was cut off was killed between a slow editor's renames, so the document's name stayed vacant, and nobody could open it again. The vessel's concurrent save followed that rename.
 It ended as a conflict copy of the backup's name, with records. [The fix for *Strayed*](bugs/next-editor-replaces-edit-in-backup.md) makes its copy only once the name has a file again.
-The conflicts guide lets an edit follow a rename, so the judge may ask too much here. It has not been changed.
+In the second both offices had been stopped between their renames, and the vessel's save ended under the backup's name itself. The conflicts guide lets an edit follow a rename, so the judge may ask too much here. It has not been changed.
 
 **Seeds 1106 and 1119** are **not traced**. Three nodes that had been paused for 10 to 16 s, all while leading, kept calls waiting for up to 36 s more, and their waits then shrank step by step. That looks like a
 node which applies the log hardly faster than its neighbours add to it. A script that paused a node for 15 s, beside eight programs that saved without a break, saw a wait of 6 s in both of two timed runs at a load of 90.
