@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed};
 use serde::{Deserialize, Serialize};
 
-use super::Journal;
 use super::edit::Edit;
 use super::stall::Vacated;
+use super::{Journal, is_backup_of};
 use crate::index::name_key;
 use crate::record::Record;
 use crate::sketch::{Before, Slot};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
-use crate::{DraftId, Ino, Object, Tree, View};
+use crate::{Call, DraftId, Ino, Object, Tree, View};
 
 /// How long a vacated name waits to be refilled, and a file that has been closed stays new.
 pub(super) const REFILL_MS: u64 = 2_000;
@@ -261,6 +261,33 @@ impl Tree<'_> {
                 }
                 _ => self.seal_after_waiting(id, journal),
             }
+        }
+    }
+
+    /// Before a file is renamed to a backup's name, seals a finished save of it that only lingers, as a tick soon would.
+    /// In one draft with that save the rename could not be [taken for half of the next](Self::make_backups).
+    pub(super) fn seal_before_backup(&mut self, call: &Call, journal: &mut dyn Journal) {
+        let Call::Rename { from, to, .. } = call else { return };
+        let view = self.view();
+        let Ok(file) = view.lookup(from.dir, &from.name) else { return };
+        let record = view.record(file.seen.object);
+        let is_saved = |slot: &Slot| {
+            let faces = slot.shown_before().zip(slot.now.as_ref());
+            slot.hold.is_none()
+                && faces.is_some_and(|(before, now)| now.seen == file.seen && before.seen != now.seen)
+        };
+        // Sealing must let nothing through that the caller has not seen.
+        let is_masking = |id: &ObjectId| view.record(*id).is_masking(*id) || view.has_waiting_companion(*id);
+        let only_lingers = |id: &DraftId| {
+            let draft = view.draft(*id).filter(|it| !it.is_in_doubt && !it.objects.iter().any(is_masking));
+            let timer = draft.and_then(|draft| draft.timer);
+            timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
+        };
+        if is_backup_of(&from.name, &to.name)
+            && record.sketch.iter().flat_map(|sketch| &sketch.slots).any(is_saved)
+            && let Some(id) = record.draft().filter(only_lingers)
+        {
+            self.seal_after_waiting(id, journal);
         }
     }
 

@@ -72,10 +72,7 @@ impl Tree<'_> {
         renamed.retain(|slot| {
             let slot = edit.slot(*slot);
             slot.shown_before().zip(slot.now.as_ref()).is_some_and(|(before, now)| {
-                // The save before it may be in the same draft. What is saved after the rename is no backup.
-                let was_saved_first = slot.hold.is_none()
-                    && slot.vacancies.last().is_some_and(|left| left.face.body == now.body);
-                (before.seen == now.seen || was_saved_first)
+                before.seen == now.seen
                     && !slot.vacancies.is_empty()
                     && is_backup_of(&before.place.name, &now.place.name)
             })
