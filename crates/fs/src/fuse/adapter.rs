@@ -351,10 +351,12 @@ impl fuser::Filesystem for Adapter {
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let directories = self.directories.clone();
-        let removed = directories.lock().at(&(parent, name.clone()));
+        let place = (parent, name.clone());
+        let removed = directories.lock().at(&place);
         let work = async move { fs.remove_dir(caller, ino(parent), &name).await };
         self.run(req, Change, work, reply, move |reply, ()| {
             directories.lock().put(removed, None);
+            directories.lock().give_up_former(&place);
             reply.ok()
         })
     }
@@ -386,8 +388,9 @@ impl fuser::Filesystem for Adapter {
             Ok((from, to))
         };
         self.run(req, Change, work, reply, move |reply, (from, to)| {
-            directories.lock().put(displaced, (mode == RenameMode::Exchange).then_some(from));
-            directories.lock().put(moved, Some(to));
+            directories.lock().put(displaced, (mode == RenameMode::Exchange).then(|| from.clone()));
+            directories.lock().put(moved, Some(to.clone()));
+            [from, to].iter().for_each(|place| directories.lock().give_up_former(place));
             reply.ok()
         })
     }

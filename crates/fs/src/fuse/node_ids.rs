@@ -37,6 +37,8 @@ pub(super) struct Directories {
     ids: HashMap<Ino, Vec<Known>>,
     /// The directory that was the last answer for each name.
     named: HashMap<Place, INodeNo>,
+    /// Those that were earlier answers for it, and have been found nowhere since. A call that was under way may still act on one.
+    formerly_named: HashMap<Place, Vec<INodeNo>>,
     /// This node's threads that are having the kernel move a directory, with its id and the place that was found.
     pub movers: HashMap<u32, (INodeNo, Option<Place>)>,
 }
@@ -104,7 +106,17 @@ impl Directories {
 
     /// The kernel is being told that no directory is at `place`.
     pub fn none_at(&mut self, place: &Place) {
-        self.named.remove(place);
+        if let Some(id) = self.named.remove(place) {
+            self.formerly_named.entry(place.clone()).or_default().push(id);
+        }
+    }
+
+    /// The kernel has moved or removed what it had at `place`. If another thread has looked the name up meanwhile, that may
+    /// have been an earlier answer than [`Self::at`] gave. So those get new ids when they are next found.
+    pub fn give_up_former(&mut self, place: &Place) {
+        for id in self.formerly_named.remove(place).unwrap_or_default() {
+            self.put(Some(id), None);
+        }
     }
 
     /// The directory that the kernel has at `place`. Ask when its call to move or remove that
@@ -118,10 +130,18 @@ impl Directories {
         let Some(known) = id.and_then(|id| self.known(id)) else { return };
         known.is_stranded = false;
         let (id, left) = (known.id, std::mem::replace(&mut known.place, place.clone()));
-        if let Some(left) = left.filter(|left| self.at(left) == Some(id)) {
-            self.named.remove(&left);
+        if let Some(left) = left {
+            if self.at(&left) == Some(id) {
+                self.named.remove(&left);
+            } else if let Some(mut others) = self.formerly_named.remove(&left) {
+                others.retain(|other| *other != id);
+                self.formerly_named.extend((!others.is_empty()).then_some((left, others)));
+            }
         }
-        self.named.extend(place.map(|place| (place, id)));
+        if let Some(place) = place {
+            self.none_at(&place);
+            self.named.insert(place, id);
+        }
     }
 
     pub fn forget(&mut self, id: INodeNo, lookups: u64) {
@@ -168,5 +188,6 @@ mod tests {
         assert_eq!(directories.ids[&dir].len(), 1);
         directories.forget(second, 1);
         assert!(directories.ids.is_empty() && directories.named.is_empty());
+        assert!(directories.formerly_named.is_empty());
     }
 }
