@@ -2,39 +2,39 @@
 
 Each file in [bugs](bugs) has the cost of its own fix. This is their sum. Nothing was tuned.
 
-**Formats.** The data format went from 2 to 51, and the version of records and messages from 1 to 37. Bundles have a new format too. The program refuses an older data
+**Formats.** The data format went from 2 to 53, and the version of records and messages from 1 to 39. Bundles have a new format too. The program refuses an older data
 directory, and there is no conversion.
 
-**Local speed.** `hawser-bench --seed 1 local save open --files 500`, on a site of three nodes, at 0e48e28 and 55f24b5 in turn, three times each, on 32 cores that ran nothing else.
-Times are in ms: the median of the three runs, and their range. The plain disk's p99 varied from 0.5 to 1.1 between runs.
+**Local speed.** `hawser-bench --seed 1 local save open --files 500`, on a site of three nodes, at 0e48e28 and 584e3fb in turn, three times each, on 32 cores that ran nothing else.
+Times are in ms: the median of the three runs, and their range. The plain disk's p99 varied from 0.64 to 0.87 between runs.
 
-| | 0e48e28 | 55f24b5 |
+| | 0e48e28 | 584e3fb |
 |---|---|---|
-| Save on the leader, p50 | 4.49 (4.32 to 5.40) | 6.50 (6.20 to 6.57) |
-| The same, p99 | 6.88 (6.70 to 9.11) | 9.41 (9.33 to 10.52) |
-| Save on a follower, p50 | 4.31 (4.16 to 5.57) | 6.66 (6.47 to 6.81) |
-| Cold open on the leader, p50 | 0.37 (0.34 to 0.45) | 0.98 (0.94 to 1.02) |
-| The same, p99 | 0.69 (0.68 to 0.96) | 1.52 (1.51 to 1.55) |
+| Save on the leader, p50 | 4.27 (4.27 to 4.73) | 6.07 (5.85 to 6.16) |
+| The same, p99 | 6.98 (6.08 to 7.25) | 8.39 (8.34 to 8.83) |
+| Save on a follower, p50 | 4.68 (4.62 to 4.90) | 6.57 (5.84 to 7.13) |
+| Cold open on the leader, p50 | 0.42 (0.40 to 0.44) | 0.98 (0.77 to 1.05) |
+| The same, p99 | 0.77 (0.77 to 0.83) | 1.50 (1.14 to 1.55) |
 
-So a small save takes 45 to 55% longer, and a cold open 2.6 times as long. That now misses its target of 1 ms at p99, which the leader met before.
+So a small save takes some 40% longer, and a cold open 2.3 times as long. That now misses its target of 1 ms at p99, which it met before.
 
 **Catch-up.** `hawser-bench --seed 1 catch-up --size quick`, in the same way, with one node a site.
 
-| | 0e48e28 | 55f24b5 |
+| | 0e48e28 | 584e3fb |
 |---|---|---|
-| Catching up, s | 32.0 (31.7 to 32.3) | 31.5 (31.1 to 33.8) |
-| Writing the tree, s | 7.4 (7.0 to 8.5) | **20.7** (20.4 to 21.5) |
-| Working apart, s | 6.8 (6.8 to 7.9) | **15.7** (14.8 to 16.6) |
-| Save at shore when quiet, p50, ms | 3.31 (3.07 to 3.89) | 5.48 (4.98 to 5.58) |
-| Open at shore when quiet, p50, ms | 0.87 (0.81 to 1.16) | 1.44 (1.43 to 1.61) |
-| Shore's peak memory, MB | 515 (512 to 519) | 609 (579 to 641) |
+| Catching up, s | 31.3 (30.8 to 31.4) | 31.0 (29.6 to 31.2) |
+| Writing the tree, s | 7.4 (7.4 to 8.0) | **20.1** (19.6 to 20.4) |
+| Working apart, s | 6.8 (6.7 to 7.5) | **15.7** (14.9 to 16.0) |
+| Save at shore when quiet, p50, ms | 3.39 (3.13 to 3.46) | 4.73 (4.37 to 5.22) |
+| Open at shore when quiet, p50, ms | 0.82 (0.76 to 0.97) | 1.46 (1.34 to 1.66) |
+| Shore's peak memory, MB | 540 (538 to 542) | 623 (606 to 644) |
 
-The catch-up itself shows no clear change. On a site of one node, small saves and opens take two thirds longer.
+The catch-up itself shows no clear change. On a site of one node, small saves take 40% longer, and opens 78%.
 
-The two benchmarks together took 61% more processor time. Probably much of that is because the kernel now keeps no attributes. The figures in `docs/performance.md` are from before these fixes.
+The two benchmarks together took 95% more processor time. At 55f24b5, on another machine, it was 61%; the cause of the difference was not sought. The figures in `docs/performance.md` are from before these fixes.
 
 **Not timed.** These runs do not time large or repeated reads (where a site of one node has lost its cache of pages), mapped files, listings, many clients at once, Samba, SQLite,
-buckets, failover, recovery, catch-up between sites of several nodes, or a large tree. Nor were the changes after 55f24b5 timed.
+buckets, failover, recovery, catch-up between sites of several nodes, or a large tree. Nor were the two small fixes after 584e3fb timed.
 
 **Since db3f671.**
 
