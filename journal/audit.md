@@ -293,7 +293,7 @@ Seeds 811, 1010, 1013 and 1101 were run again on a fix for *Strayed* before it w
 
 ## After db4aeda
 
-While the fixes came in, with nothing left out, two runs at a time, at a load of 50 to 850. **Of 26 seeds, 19 held.**
+While the fixes came in, with nothing left out, two runs at a time, at a load of 50 to 850. **Of 28 seeds, 20 held.**
 
 | Commit | Seed | Kind | Calls | Verdict |
 |---|---|---|---|---|
@@ -306,7 +306,7 @@ While the fixes came in, with nothing left out, two runs at a time, at a load of
 | 7c21d8c | 1116 | editors | 18,213 | Held |
 | | 1117 | sick | 32,222 | Held |
 | | 1118 | usual | 26,576 | Held |
-| | 1119 | backups | 28,027 | P20: *Restored*. P12: as 1106, at two nodes and a load of 200. |
+| | 1119 | backups | 28,027 | P20: *Restored*. P12: *Behind*, at two nodes and a load of 200. |
 | | 1120 | wider | 30,224 | Held |
 | c17b68d | 1121 | rarer | 45,140 | *Folder* |
 | 7c21d8c | 1122 | wider | 42,654 | Held |
@@ -323,12 +323,44 @@ While the fixes came in, with nothing left out, two runs at a time, at a load of
 | | 1133 | editors | 19,044 | P4: one version has its backup's name, as in 1132 |
 | | 1134 | editors | 19,289 | Held |
 | | 1135 | wider | 55,554 | Held |
+| ca236f1 | 1136 | editors | 18,774 | Held |
+| | 1137 | usual | 64,767 | P12, P22: *Behind*, for three minutes |
 
 No run lost a save. Runs of editors, which had broken P4 four times in a row, now mostly hold.
 
 **Seeds 1132 and 1133.** In the first, a site that was cut off was killed between a slow editor's renames, so the document's name stayed vacant, and nobody could open it again. The vessel's concurrent save followed that rename.
 It ended as a conflict copy of the backup's name, with records. [The fix for *Strayed*](bugs/next-editor-replaces-edit-in-backup.md) makes its copy only once the name has a file again.
-In the second both offices had been stopped between their renames, and the vessel's save ended under the backup's name itself. The conflicts guide lets an edit follow a rename, so the judge may ask too much here. It has not been changed.
+In the second both offices had been stopped between their renames, and the vessel's save ended under the backup's name itself. The conflicts guide lets an edit follow a rename, so the judge may ask too much of that one. It has not been changed.
+The first is now a known issue: [broken-slow-save-leaves-edit-under-backups-name](bugs/broken-slow-save-leaves-edit-under-backups-name.md).
 
-**Seeds 1106 and 1119** are **not traced**. Three nodes that had been paused for 10 to 16 s, all while leading, kept calls waiting for up to 36 s more, and their waits then shrank step by step. That looks like a
+***Behind*** is **not traced**, and has been seen only at a load of 100 or more. In seeds 1106 and 1119 three nodes that had been paused for 10 to 16 s, all while leading, kept calls waiting for up to 36 s more, and their waits then shrank step by step. That looks like a
 node which applies the log hardly faster than its neighbours add to it. A script that paused a node for 15 s, beside eight programs that saved without a break, saw a wait of 6 s in both of two timed runs at a load of 90.
+In seed 1137 a node that came back with an old disk, while its site adopted another's state, served only after three minutes, just as the clients stopped. Its neighbours served meanwhile. A script that put an old disk
+back beside those eight programs saw 7 s, at a load of 150. The site's log has not changed since db4aeda.
+
+## At 584e3fb
+
+The last round, with nothing left out, four runs at a time, at a load of 80 to 230. **Of 8 seeds, 5 held.**
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| 584e3fb | 1201 | upkeep | 29,008 | Held |
+| | 1202 | backups | 37,533 | P20: *Restored*, one deleted file. P12: *Behind*, for 29 s. |
+| | 1203 | editors | 17,920 | Held |
+| | 1204 | rarer | 47,307 | *Folder*. *Mapping*, in one read on a paused node. |
+| | 1205 | editors | 18,077 | Held |
+| | 1206 | wider | 64,751 | Held |
+| | 1207 | services | 59,416 | P12: *Behind*, for 20 s |
+| | 1208 | sick | 42,631 | Held |
+
+None lost a save. [One more fix](bugs/broken-save-after-another-takes-edit-along.md) came after it, and had three seeds.
+
+**Of 3 seeds, 3 held.**
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| 3d64718 | 1209 | editors | 18,458 | Held |
+| | 1210 | wider | 53,276 | Held |
+| | 1211 | usual | 47,851 | Held |
+
+One later fix, e3e669a, has had no seed.

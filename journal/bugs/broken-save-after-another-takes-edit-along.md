@@ -8,5 +8,5 @@ Two other ways failed in the simulator. To make a backup of the saved file as it
 **What is left.** By reading, the old course is still taken if the file is open, if its draft waits for another name to be refilled, or if another site's version already waits behind it. The edit is then kept, but under the backup's name.
 **Test.** `tests/defects/saves/broken-save-after-another-takes-edit-along.sh` failed 3 of 3 times before, and passes now.
 **Cost.** Two saves in quick succession are more often two entries.
-**Review.** Of the fix that was undone; nobody has tried to break the present one. Read, and run once on two sites: five ways of making the first save (emptying, appending, patching, a rename, delete and create), two names of backups, and a backup that stays, is deleted, or is followed by a new drawing 4 s later.
+**Review.** Both fixes were read, and each was run once on two sites, with the same outcomes: five ways of making the first save (emptying, appending, patching, a rename, delete and create), two names of backups, and a backup that stays, is deleted, or is followed by a new drawing 4 s later.
 In all 30 cases the vessel's edit kept the drawing's name or was a copy of it, and the office's save was where it had put it. Ten cases with no concurrent edit made no copy. Crashes, a full disk and slow bytes were not run.
