@@ -355,10 +355,8 @@ impl fuser::Filesystem for Adapter {
         let removed = directories.lock().at(&place);
         let work = async move { fs.remove_dir(caller, ino(parent), &name).await };
         self.run(req, Change, work, reply, move |reply, ()| {
-            let mut directories = directories.lock();
-            directories.none_at(&place);
-            directories.put(removed, None);
-            directories.give_up_former(&place);
+            directories.lock().put(removed, None);
+            directories.lock().give_up_former(&place);
             reply.ok()
         })
     }
@@ -390,11 +388,9 @@ impl fuser::Filesystem for Adapter {
             Ok((from, to))
         };
         self.run(req, Change, work, reply, move |reply, (from, to)| {
-            let mut directories = directories.lock();
-            [&from, &to].into_iter().for_each(|place| directories.none_at(place));
-            directories.put(displaced, (mode == RenameMode::Exchange).then(|| from.clone()));
-            directories.put(moved, Some(to.clone()));
-            [&from, &to].into_iter().for_each(|place| directories.give_up_former(place));
+            directories.lock().put(displaced, (mode == RenameMode::Exchange).then(|| from.clone()));
+            directories.lock().put(moved, Some(to.clone()));
+            [from, to].iter().for_each(|place| directories.lock().give_up_former(place));
             reply.ok()
         })
     }

@@ -114,12 +114,9 @@ impl Directories {
     /// The kernel has moved or removed what it had at `place`. If another thread has looked the name up meanwhile, that may
     /// have been an earlier answer than [`Self::at`] gave. So those get new ids when they are next found.
     pub fn give_up_former(&mut self, place: &Place) {
-        let mut ids = self.formerly_named.remove(place).unwrap_or_default();
-        // The kernel may also have moved one there, of which its mover has yet to tell.
-        for (id, found) in self.movers.values_mut() {
-            ids.extend(found.take_if(|found| found == place).map(|_| *id));
+        for id in self.formerly_named.remove(place).unwrap_or_default() {
+            self.put(Some(id), None);
         }
-        ids.into_iter().for_each(|id| self.put(Some(id), None));
     }
 
     /// The directory that the kernel has at `place`. Ask when its call to move or remove that
