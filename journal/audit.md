@@ -363,4 +363,13 @@ None lost a save. [One more fix](bugs/broken-save-after-another-takes-edit-along
 | | 1210 | wider | 53,276 | Held |
 | | 1211 | usual | 47,851 | Held |
 
-One later fix, e3e669a, has had no seed.
+After the last fix, by another reader, four at a time at a load of about 175. **Of 7 seeds that ended, 6 held.**
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| e3e669a | 1301, 1305 | usual | Held |
+| | 1302, 1306 | editors | Held |
+| | 1303 | wider | Held |
+| | 1304 | rarer | *Folder* |
+| | 1307 | sick | Held |
+| | 1308 | backups | No verdict: it was stopped after four and a half minutes, for lack of time |

@@ -80,6 +80,18 @@ again and again on a busy machine. Each failure was traced:
 At a load of 200 `databases::programs_on_two_nodes_take_turns_…` failed once more, with turns of some 4 s each, before [a longer wait](long-first-turn-uses-up-the-wait.md). The simulator's `thousands_of_seeds`
 failed twice at such loads: once at its limit of 120 s for a seed, and once with a message that was not kept.
 
+**Since db4aeda.** The checker's whole test program ran 22 times, on 32 cores at a load of 60 to 400, most with a raised priority. The fuzz test passed all 22. The short seeds failed 7:
+
+| Build | Runs | Failed | Cause |
+|---|---|---|---|
+| db4aeda | 11 | 3 | `NoWaiting` in SQLite in all three. One also broke `RestoresWork`: [an older file came back](restore-across-a-restart-brings-older-file.md) |
+| 7c21d8c | 1 | 1 | `WholeVersions`: [the checker was wrong](checker-did-not-know-a-stopped-patch.md) |
+| 514569a | 7 | 1 | `NoLostSave`: [an edit went to the backup's name](broken-save-after-another-takes-edit-along.md) |
+| 5a84137 | 1 | 0 | |
+| 584e3fb, e3e669a | 2 | 2 | `NoWaiting` in SQLite, by under 2 s, as it [gave up behind other nodes' turns](sqlite-gives-up-behind-long-turn.md) |
+
+Those waits have not been seen on a machine that ran nothing else. The test of random calls on all nodes [fails about once in twenty](racing-moves-confuse-the-kernel.md) at such loads.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 
 **Cost.** See the links.
