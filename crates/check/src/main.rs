@@ -80,9 +80,15 @@ struct Campaign {
     /// How many nodes at each
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
     nodes: u8,
+    // Gains a check of content in S3, which found a node that never caught up; the gain was not measured
+    // otherwise. Off because it needs Ceph, and does not go with the `hoard` fault. Turn it on after a change
+    // to buckets. See journal/content-in-s3.md.
     /// Have every site keep its content in a bucket of an S3 server, which the lab starts
     #[arg(long)]
     buckets: bool,
+    // Gains many more random calls in a run; how many more was not measured. Off because fuzzers are judged
+    // only on errors, time, health and sameness. Turn it on to look for crashes and hangs. See
+    // journal/promise-checker.md.
     /// Run only fuzzers, three on each node and nearly without a pause, and no finale
     #[arg(long)]
     fuzz: bool,

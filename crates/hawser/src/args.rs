@@ -152,6 +152,10 @@ pub(crate) struct Init {
     pub(crate) site: SiteName,
     #[command(flatten)]
     pub(crate) port: Port,
+    // Gains names as Windows expects them, and spares Samba a search of the directory at each miss: 50 misses
+    // among 100,000 names took 108 ms, against 3,708 ms with that search. Off because Linux programs expect
+    // `Makefile` and `makefile` to be two files. Turn it on if Windows programs will ever use the tree. See
+    // journal/samba.md.
     /// Treat names that differ only by case or Unicode form as the same. It cannot be changed later
     #[arg(long)]
     pub(crate) case_insensitive: bool,
@@ -178,9 +182,15 @@ pub(crate) struct Join {
     /// What `hawser invite` printed. In the environment, other users cannot see it
     #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true)]
     pub(crate) token: String,
+    // Gains a way back for a site that has no disk left; there is no figure for that. Off because it
+    // supersedes the site's earlier nodes, whose unsent saves must then be rescued by hand. Turn it on only
+    // when they are all gone. See journal/foundings.md.
     /// Every node of the site is lost: start the site again from this one
     #[arg(long)]
     pub(crate) rebuild: bool,
+    // Gains a start without the link: at 30 million small files, joining took 4 to 15 s, where 40 TB would
+    // need 185 days at 20 Mbit/s. Off because a node of the primary must be stopped to make a seed, and the
+    // disk carried. Turn it on when the tree is too large for the link. See journal/seeding.md.
     /// Start the site from what `hawser seed` made, so that only later changes cross the link
     #[arg(long, value_name = "DIR")]
     pub(crate) seed: Option<PathBuf>,
@@ -218,15 +228,29 @@ pub(crate) struct Serve {
     /// Where other nodes reach the new port, if not at the --listen address
     #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "listen")]
     pub(crate) advertise: Option<String>,
+    // Gains a node that reads the network without root's powers. That gain was not measured by itself; the
+    // whole unit scores 4.1 in `systemd-analyze security`. Off because the user must exist and own the data,
+    // and the node then cannot unmount. Turn it on for any lasting service, as the Debian package does. See
+    // journal/service.md.
     /// Start as root, mount, and then run as this user, who must own the data directory
     #[arg(long, value_name = "NAME")]
     pub(crate) user: Option<String>,
+    // Gains a view of the node for browsers and monitors; that gain was not measured. Off because it opens
+    // one more port, without TLS. Turn it on where somebody watches the node, on loopback or a trusted
+    // network. See journal/console.md and journal/console-key.md.
     /// Serve the console, /health and /metrics here. A port alone is on loopback
     #[arg(long, value_name = "[HOST:]PORT", value_parser = local_address)]
     pub(crate) http: Option<String>,
+    // Gains a bound on the link's use: capped at 1 Mbit/s, the wire carried 0.99 to 1.05, and 1.08 in its
+    // busiest 10 s. Off because a link finds its own rate, and a cap slows catching up. Turn it on for a
+    // shared or metered link. See journal/pacing.md.
     /// Cap the traffic with other sites, each way, such as 500kbit or 2mbit. Give all of a site's nodes the same
     #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = bytes_a_second)]
     pub(crate) max_rate: Option<NonZeroU64>,
+    // Gains room for more content than the node's disk holds; neither that nor the slower reads were
+    // measured. Off because it needs a cluster, older files wait while that is down, and the node can never
+    // do without it again. Turn it on when a site's content does not fit on one machine. See
+    // journal/content-in-s3.md.
     /// Move file content to an S3 bucket, as https://HOST:PORT/BUCKET, with the keys in AWS_ACCESS_KEY_ID and
     /// AWS_SECRET_ACCESS_KEY
     #[arg(long, value_name = "URL", env = "HAWSER_BUCKET")]
@@ -266,6 +290,9 @@ pub(crate) struct Wait {
     /// Wait for this site's saves, besides our own. May be repeated [default: every site]
     #[arg(long = "site", value_name = "NAME")]
     pub(crate) sites: Vec<SiteName>,
+    // Gains an answer while the primary is out of reach; the time saved was not measured. Off because what is
+    // not committed may yet be reordered. Turn it on when two vessels meet without the primary.
+    // journal/main-job.md defines the full wait; no entry is about this switch.
     /// Readable is enough: do not wait for the primary to commit
     #[arg(long)]
     pub(crate) readable: bool,
@@ -307,6 +334,9 @@ pub(crate) struct RemoveNode {
     /// Its address or id, as `hawser node list` shows them
     #[arg(value_name = "NODE")]
     pub(crate) which: String,
+    // Gains the removal of a dead node that has the only copy of some files; there is no figure for that. Off
+    // because those files are lost. Turn it on only when that node's disk will never come back. See
+    // journal/deleting.md.
     /// Remove a node that is down even if no other node has some of the files
     #[arg(long)]
     pub(crate) lose_files: bool,
@@ -327,6 +357,9 @@ pub(crate) struct Recover {
 pub(crate) struct Reset {
     #[command(flatten)]
     pub(crate) node: Own,
+    // Gains a start for a lone node whose log is beyond repair: in one trial it kept the 34 of 40 saves from
+    // before the damage. Off because unsent saves from the damage on are lost. Turn it on when the node's
+    // refusal to start names it. See journal/bugs/damaged-unapplied-entry-stops-lone-node.md.
     /// For a site's only node: give up only the end of its damaged site log, and keep all that was saved before
     #[arg(long)]
     pub(crate) log: bool,

@@ -32,6 +32,9 @@ pub(crate) enum Bundle {
         /// Put at most so many megabytes in each directory
         #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u64).range(5..1 << 40))]
         limit: Option<u64>,
+        // Gains a fresh bundle in place of an unfinished one; there is no figure for that. Off because all
+        // that was written must be written again. Turn it on when the earlier disks are lost, or no longer
+        // wanted. See journal/bundles.md.
         /// Begin a new bundle, although the last one is unfinished
         #[arg(long)]
         restart: bool,

@@ -104,6 +104,9 @@ pub(crate) struct Rekey {
     /// What `hawser invite --site NAME` printed at the primary
     #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true, required_unless_present = "new_authority")]
     token: Option<String>,
+    // Gains a way to shut out a thief who has the fleet's secret; there is no figure for that. Off because
+    // every node must be restarted with a token, and is cut off until then. Turn it on when a node of a
+    // present or former primary is stolen. See journal/bugs/former-primary-cannot-be-revoked.md.
     /// On one node of the primary: replace the fleet's authority. Every other node of the fleet then needs a token
     #[arg(long, conflicts_with = "token")]
     new_authority: bool,

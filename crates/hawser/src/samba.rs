@@ -15,6 +15,10 @@ pub(crate) struct Share {
     /// What Windows users see after the server's name
     #[arg(long, value_name = "NAME", default_value = "hawser", value_parser = share_name)]
     share: String,
+    // Gains the parts of a Windows list that a POSIX list cannot hold: 174 of 216 smbtorture cases pass,
+    // against 169 (docs/windows.md). Off because the lists hold Windows ids, which differ between servers
+    // that share no domain, and a vessel may have none. Turn it on when all sites share one. See
+    // journal/samba.md.
     /// Keep Windows access lists exactly. Every site's Samba must then be in the same domain
     #[arg(long)]
     windows_acls: bool,

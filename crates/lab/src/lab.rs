@@ -32,6 +32,9 @@ pub struct Options {
     pub env: Vec<(String, String)>,
     /// Decides which packets are lost.
     pub seed: u64,
+    // Gains, for root, the lab that a user without privileges gets; there is no figure for that. Off because
+    // links can then be neither shaped nor cut. Turn it on to test that fallback. See journal/lab-shaping.md
+    // and journal/fresh-machine.md.
     /// Run on loopback even if namespaces are available.
     pub unshaped: bool,
 }

@@ -18,9 +18,14 @@ pub struct Topology {
     /// The sites, each a `[[site]]` table in a file.
     #[serde(rename = "site")]
     pub sites: Vec<Site>,
+    // Gains a fleet like one that serves Windows; there is no figure for that. Off as in `hawser init`. Turn
+    // it on to test Samba or the folding of names. See journal/samba.md.
     /// Make the fleet with `--case-insensitive`.
     #[serde(default)]
     pub case_insensitive: bool,
+    // Gains wrong clocks as a fault; there is no figure for that. Off because it needs a compiler, and puts a
+    // library between each node and its clock. Turn it on to test what depends on the date.
+    // journal/rejoining.md has such a bug; no entry is about this switch.
     /// Allow [`Lab::set_clock`](crate::Lab::set_clock). Needs a C compiler.
     #[serde(default)]
     pub adjustable_clocks: bool,
@@ -43,6 +48,8 @@ pub struct Site {
     pub link: Link,
     /// Give each node its own ext4 file system of this size.
     pub disk_mib: Option<u64>,
+    // Gains a real S3 server to test against; there is no figure for that. Off because Ceph must be started,
+    // which took 5 s. Turn it on to test `serve --bucket`. See journal/content-in-s3.md.
     /// Keep content in a bucket of an S3 server that the lab starts. Needs Ceph.
     #[serde(default)]
     pub bucket: bool,

@@ -38,6 +38,9 @@ pub struct Arguments {
     /// The size of the directory that is listed.
     #[arg(long, default_value_t = 100_000)]
     entries: usize,
+    // Gains next to nothing: with cores of their own, and disks in memory, three nodes took 4.7 ms for a
+    // save, against 4.0 ms at best without. So it is off. Turn it on to rule out that the nodes compete for a
+    // processor. See journal/small-saves.md.
     /// Gives each node processors of its own, as separate machines would have.
     #[arg(long)]
     apart: bool,

@@ -57,6 +57,7 @@ struct Up {
     /// Start no nodes: only the machines and their links
     #[arg(long, conflicts_with = "hawser")]
     network_only: bool,
+    // Off by default: see `Options::unshaped` for what it gains and when to use it.
     /// Run on loopback, as a user without privileges would
     #[arg(long)]
     unshaped: bool,
