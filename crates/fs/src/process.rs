@@ -184,6 +184,11 @@ pub(crate) fn is_dead(thread: u32) -> bool {
     has_ended(thread) || read_proc(thread, "status").is_some_and(|status| status.contains("\nState:\tZ"))
 }
 
+/// Whether a thread is on a processor, or waits for one.
+pub(crate) fn is_runnable(thread: u32) -> bool {
+    read_proc(thread, "status").is_some_and(|status| status.contains("\nState:\tR"))
+}
+
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
 }

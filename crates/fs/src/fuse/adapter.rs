@@ -25,7 +25,7 @@ use super::cache::KernelCache;
 use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
-use super::node_ids::{BY_NUMBER, Directories, Place, ino};
+use super::node_ids::{Answer, BY_NUMBER, Directories, Outcome, Place, ino};
 use crate::{Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
 /// The timeout of every name and attribute in the tree: see [`KernelCache`].
@@ -108,10 +108,32 @@ impl Adapter {
         reply: ReplyEntry,
     ) {
         let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
-        let (directories, place) = (self.directories.clone(), (parent, name.clone()));
+        let (cache, place) = (self.cache.clone(), (parent, name.clone()));
         let work = async move { fs.make(caller, ino(parent), &name, body?, mode).await };
         self.run(req, Change, work, reply, move |reply, made| {
-            reply.entry(&TTL, &entry(&directories, caller, place, &made), GENERATION)
+            reply.entry(&TTL, &entry(&cache, caller, place, &made), GENERATION)
+        })
+    }
+
+    /// Runs a `rename` or `rmdir`, with what the kernel will do to the directories that it found if that succeeds.
+    fn change_names<const N: usize>(
+        &self,
+        req: &Request,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+        outcomes: [(Answer, Outcome); N],
+        reply: ReplyEmpty,
+    ) {
+        let (directories, cache) = (self.directories.clone(), self.cache.clone());
+        self.calls.run(req, Change, work, drop, move |result| {
+            for (found, outcome) in &outcomes {
+                directories.lock().end_change(found, result.map_or(Outcome::Unchanged, |()| *outcome));
+            }
+            match result {
+                Ok(()) => reply.ok(),
+                Err(error) => reply.fail(error),
+            }
+            // The site may have done something else with them.
+            outcomes.iter().filter_map(|(found, _)| found.id).for_each(|id| cache.follow_move(ino(id)));
         })
     }
 
@@ -166,16 +188,18 @@ fn done(reply: ReplyEmpty, (): ()) {
 }
 
 /// What introduces an inode to the kernel. Here, and only here, the inode number is the node id.
-fn entry(directories: &Mutex<Directories>, by: Caller, place: Place, metadata: &Metadata) -> FileAttr {
-    match metadata.kind {
-        Kind::Directory => {
-            FileAttr { ino: directories.lock().id_found_by(by.thread, metadata.ino, place), ..attr(metadata) }
-        }
-        _ => {
-            directories.lock().none_at(&place);
-            attr(metadata)
-        }
+fn entry(cache: &KernelCache, by: Caller, place: Place, metadata: &Metadata) -> FileAttr {
+    let directories = &cache.mover.directories;
+    if metadata.kind != Kind::Directory {
+        directories.lock().found_none(by.thread, place);
+        return attr(metadata);
     }
+    let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
+    // It may have moved since it was found.
+    if is_new {
+        cache.follow_move(metadata.ino);
+    }
+    FileAttr { ino: id, ..attr(metadata) }
 }
 
 /// The directory in which the [`KernelCache`] looks inodes up.
@@ -231,7 +255,7 @@ impl fuser::Filesystem for Adapter {
             return self
                 .run(req, Query, work, reply, |reply, file| reply.entry(&TTL, &attr(&file), GENERATION));
         }
-        let (directories, place) = (self.directories.clone(), (parent, name.clone()));
+        let (kernel, place) = (self.cache.clone(), (parent, name.clone()));
         let work = async move {
             gate_is_up.await;
             let found = fs.lookup_for(Some(caller), ino(parent), &name).await?;
@@ -239,11 +263,9 @@ impl fuser::Filesystem for Adapter {
             Ok(found)
         };
         self.calls.run(req, Query, work, drop, move |found| match found {
-            Ok(metadata) => reply.entry(&TTL, &entry(&directories, caller, place, &metadata), GENERATION),
+            Ok(metadata) => reply.entry(&TTL, &entry(&kernel, caller, place, &metadata), GENERATION),
             Err(error) => {
-                if error != Errno::INTR {
-                    directories.lock().none_at(&place);
-                }
+                kernel.mover.directories.lock().found_none(caller.thread, place);
                 reply.fail(error)
             }
         })
@@ -257,13 +279,15 @@ impl fuser::Filesystem for Adapter {
         if id == BY_NUMBER {
             return reply.attr(&FOR_EVER, &by_number());
         }
-        // The kernel asks this before each step from a directory, and a step to `..` would go astray.
-        if self.directories.lock().is_stranded(id) {
-            return reply.fail(Errno::STALE);
-        }
+        self.directories.lock().heard_from(req.pid());
+        let is_given_up = self.directories.lock().is_given_up(id);
         let (fs, cache) = (self.fs.clone(), self.cache.clone());
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
+            // The kernel asks this before each step from a directory. It would find it empty, or go astray at `..`.
+            if is_given_up && metadata.linked {
+                return Err(Errno::STALE);
+            }
             cache.up_to_date(ino(id)).await;
             Ok(metadata)
         };
@@ -350,15 +374,9 @@ impl fuser::Filesystem for Adapter {
 
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let directories = self.directories.clone();
-        let place = (parent, name.clone());
-        let removed = directories.lock().at(&place);
+        let removed = self.directories.lock().begin_change(caller.thread, &(parent, name.clone()));
         let work = async move { fs.remove_dir(caller, ino(parent), &name).await };
-        self.run(req, Change, work, reply, move |reply, ()| {
-            directories.lock().put(removed, None);
-            directories.lock().give_up_former(&place);
-            reply.ok()
-        })
+        self.change_names(req, work, [(removed, Outcome::Removed)], reply)
     }
 
     fn rename(
@@ -378,21 +396,19 @@ impl fuser::Filesystem for Adapter {
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
             _ => return reply.error(fuser::Errno::EINVAL),
         };
-        let (fs, caller, directories) = (self.fs.clone(), caller(req), self.directories.clone());
+        let (fs, caller) = (self.fs.clone(), caller(req));
         let (from, to) = ((parent, bytes(name)), (to, bytes(to_name)));
-        let [moved, displaced] = [&from, &to].map(|place| directories.lock().at(place));
+        let [moved, displaced] =
+            [&from, &to].map(|at| self.directories.lock().begin_change(caller.thread, at));
+        let is_exchange = mode == RenameMode::Exchange;
+        let checked = [moved.id, displaced.id.filter(|_| is_exchange)];
+        let checked = Some(checked.into_iter().flatten().map(ino).collect());
+        let outcome = if is_exchange { Outcome::MovedTo(from.0) } else { Outcome::Removed };
+        let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];
         let work = async move {
-            let checked = [moved, displaced.filter(|_| mode == RenameMode::Exchange)];
-            let checked = Some(checked.into_iter().flatten().map(ino).collect());
-            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, checked).await?;
-            Ok((from, to))
+            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, checked).await
         };
-        self.run(req, Change, work, reply, move |reply, (from, to)| {
-            directories.lock().put(displaced, (mode == RenameMode::Exchange).then(|| from.clone()));
-            directories.lock().put(moved, Some(to.clone()));
-            [from, to].iter().for_each(|place| directories.lock().give_up_former(place));
-            reply.ok()
-        })
+        self.change_names(req, work, outcomes, reply)
     }
 
     /// `EPERM` is how Linux says that a file system has no hard links. Git then renames instead.

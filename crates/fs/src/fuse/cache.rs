@@ -9,11 +9,9 @@
 //! FUSE has a message for that, but it cannot shrink a file, and it makes the kernel discard any answer that is
 //! on its way and go on with the size that it had. `journal/fresh-reads.md` has the rest.
 //!
-//! The kernel also keeps each directory's parent, for `..`. That is put right by looking up the new path.
+//! The kernel also keeps each directory's parent, for `..`. That is [put right](super::moves) by a lookup too.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +29,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-use super::node_ids::{Directories, ino};
+use super::moves::Mover;
+use super::node_ids::Directories;
 use crate::file::OpenFile;
 use crate::file_system::now;
 use crate::{Errno, FileSystem, Metadata, Result};
@@ -45,10 +44,6 @@ const TRIES_TO_REFRESH: usize = 100;
 /// A lookup may need the lock on the root, and a call that has that may be waiting for the refresh.
 const LONGEST_LOOKUP: Duration = Duration::from_secs(5);
 
-/// The kernel moves a directory only if no other call has the locks for that just then.
-const TRIES_TO_MOVE: usize = 200;
-const BETWEEN_TRIES: Duration = Duration::from_millis(25);
-
 const DROPPING_THREADS: usize = 16;
 
 pub(super) struct KernelCache {
@@ -57,7 +52,7 @@ pub(super) struct KernelCache {
     /// A directory in the mount's root, in which each inode goes by its number. Its name is too long
     /// for any real file, and nobody else knows it.
     by_number: PathBuf,
-    pub directories: Arc<Mutex<Directories>>,
+    pub mover: Mover,
     /// Set as soon as the session exists, before it reads any request.
     pub notifier: OnceLock<Notifier>,
     /// Each is closed when its refresh ends.
@@ -67,8 +62,10 @@ pub(super) struct KernelCache {
 impl KernelCache {
     pub fn new(fs: FileSystem, mountpoint: &Path) -> Self {
         let by_number = mountpoint.join(format!("{:01$x}", rand::random::<u128>(), MAX_NAME_BYTES + 1));
-        let (directories, notifier, refreshes) = Default::default();
-        Self { fs, runtime: Handle::current(), by_number, directories, notifier, refreshes }
+        let directories = Arc::new(Mutex::new(Directories::new()));
+        let mover = Mover { site: fs.0.site.clone(), mountpoint: mountpoint.into(), directories };
+        let (notifier, refreshes) = Default::default();
+        Self { fs, runtime: Handle::current(), by_number, mover, notifier, refreshes }
     }
 
     pub fn is_secret(&self, name: &[u8]) -> bool {
@@ -113,23 +110,12 @@ impl KernelCache {
     }
 
     /// Has the kernel move `dir` to where the site has it, if it has it under another parent.
-    fn follow_move(&self, dir: Ino) {
-        let ids = self.directories.lock().parents(dir).into_iter().map(|(id, _)| id);
-        for id in ids.filter(|id| new_path(&self.fs.0.site, &self.directories, *id).is_some()) {
-            let (site, directories) = (self.fs.0.site.clone(), self.directories.clone());
-            let mountpoint = self.by_number.parent().expect("it is in the root").to_owned();
-            let ended = self.begin_refresh();
+    pub fn follow_move(&self, dir: Ino) {
+        for id in self.mover.take_misplaced(dir) {
+            let (mover, ended) = (self.mover.clone(), self.begin_refresh());
             self.runtime.spawn(async move {
                 let _ended = ended;
-                for _ in 0..TRIES_TO_MOVE {
-                    let Some(path) = new_path(&site, &directories, id) else { return };
-                    let (path, directories) = (mountpoint.join(path), directories.clone());
-                    if hawser_site::blocking(move || try_to_move(id, &path, &directories)).await {
-                        return;
-                    }
-                    tokio::time::sleep(BETWEEN_TRIES).await;
-                }
-                directories.lock().strand(id);
+                mover.run(id).await
             });
         }
     }
@@ -220,19 +206,17 @@ impl Refresh {
 
 impl Cache for KernelCache {
     fn changed(&self, change: &Change) {
-        let (files, site) = (&self.fs.0.files, &self.fs.0.site);
+        let files = &self.fs.0.files;
         let Change::Applied(applied) = change else {
             files.all().into_iter().for_each(|file| drop(self.refresh(file)));
-            let all = self.directories.lock().all();
+            let all = self.mover.directories.lock().all();
             return all.into_iter().for_each(|dir| self.follow_move(dir));
         };
-        let inode =
-            |(by, event): &(_, Event)| if let Event::Inode(ino) = event { Some((*ino, *by)) } else { None };
-        for (ino, by) in applied.events.iter().filter_map(inode).collect::<BTreeSet<_>>() {
+        let inode = |(_, event): &(_, Event)| if let Event::Inode(ino) = event { Some(*ino) } else { None };
+        for ino in applied.events.iter().filter_map(inode).collect::<BTreeSet<_>>() {
             match files.get(ino) {
                 Some(file) => drop(self.refresh(file)),
-                None if by != Some(site.node()) => self.follow_move(ino),
-                None => {}
+                None => self.follow_move(ino),
             }
         }
     }
@@ -270,39 +254,12 @@ impl Cache for KernelCache {
     }
 }
 
-/// The path of a directory that the kernel has under the wrong parent.
-fn new_path(site: &Site, directories: &Mutex<Directories>, id: INodeNo) -> Option<PathBuf> {
-    let (_, old) = directories.lock().parents(ino(id)).into_iter().find(|(known, _)| *known == id)?;
-    let rows = site.view();
-    // Directories that have merged go by one number.
-    let old = rows.tree().stat(old).ok().map(|parent| parent.ino);
-    rows.tree()
-        .locate(ino(id))
-        .filter(|at| Some(at.dir) != old && rows.tree().stat(ino(id)).is_ok_and(|dir| dir.ino == ino(id)))?;
-    Some(rows.tree().path(ino(id))?.iter().map(|name| OsStr::from_bytes(name.as_bytes())).collect())
-}
-
-/// Returns whether that is settled. If this node's user may not look there, the directory is stranded.
-fn try_to_move(id: INodeNo, path: &Path, directories: &Mutex<Directories>) -> bool {
-    let mover = OnceLock::new();
-    let found = look_up(path, |thread| {
-        _ = directories.lock().movers.insert(*mover.get_or_init(|| thread), (id, None))
-    });
-    let mut directories = directories.lock();
-    match (found, mover.get().and_then(|thread| directories.movers.remove(thread)?.1)) {
-        (Ok(_), Some(place)) => directories.put(Some(id), Some(place)),
-        (Err(error), _) if error.kind() == io::ErrorKind::PermissionDenied => directories.strand(id),
-        _ => return false,
-    }
-    true
-}
-
 /// Looks up a path on this node's own mount, after saying by which thread.
 ///
 /// That is done by a thread which shares no descriptors. A killed process closes those only when the last thread
 /// that has them ends, and this one would wait for ever for a mount that stayed open with nobody to serve it.
 #[expect(unsafe_code, reason = "no crate offers this call safely")]
-fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
+pub(super) fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
     let alone = || {
         // SAFETY: it affects only this thread, which uses no descriptor and ends with the next call.
         if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {

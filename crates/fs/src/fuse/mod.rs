@@ -5,6 +5,7 @@ mod cache;
 mod calls;
 mod convert;
 mod early;
+mod moves;
 mod node_ids;
 mod watchdog;
 
@@ -113,7 +114,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         fs: fs.clone(),
         calls: Calls::new(fs.clone()),
         cache: cache.clone(),
-        directories: cache.directories.clone(),
+        directories: cache.mover.directories.clone(),
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {

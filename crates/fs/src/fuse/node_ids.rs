@@ -1,27 +1,41 @@
 //! The numbers by which the kernel knows inodes.
 //!
-//! A node id is the inode number, with two exceptions. The kernel keeps each directory under one
-//! parent. When a lookup finds it under another, because another node or site has moved it, the kernel
-//! moves it too if it can get two locks at once, and otherwise fails the call with `ESTALE`. Inside a
-//! `rename` it never can. So such a directory gets a second id, and the kernel takes it for a new one.
+//! A node id is the inode number, but a directory may have several, because of two rules of the kernel's:
 //!
-//! So does a directory that the kernel takes for removed: it was the target of an `rmdir` or `rename`,
-//! and another node or site moved or revived it. The kernel would show it as empty for as long as it
-//! kept it.
+//! - It keeps each directory under one parent. When a lookup finds it under another, the kernel moves it too if it
+//!   can get two locks at once, and otherwise fails the call with `ESTALE`. Inside a `rename` it never can.
+//! - It takes the directory that it found at the target of an `rmdir` or `rename` for removed, whatever the site
+//!   found there a moment later, and lists it as empty for as long as it keeps it.
 //!
-//! A process may stand in the first, and the kernel answers `..` by itself. So the node has that one
-//! [moved](super::cache) by a lookup of its own, which it can try again.
+//! So an id is given out only in the parent that the kernel surely has it under, and never after a removal. Anywhere
+//! else the directory gets another id, and the kernel takes it for a new one.
+//!
+//! The kernel looks up the names of a `rename` or `rmdir` in the calling thread, with their directories locked.
+//! So it acts on the last answers that this thread had for them, whatever other threads have been told since.
+//!
+//! A process may stand in a directory that has moved, and the kernel answers `..` by itself. So the node has the
+//! kernel [move](super::moves) the old id too.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use fuser::INodeNo;
 use hawser_tree::Ino;
+
+use crate::recent::Recent;
 
 /// Inode numbers count up from 1 and stay far below this. The bits above tell ids of one inode apart.
 const INO_BITS: u32 = 48;
 
 /// The id of the directory in which the node itself [looks inodes up](super::cache).
 pub(super) const BY_NUMBER: INodeNo = INodeNo((1 << INO_BITS) - 1);
+
+/// Enough to cover every system call that is between two of its requests.
+const REMEMBERED_ANSWERS: usize = 32_768;
+const REMEMBERED_THREADS: usize = 1024;
+
+/// What the kernel calls every thread outside the node's process namespace.
+const HIDDEN_THREAD: u32 = 0;
 
 /// The inode that the kernel means.
 pub(super) fn ino(id: INodeNo) -> Ino {
@@ -31,58 +45,127 @@ pub(super) fn ino(id: INodeNo) -> Ino {
 /// A name in a directory, as the kernel knows them.
 pub(super) type Place = (INodeNo, Vec<u8>);
 
-/// Where the kernel has each directory. It holds those in the kernel's cache, and shrinks with that.
-#[derive(Default)]
+/// Where the kernel has each directory.
 pub(super) struct Directories {
+    /// Those in the kernel's cache, oldest first.
     ids: HashMap<Ino, Vec<Known>>,
-    /// The directory that was the last answer for each name.
-    named: HashMap<Place, INodeNo>,
-    /// Those that were earlier answers for it, and have been found nowhere since. A call that was under way may still act on one.
-    formerly_named: HashMap<Place, Vec<INodeNo>>,
-    /// This node's threads that are having the kernel move a directory, with its id and the place that was found.
-    pub movers: HashMap<u32, (INodeNo, Option<Place>)>,
+    answers: Recent<(u32, Place), Answer>,
+    /// The id that each thread has just been given, until a further request shows that the kernel has acted on it.
+    under_way: Recent<u32, (INodeNo, Instant)>,
+    /// This node's threads that are having the kernel move an id, each with the parent in which its last lookup found that.
+    movers: HashMap<u32, (INodeNo, Option<INodeNo>)>,
 }
 
 struct Known {
     id: INodeNo,
-    /// It may have lost the name since, but not the parent. `None` once the kernel has removed it.
-    place: Option<Place>,
-    /// Answers with this id that the kernel has not yet forgotten.
+    /// Answers with this id that the kernel has not yet forgotten, and one more while the node is moving it.
     lookups: u64,
-    /// The kernel has it under the wrong parent, and cannot be made to move it.
-    is_stranded: bool,
+    state: State,
+    /// The site may have moved it already, and the kernel is about to.
+    is_being_renamed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// The kernel has it under this parent, if anywhere.
+    Under(INodeNo),
+    /// The node is having the kernel move it, and no other lookup gets it.
+    Moving,
+    /// The kernel takes it for removed, or cannot be made to move it. That is for good.
+    GivenUp,
+}
+
+/// What a thread's lookup found under a name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Answer {
+    /// `None` if it was no directory.
+    pub id: Option<INodeNo>,
+    /// Hidden threads cannot be told apart, so it may have been any of these instead.
+    earlier: Vec<INodeNo>,
 }
 
 impl Directories {
-    /// The id with which to tell the kernel that `dir` is at `place`.
-    pub fn id_for(&mut self, dir: Ino, place: Place) -> INodeNo {
-        let ids = self.ids.entry(dir).or_default();
-        let named = self.named.get(&place);
-        if let Some(known) = ids.iter_mut().find(|known| Some(&known.id) == named) {
-            known.lookups += 1;
-            return known.id;
-        }
-        // A new name under the same parent needs no locks.
-        let beside = ids.iter().find(|known| known.place.as_ref().is_some_and(|old| old.0 == place.0));
-        let mut all = (0..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
-        let unused = || all.find(|id| ids.iter().all(|known| known.id != *id));
-        let id = beside.map(|known| known.id).or_else(unused).unwrap_or(INodeNo(dir.0));
-        match ids.iter_mut().find(|known| known.id == id) {
-            Some(known) => known.lookups += 1,
-            None => ids.push(Known { id, place: None, lookups: 1, is_stranded: false }),
-        }
-        self.put(Some(id), Some(place));
-        id
+    pub fn new() -> Self {
+        let (answers, under_way) = (Recent::new(REMEMBERED_ANSWERS), Recent::new(REMEMBERED_THREADS));
+        Self { ids: HashMap::new(), answers, under_way, movers: HashMap::new() }
     }
 
-    /// Like [`Self::id_for`], for a lookup by `thread`.
-    pub fn id_found_by(&mut self, thread: u32, dir: Ino, place: Place) -> INodeNo {
+    /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one.
+    pub fn found(&mut self, thread: u32, place: Place, dir: Ino) -> (INodeNo, bool) {
         let moving = self.movers.get(&thread).map(|(id, _)| *id).filter(|id| ino(*id) == dir);
-        let Some(known) = moving.and_then(|id| self.known(id)) else { return self.id_for(dir, place) };
-        known.lookups += 1;
-        let id = known.id;
-        self.movers.insert(thread, (id, Some(place)));
-        id
+        let (ids, state) = (self.ids.entry(dir).or_default(), State::Under(place.0));
+        let here = || ids.iter().find(|known| known.state == state).map(|known| known.id);
+        let mut all = (0..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
+        let unused = || all.find(|id| ids.iter().all(|known| known.id != *id));
+        let id = moving.or_else(here).or_else(unused).unwrap_or(INodeNo(dir.0));
+        let known = ids.iter_mut().find(|known| known.id == id);
+        let is_new = known.is_none();
+        match known {
+            Some(known) => known.lookups += 1,
+            None => ids.push(Known { id, lookups: 1, state, is_being_renamed: false }),
+        }
+        self.note_answer(thread, place, Some(id));
+        (id, is_new)
+    }
+
+    /// `thread` is being told that no directory is at `place`.
+    pub fn found_none(&mut self, thread: u32, place: Place) {
+        self.note_answer(thread, place, None);
+    }
+
+    fn note_answer(&mut self, thread: u32, place: Place, id: Option<INodeNo>) {
+        let mut is_moving_it = false;
+        if let Some((moving, parent)) = self.movers.get_mut(&thread) {
+            is_moving_it = id == Some(*moving);
+            *parent = is_moving_it.then_some(place.0);
+        }
+        match id.filter(|_| !is_moving_it) {
+            Some(id) => self.under_way.insert(thread, (id, Instant::now())),
+            None => self.under_way.remove(&thread),
+        };
+        let (state, key) = (State::Under(place.0), (thread, place));
+        let last = self.answers.remove(&key).filter(|_| thread == HIDDEN_THREAD).unwrap_or_default();
+        let earlier = last.earlier.into_iter().chain(last.id);
+        let earlier = earlier.filter(|other| Some(*other) != id && self.state(*other) == Some(state));
+        let answer = Answer { id, earlier: earlier.collect() };
+        if answer != Answer::default() {
+            self.answers.insert(key, answer);
+        }
+    }
+
+    /// `thread` has gone on from its last lookup.
+    pub fn heard_from(&mut self, thread: u32) {
+        self.under_way.remove(&thread);
+    }
+
+    /// The threads in which the kernel may yet act on an answer with `id`, and when each had it.
+    pub fn under_way(&self, id: INodeNo) -> Vec<(u32, Instant)> {
+        let given = self.under_way.iter().filter(|(_, (given, _))| *given == id);
+        given.map(|(thread, (_, at))| (*thread, *at)).collect()
+    }
+
+    /// What the kernel acts on in the `rename` or `rmdir` that `thread` has just asked for. [`Self::end_change`] must follow.
+    pub fn begin_change(&mut self, thread: u32, place: &Place) -> Answer {
+        self.heard_from(thread);
+        let answer = self.answers.remove(&(thread, place.clone())).unwrap_or_default();
+        answer.id.and_then(|id| self.known(id)).into_iter().for_each(|known| known.is_being_renamed = true);
+        answer
+    }
+
+    /// The kernel is about to be told how that call went.
+    pub fn end_change(&mut self, answer: &Answer, outcome: Outcome) {
+        if outcome != Outcome::Unchanged {
+            answer.earlier.iter().for_each(|id| self.give_up(*id));
+            // The kernel may undo a move that the node has just had it make.
+            self.movers.retain(|_, (id, _)| Some(*id) != answer.id);
+        }
+        let Some(known) = answer.id.and_then(|id| self.known(id)) else { return };
+        known.is_being_renamed = false;
+        known.state = match (outcome, known.state) {
+            (Outcome::Removed, _) => State::GivenUp,
+            (Outcome::MovedTo(parent), State::Under(_)) => State::Under(parent),
+            (_, state) => state,
+        };
     }
 
     /// The directories that the kernel has.
@@ -90,69 +173,69 @@ impl Directories {
         self.ids.keys().copied().collect()
     }
 
-    /// The ids of `dir`, each with the parent that the kernel has it under.
-    pub fn parents(&self, dir: Ino) -> Vec<(INodeNo, Ino)> {
-        let known = self.ids.get(&dir).into_iter().flatten();
-        known.filter_map(|known| Some((known.id, ino(known.place.as_ref()?.0)))).collect()
+    /// The ids of `dir` that are at rest, each with the parent that the kernel has it under.
+    pub fn parents(&self, dir: Ino) -> Vec<(INodeNo, INodeNo)> {
+        let at_rest = |known: &Known| match known.state {
+            State::Under(parent) if !known.is_being_renamed => Some((known.id, parent)),
+            _ => None,
+        };
+        self.ids.get(&dir).into_iter().flatten().filter_map(at_rest).collect()
     }
 
-    pub fn strand(&mut self, id: INodeNo) {
-        self.known(id).into_iter().for_each(|known| known.is_stranded = true);
-    }
-
-    pub fn is_stranded(&mut self, id: INodeNo) -> bool {
-        self.known(id).is_some_and(|known| known.is_stranded)
-    }
-
-    /// The kernel is being told that no directory is at `place`.
-    pub fn none_at(&mut self, place: &Place) {
-        if let Some(id) = self.named.remove(place) {
-            self.formerly_named.entry(place.clone()).or_default().push(id);
+    /// Returns whether `id` was still at rest under `parent`. If so, [`Self::end_move`] must follow.
+    pub fn begin_move(&mut self, id: INodeNo, parent: INodeNo) -> bool {
+        let is_at_rest = self.parents(ino(id)).contains(&(id, parent));
+        if let Some(known) = self.known(id).filter(|_| is_at_rest) {
+            known.state = State::Moving;
+            known.lookups += 1;
         }
+        is_at_rest
     }
 
-    /// The kernel has moved or removed what it had at `place`. If another thread has looked the name up meanwhile, that may
-    /// have been an earlier answer than [`Self::at`] gave. So those get new ids when they are next found.
-    pub fn give_up_former(&mut self, place: &Place) {
-        for id in self.formerly_named.remove(place).unwrap_or_default() {
-            self.put(Some(id), None);
-        }
+    /// False once the kernel has forgotten or removed it.
+    pub fn is_to_be_moved(&mut self, id: INodeNo) -> bool {
+        self.known(id).is_some_and(|known| known.state == State::Moving && known.lookups > 1)
     }
 
-    /// The directory that the kernel has at `place`. Ask when its call to move or remove that
-    /// arrives: it goes on to act on this one, whatever the site finds there a moment later.
-    pub fn at(&self, place: &Place) -> Option<INodeNo> {
-        self.named.get(place).copied()
+    /// From now on, `thread` finds the directory under this id.
+    pub fn add_mover(&mut self, thread: u32, id: INodeNo) {
+        self.movers.insert(thread, (id, None));
     }
 
-    /// The kernel moves the directory, if it is one, to `place`, or removes it.
-    pub fn put(&mut self, id: Option<INodeNo>, place: Option<Place>) {
-        let Some(known) = id.and_then(|id| self.known(id)) else { return };
-        known.is_stranded = false;
-        let (id, left) = (known.id, std::mem::replace(&mut known.place, place.clone()));
-        if let Some(left) = left {
-            if self.at(&left) == Some(id) {
-                self.named.remove(&left);
-            } else if let Some(mut others) = self.formerly_named.remove(&left) {
-                others.retain(|other| *other != id);
-                self.formerly_named.extend((!others.is_empty()).then_some((left, others)));
-            }
+    /// Returns whether the id is at rest again, as it is if the thread's call `succeeded` and ended at it.
+    pub fn remove_mover(&mut self, thread: u32, succeeded: bool) -> bool {
+        let Some((id, Some(parent))) = self.movers.remove(&thread) else { return false };
+        let known = self.known(id).filter(|known| succeeded && known.state == State::Moving);
+        known.map(|known| known.state = State::Under(parent)).is_some()
+    }
+
+    pub fn end_move(&mut self, id: INodeNo, is_at_rest: bool) {
+        if !is_at_rest {
+            self.give_up(id);
         }
-        if let Some(place) = place {
-            self.none_at(&place);
-            self.named.insert(place, id);
-        }
+        self.forget(id, 1);
+    }
+
+    pub fn is_given_up(&self, id: INodeNo) -> bool {
+        self.state(id) == Some(State::GivenUp)
     }
 
     pub fn forget(&mut self, id: INodeNo, lookups: u64) {
         let Some(known) = self.known(id) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
         if known.lookups == 0 {
-            self.put(Some(id), None);
             let mut others = self.ids.remove(&ino(id)).unwrap_or_default();
             others.retain(|known| known.id != id);
             self.ids.extend((!others.is_empty()).then_some((ino(id), others)));
         }
+    }
+
+    fn give_up(&mut self, id: INodeNo) {
+        self.known(id).into_iter().for_each(|known| known.state = State::GivenUp);
+    }
+
+    fn state(&self, id: INodeNo) -> Option<State> {
+        self.ids.get(&ino(id))?.iter().find(|known| known.id == id).map(|known| known.state)
     }
 
     fn known(&mut self, id: INodeNo) -> Option<&mut Known> {
@@ -160,34 +243,92 @@ impl Directories {
     }
 }
 
+/// What the kernel does to what it found under a name, once a `rename` or `rmdir` has been answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Unchanged,
+    MovedTo(INodeNo),
+    Removed,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const DIR: Ino = Ino(9);
+    const FIRST: INodeNo = INodeNo(9);
+
+    fn place(parent: u64, name: &str) -> Place {
+        (INodeNo(parent), name.into())
+    }
+
+    fn change(directories: &mut Directories, thread: u32, place: Place, outcome: Outcome) {
+        let answer = directories.begin_change(thread, &place);
+        directories.end_change(&answer, outcome);
+    }
+
     #[test]
     fn the_id_changes_only_when_the_kernel_has_the_directory_under_another_parent_or_as_removed() {
-        let place = |parent, name: &str| (INodeNo(parent), name.into());
-        let (mut directories, dir, first) = (Directories::default(), Ino(9), INodeNo(9));
-        assert_eq!(directories.id_for(dir, place(1, "a")), first);
-        directories.none_at(&place(1, "a"));
-        assert_eq!(directories.at(&place(1, "a")), None);
-        assert_eq!(directories.id_for(dir, place(1, "b")), first);
-        directories.put(directories.at(&place(1, "b")), Some(place(2, "c")));
-        assert_eq!(directories.id_for(dir, place(2, "c")), first);
+        let mut directories = Directories::new();
+        assert_eq!(directories.found(1, place(1, "a"), DIR), (FIRST, true));
+        assert_eq!(directories.found(1, place(1, "b"), DIR), (FIRST, false));
+        change(&mut directories, 1, place(1, "b"), Outcome::MovedTo(INodeNo(2)));
+        assert_eq!(directories.found(1, place(2, "c"), DIR).0, FIRST);
 
-        let second = directories.id_for(dir, place(4, "d"));
-        assert!(second != first && ino(second) == dir);
-        assert_eq!(directories.id_for(dir, place(4, "d")), second);
-        directories.put(Some(second), None);
-        let third = directories.id_for(dir, place(4, "d"));
-        assert!(third != first && third != second);
+        let second = directories.found(1, place(4, "d"), DIR).0;
+        assert!(second != FIRST && ino(second) == DIR);
+        change(&mut directories, 1, place(4, "d"), Outcome::Unchanged);
+        assert_eq!(directories.found(1, place(4, "d"), DIR).0, second);
+        change(&mut directories, 1, place(4, "d"), Outcome::Removed);
+        let third = directories.found(1, place(4, "d"), DIR).0;
+        assert!(third != FIRST && third != second);
 
-        for (id, lookups) in [(third, 1), (first, 3), (second, 1)] {
+        for (id, lookups) in [(third, 1), (FIRST, 3), (second, 1)] {
             directories.forget(id, lookups);
         }
-        assert_eq!(directories.ids[&dir].len(), 1);
+        assert_eq!(directories.ids[&DIR].len(), 1);
         directories.forget(second, 1);
-        assert!(directories.ids.is_empty() && directories.named.is_empty());
-        assert!(directories.formerly_named.is_empty());
+        assert!(directories.ids.is_empty());
+    }
+
+    #[test]
+    fn a_removal_takes_what_its_own_thread_found_whatever_others_have_been_told() {
+        for (caller, other) in [(1, 2), (HIDDEN_THREAD, HIDDEN_THREAD)] {
+            let mut directories = Directories::new();
+            directories.found(caller, place(1, "a"), DIR);
+            directories.found_none(other, place(1, "a"));
+            directories.found(other, place(1, "b"), DIR);
+            change(&mut directories, caller, place(1, "a"), Outcome::Removed);
+            assert_ne!(directories.found(other, place(1, "b"), DIR).0, FIRST);
+        }
+    }
+
+    #[test]
+    fn an_id_that_is_being_moved_goes_to_nobody_else_and_comes_back_only_if_nothing_came_between() {
+        for between in [Outcome::Unchanged, Outcome::MovedTo(INodeNo(3)), Outcome::Removed] {
+            let mut directories = Directories::new();
+            directories.found(1, place(1, "a"), DIR);
+            assert!(directories.begin_move(FIRST, INodeNo(1)));
+            assert_eq!(directories.under_way(FIRST).len(), 1);
+            assert_ne!(directories.found(2, place(1, "a"), DIR).0, FIRST);
+            directories.add_mover(7, FIRST);
+            assert_eq!(directories.found(7, place(2, "b"), DIR).0, FIRST);
+            change(&mut directories, 1, place(1, "a"), between);
+            assert!(directories.under_way(FIRST).is_empty());
+            let is_back = between == Outcome::Unchanged;
+            assert_eq!(directories.remove_mover(7, true), is_back);
+            assert_eq!(directories.found(2, place(2, "b"), DIR).0 == FIRST, is_back);
+        }
+    }
+
+    #[test]
+    fn a_move_whose_last_lookup_found_something_else_has_not_happened() {
+        let mut directories = Directories::new();
+        directories.found(1, place(1, "a"), DIR);
+        directories.begin_move(FIRST, INodeNo(1));
+        directories.add_mover(7, FIRST);
+        directories.found(7, place(2, "b"), DIR);
+        directories.found(7, place(2, "b"), Ino(10));
+        assert!(!directories.remove_mover(7, true) && directories.is_to_be_moved(FIRST));
     }
 }

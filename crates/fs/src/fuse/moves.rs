@@ -1,0 +1,107 @@
+//! Has the kernel move a directory that it keeps under the wrong parent, so that `..` is right for whoever stands in it.
+//!
+//! The node looks the new path up on its own mount, and answers that lookup alone with the [id](super::node_ids) that
+//! the kernel has. Unlike a program's call, this one can be tried again until the kernel gets its locks.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use hawser_site::Site;
+use hawser_tree::Ino;
+use parking_lot::Mutex;
+
+use super::cache::look_up;
+use super::node_ids::{Directories, ino};
+use crate::process::is_runnable;
+
+const TRIES_TO_MOVE: usize = 200;
+const BETWEEN_TRIES: Duration = Duration::from_millis(25);
+
+/// How long an answer may take to wake its thread, and how long that thread may then wait for a processor.
+const LONGEST_WAKING: Duration = Duration::from_millis(50);
+const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(super) struct Mover {
+    pub site: Site,
+    pub mountpoint: PathBuf,
+    pub directories: Arc<Mutex<Directories>>,
+}
+
+impl Mover {
+    /// Takes the ids of `dir` that the kernel has under the wrong parent. Each must be given to [`Self::run`].
+    pub fn take_misplaced(&self, dir: Ino) -> Vec<INodeNo> {
+        let ids = self.directories.lock().parents(dir);
+        ids.into_iter()
+            .filter(|(id, parent)| self.take_if_misplaced(*id, *parent))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    fn take_if_misplaced(&self, id: INodeNo, parent: INodeNo) -> bool {
+        let rows = self.site.view();
+        // Directories that have merged go by one number.
+        let number = |id| rows.tree().stat(ino(id)).ok().map(|dir| dir.ino);
+        rows.tree().locate(ino(id)).is_some_and(|at| Some(at.dir) != number(parent))
+            && number(id) == Some(ino(id))
+            && self.directories.lock().begin_move(id, parent)
+    }
+
+    pub async fn run(self, id: INodeNo) {
+        let mut ids = vec![id];
+        while let Some(id) = ids.pop() {
+            let position = self.site.view().position();
+            let is_at_rest = self.keep_trying(id).await;
+            self.directories.lock().end_move(id, is_at_rest);
+            // It may have moved again.
+            if self.site.view().position() != position {
+                ids.extend(self.take_misplaced(ino(id)));
+            }
+        }
+    }
+
+    /// Returns whether the kernel has moved it.
+    async fn keep_trying(&self, id: INodeNo) -> bool {
+        for _ in 0..TRIES_TO_MOVE {
+            let mover = self.clone();
+            match hawser_site::blocking(move || mover.try_once(id)).await {
+                Some(has_moved) => return has_moved,
+                None => tokio::time::sleep(BETWEEN_TRIES).await,
+            }
+        }
+        false
+    }
+
+    /// `None` if another try may do better.
+    fn try_once(&self, id: INodeNo) -> Option<bool> {
+        let path = self.site.view().tree().path(ino(id));
+        let Some(path) = path.filter(|_| self.directories.lock().is_to_be_moved(id)) else {
+            return Some(false);
+        };
+        // A lookup that found it in the old parent would move it back, or fail with `ESTALE`.
+        let under_way = self.directories.lock().under_way(id);
+        if under_way.into_iter().any(|(thread, answered)| may_yet_act(thread, answered)) {
+            return None;
+        }
+        let path = PathBuf::from_iter(path.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
+        let mover = OnceLock::new();
+        let found = look_up(&self.mountpoint.join(path), |thread| {
+            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id)
+        });
+        if self.directories.lock().remove_mover(*mover.get()?, found.is_ok()) {
+            return Some(true);
+        }
+        // This node's user may not look there.
+        found.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied).then_some(false)
+    }
+}
+
+/// For a thread that has asked nothing since. Its call may as well have ended with that lookup.
+fn may_yet_act(thread: u32, answered: Instant) -> bool {
+    answered.elapsed() < LONGEST_WAKING || answered.elapsed() < LONGEST_QUEUEING && is_runnable(thread)
+}
