@@ -10,7 +10,7 @@
 
 use std::collections::HashSet;
 
-use hawser_site::{Cargo, Family, Fence, LostLock};
+use hawser_site::{Cargo, Family, Fence, Found, LostLock};
 use hawser_tree::{At, Call, CallError, Ino, Item};
 
 use crate::dead_files::{DeadFile, dead_files};
@@ -62,12 +62,12 @@ impl FileSystem {
         self.call_checked(by, call, None).await
     }
 
-    /// The same. For a rename, `checked` may have the directories that the kernel takes it to be about.
+    /// The same, for a rename or `rmdir` that must fit what the kernel has `found`.
     pub(crate) async fn call_checked(
         &self,
         by: Program,
         call: Call,
-        checked: Option<Vec<Ino>>,
+        found: Option<Found>,
     ) -> Result<Result<Option<Item>, CallError>> {
         let leaves = match &call {
             Call::Unlink(at, _) | Call::Rename { from: at, .. } => Some(at),
@@ -80,10 +80,10 @@ impl FileSystem {
             self.forget_lost_name(by, at);
         }
         let is_stopped = || self.is_stopped([by], None);
-        let Some(checked) = checked else {
+        let Some(found) = found else {
             return self.call_unless(is_stopped, by.uid, call, Cargo::default()).await;
         };
-        self.fenced(is_stopped, |fence| self.0.site.move_fenced(fence, by.uid, call.clone(), checked.clone()))
+        self.fenced(is_stopped, |fence| self.0.site.move_fenced(fence, by.uid, call.clone(), found.clone()))
             .await
     }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
+use hawser_site::Found;
 use hawser_tree::{At, Call, CallError, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
@@ -32,6 +33,11 @@ fn surely_may_open(caller: Caller, attrs: &Attrs, access: Access) -> bool {
         // It may be in the file's group, or in any that a list names.
         None => attrs.acl().is_none() && grants(&[]) && grants(&[attrs.gid]),
     }
+}
+
+/// On `ESTALE` the kernel looks the names up again.
+fn stale_if_changed(error: CallError) -> Errno {
+    if error == CallError::Changed { Errno::STALE } else { error.errno() }
 }
 
 impl FileSystem {
@@ -218,9 +224,23 @@ impl FileSystem {
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
+        self.remove_dir_checked(caller, dir, name, None).await
+    }
+
+    /// The same, if that fits what the kernel has `found` under the name.
+    pub(crate) async fn remove_dir_checked(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        found: Option<Found>,
+    ) -> Result<()> {
         let at = self.at(caller, dir, name)?;
         self.admit_rewrite_at(caller, &at).await?;
-        self.call_for(caller.into(), Call::RemoveDir(at)).await?.map(drop).map_err(Cause::errno)
+        self.call_checked(caller.into(), Call::RemoveDir(at), found)
+            .await?
+            .map(drop)
+            .map_err(stale_if_changed)
     }
 
     /// Moves or renames, atomically for the whole site.
@@ -234,14 +254,14 @@ impl FileSystem {
         self.rename_checked(caller, from, to, mode, None).await
     }
 
-    /// The same, if the kernel has `checked` the caller's rights to these directories, which it found under those names.
+    /// The same, if that fits what the kernel has `found` under those names.
     pub(crate) async fn rename_checked(
         &self,
         caller: Caller,
         from: (Ino, &[u8]),
         to: (Ino, &[u8]),
         mode: RenameMode,
-        checked: Option<Vec<Ino>>,
+        found: Option<Found>,
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
         // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
@@ -270,14 +290,9 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
         let moved = self
-            .call_checked(
-                caller.into(),
-                Call::Rename { from, to, mode, basis, remover, just_closed },
-                checked,
-            )
+            .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
             .await?
-            // The kernel then looks the names up again.
-            .map_err(|error| if error == CallError::Changed { Errno::STALE } else { error.errno() })?;
+            .map_err(stale_if_changed)?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
             let source = Moved {

@@ -36,7 +36,7 @@ use hawser_model::{NodeId, codec};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::{Handling, SiteLog, SubmitError};
-use hawser_tree::{Call, CallError, Ino, Item};
+use hawser_tree::{Call, CallError, Item};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -46,6 +46,7 @@ pub use bytes::{BytesError, Cargo, Damage, RoomSearch, Scrub, SitePin, blocking}
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
+pub use order::Found;
 use order::{Answer, Order, Stamped};
 pub use poison::{POISON_DIR, Poison, Sort};
 pub use seed::{disown, found_on_seed};
@@ -113,16 +114,17 @@ impl Site {
         self.submit_call(Some(fence), uid, call, cargo).await
     }
 
-    /// Like [`Self::call_fenced`], for a rename. It fails with [`CallError::Changed`] if it would give a new parent to
-    /// another user's directory that is not among those `checked`.
+    /// Like [`Self::call_fenced`], for a rename or `rmdir`. It fails with [`CallError::Changed`] if it would give a new parent to
+    /// another user's directory that has not been checked, or would not remove the directory that was `found` at its target.
     pub async fn move_fenced(
         &self,
         fence: Fence,
         uid: u32,
         call: Call,
-        checked: Vec<Ino>,
+        found: Found,
     ) -> Option<Result<Option<Item>, CallError>> {
-        let order = Order::Move(fence, checked, Command::Call { uid, call });
+        self.ready().await;
+        let order = Order::Move(fence, found, Command::Call { uid, call });
         let answer = self.submit_and_show(order, Cargo::default()).await;
         (!matches!(answer, Answer::Refused)).then(|| item_of(answer.into_reply()))
     }

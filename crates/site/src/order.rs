@@ -32,8 +32,8 @@ pub(crate) enum Order {
     Replica(Command),
     /// For the replica, unless the node has lost more than it knew of.
     Fenced(Fence, Command),
-    /// The same for a rename, whose kernel has checked the caller's rights to these directories alone.
-    Move(Fence, Vec<Ino>, Command),
+    /// The same for a rename or `rmdir`, unless it no longer fits what its kernel has found.
+    Move(Fence, Found, Command),
     /// For the replica, unless it would log something: other sites must hear only of what is durable.
     Unsynced(Option<Fence>, Command),
     /// Replaces what one owner holds of a file, unless another's lock is in the way.
@@ -56,6 +56,15 @@ pub(crate) enum Order {
     ClearPoison,
     /// Changes nothing itself, but like any order it makes a new leader's era begin, and time pass.
     Nothing,
+}
+
+/// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    /// It has checked the caller's right to give these a new parent.
+    pub checked: Vec<Ino>,
+    /// It will take this one for removed, and list it as empty for whoever has it open.
+    pub removed: Option<Ino>,
 }
 
 impl Order {
@@ -227,6 +236,19 @@ fn moves_unchecked_directory(rows: &dyn Rows, uid: u32, call: &Call, checked: &[
         && (is_unchecked(from) || *mode == RenameMode::Exchange && is_unchecked(to))
 }
 
+/// Whether a call would leave the directory in the tree that the kernel will take for `removed` by it.
+fn misses_directory(rows: &dyn Rows, call: &Call, removed: Option<Ino>) -> bool {
+    let (from, to) = match call {
+        Call::RemoveDir(at) => (at, at),
+        Call::Rename { from, to, .. } => (from, to),
+        _ => return false,
+    };
+    let view = hawser_tree::View::new(rows);
+    let under = |at: &At| view.lookup(at.dir, &at.name).ok().map(|item| item.ino);
+    let removed = removed.and_then(|dir| view.stat(dir).ok());
+    removed.is_some_and(|dir| under(to) != Some(dir.ino) && under(from).is_some())
+}
+
 /// What orders have done, beyond changing rows.
 #[derive(Default)]
 pub(crate) struct Effects {
@@ -284,8 +306,10 @@ impl Executor<'_> {
             {
                 Answer::Refused
             }
-            Order::Move(_, ref checked, Command::Call { uid, ref call })
-                if !self.skips_replica && moves_unchecked_directory(&self.txn, uid, call, checked) =>
+            Order::Move(_, ref found, Command::Call { uid, ref call })
+                if !self.skips_replica
+                    && (moves_unchecked_directory(&self.txn, uid, call, &found.checked)
+                        || misses_directory(&self.txn, call, found.removed)) =>
             {
                 Answer::Replica(Err(Refusal::Call(CallError::Changed)))
             }

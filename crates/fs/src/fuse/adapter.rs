@@ -16,7 +16,7 @@ use fuser::{
     ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use hawser_model::{Body, Kind, MAX_NAME_BYTES, Time};
-use hawser_site::Family;
+use hawser_site::{Family, Found};
 use hawser_tree::{Ino, RenameMode};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -115,6 +115,13 @@ impl Adapter {
         })
     }
 
+    /// What a `rename` or `rmdir` must fit. At its second try it goes ahead even if the directory to be `removed` has moved away
+    /// again, which then costs that directory its id.
+    fn found(&self, caller: Caller, checked: Vec<Ino>, removed: Option<INodeNo>) -> Found {
+        let is_last_try = self.directories.lock().take_refusal(caller.thread);
+        Found { checked, removed: removed.filter(|_| !is_last_try).map(ino) }
+    }
+
     /// Runs a `rename` or `rmdir`, with what the kernel will do to the directories that it found if that succeeds.
     fn change_names<const N: usize>(
         &self,
@@ -123,10 +130,13 @@ impl Adapter {
         outcomes: [(Answer, Outcome); N],
         reply: ReplyEmpty,
     ) {
-        let (directories, cache) = (self.directories.clone(), self.cache.clone());
+        let (directories, cache, thread) = (self.directories.clone(), self.cache.clone(), req.pid());
         self.calls.run(req, Change, work, drop, move |result| {
             for (found, outcome) in &outcomes {
                 directories.lock().end_change(found, result.map_or(Outcome::Unchanged, |()| *outcome));
+            }
+            if result == Err(Errno::STALE) {
+                directories.lock().note_refusal(thread);
             }
             match result {
                 Ok(()) => reply.ok(),
@@ -279,13 +289,15 @@ impl fuser::Filesystem for Adapter {
         if id == BY_NUMBER {
             return reply.attr(&FOR_EVER, &by_number());
         }
-        self.directories.lock().heard_from(req.pid());
-        let is_given_up = self.directories.lock().is_given_up(id);
+        let (directories, thread) = (self.directories.clone(), req.pid());
+        directories.lock().heard_from(thread);
+        let is_given_up = directories.lock().is_given_up(id);
         let (fs, cache) = (self.fs.clone(), self.cache.clone());
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
             // The kernel asks this before each step from a directory. It would find it empty, or go astray at `..`.
             if is_given_up && metadata.linked {
+                directories.lock().note_refusal(thread);
                 return Err(Errno::STALE);
             }
             cache.up_to_date(ino(id)).await;
@@ -375,7 +387,8 @@ impl fuser::Filesystem for Adapter {
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let removed = self.directories.lock().begin_change(caller.thread, &(parent, name.clone()));
-        let work = async move { fs.remove_dir(caller, ino(parent), &name).await };
+        let found = self.found(caller, Vec::new(), removed.id);
+        let work = async move { fs.remove_dir_checked(caller, ino(parent), &name, Some(found)).await };
         self.change_names(req, work, [(removed, Outcome::Removed)], reply)
     }
 
@@ -402,11 +415,12 @@ impl fuser::Filesystem for Adapter {
             [&from, &to].map(|at| self.directories.lock().begin_change(caller.thread, at));
         let is_exchange = mode == RenameMode::Exchange;
         let checked = [moved.id, displaced.id.filter(|_| is_exchange)];
-        let checked = Some(checked.into_iter().flatten().map(ino).collect());
+        let checked = checked.into_iter().flatten().map(ino).collect();
+        let found = self.found(caller, checked, displaced.id.filter(|_| !is_exchange));
         let outcome = if is_exchange { Outcome::MovedTo(from.0) } else { Outcome::Removed };
         let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];
         let work = async move {
-            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, checked).await
+            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, Some(found)).await
         };
         self.change_names(req, work, outcomes, reply)
     }

@@ -52,6 +52,8 @@ pub(super) struct Directories {
     answers: Recent<(u32, Place), Answer>,
     /// The id that each thread has just been given, until a further request shows that the kernel has acted on it.
     under_way: Recent<u32, (INodeNo, Instant)>,
+    /// Threads that have been answered `ESTALE`. The kernel then makes the call again, but only once.
+    refused: Recent<u32, ()>,
     /// This node's threads that are having the kernel move an id, each with the parent in which its last lookup found that.
     movers: HashMap<u32, (INodeNo, Option<INodeNo>)>,
 }
@@ -87,7 +89,13 @@ pub(super) struct Answer {
 impl Directories {
     pub fn new() -> Self {
         let (answers, under_way) = (Recent::new(REMEMBERED_ANSWERS), Recent::new(REMEMBERED_THREADS));
-        Self { ids: HashMap::new(), answers, under_way, movers: HashMap::new() }
+        Self {
+            ids: HashMap::new(),
+            answers,
+            under_way,
+            refused: Recent::new(REMEMBERED_THREADS),
+            movers: HashMap::new(),
+        }
     }
 
     /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one.
@@ -166,6 +174,15 @@ impl Directories {
             (Outcome::MovedTo(parent), State::Under(_)) => State::Under(parent),
             (_, state) => state,
         };
+    }
+
+    pub fn note_refusal(&mut self, thread: u32) {
+        self.refused.insert(thread, ());
+    }
+
+    /// Whether `thread` has been answered `ESTALE` since this was last asked.
+    pub fn take_refusal(&mut self, thread: u32) -> bool {
+        self.refused.remove(&thread).is_some()
     }
 
     /// The directories that the kernel has.
