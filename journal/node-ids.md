@@ -15,6 +15,8 @@ on four nodes at two sites, with only the rule that an error must be one that a 
   Such a directory too gets a second id, and it has not happened in the 81 runs since that got that far.
 - **My first table of those ids moved whatever had last been seen under the old name**, though the kernel had long dropped it, and
   `ESTALE` came back in 6 of 40 runs. It now follows each answer that the kernel is given: none in 47 runs.
+- **The order of answers does not tell what the kernel has done.** Under load, about one run in 20 still failed. The table now goes by
+  [what the calling thread was told](bugs/racing-moves-confuse-the-kernel.md), and gives out no id whose parent is in doubt.
 
 The price is that such a directory is known to the kernel twice. A process already inside kept the old path for `..`, until the node
 [had the kernel move](bugs/dot-dot-leads-to-the-old-parent.md) the first.

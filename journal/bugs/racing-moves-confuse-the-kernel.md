@@ -1,5 +1,5 @@
 # When nodes race to move the same directories, a call gets `ESTALE`, or one node lists a directory as empty
-Status: tried and failed
+Status: fixed
 
 **How it showed.** In `reference::random_calls_on_all_nodes_at_once_fail_only_as_they_could_on_a_local_disk`, on a machine at a load of 40 to 500. After it had failed once in `make test`, it was run again and again:
 
@@ -10,9 +10,13 @@ Status: tried and failed
 | e3e669a | 32 | 2 | 1 |
 | 98c6da9, since undone | 78 | 1 | 3 |
 
-**Cause.** Not traced. The sites' digests were equal each time, so probably `fs/src/fuse/node_ids.rs` loses track of where the kernel has a directory, or of whether it takes it for removed. The two symptoms may have different causes.
-**What was tried.** [One such race](rename-kills-directory-that-has-moved.md) was reproduced and mended, which did not lower the rate. Nor did giving new ids to the directories that the node was just having the kernel move, so that was undone.
-Not tried: to keep a directory's id from any lookup once a rename or removal may have touched it, and to log what the kernel was told when a listing fails.
-**Test.** `tests/defects/nodes/racing-moves-confuse-the-kernel.sh`, which is expected to fail. Of six runs at once on a busy machine, four met `ESTALE`, one held, and one had not ended after 100 s, which was not looked into. None showed the empty directory.
-The test of random calls is unchanged, and stays in `make test`.
-**Cost.** None.
+**Cause.** Found by reading the kernel's rules beside `fs/src/fuse/node_ids.rs`; which of these was behind which failure was not traced. The node guessed the kernel's state from the order of its answers.
+- It took a `rename` or `rmdir` to act on the last answer that any thread had for the name. But other threads' lookups of a cached name take no lock, and their answers can come in any order. So it gave out ids that the kernel had killed, or had under another parent.
+- While it was having the kernel move a directory, it went on giving that id out in the old parent, and then recorded the new one even if the id had been killed, or if its lookup had ended at another directory.
+
+**What was tried first.** [One such race](rename-kills-directory-that-has-moved.md) was reproduced and mended, which did not lower the rate. Nor did giving new ids to the directories that the node was just having the kernel move, so that was undone.
+**Fix.** The kernel looks a call's names up in the calling thread, under its locks, so the node goes by that thread's answers. An id is under one parent, and given out only there; or it is being moved, and given to nobody else; or it is given up for good.
+A move waits for lookups that the kernel may not yet have acted on (`fs/src/fuse/moves.rs`). See also [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md).
+**Test.** `tests/defects/nodes/racing-moves-confuse-the-kernel.sh`, the unit tests in `node_ids.rs`, and the test of random calls, which is unchanged.
+**Cost.** A node remembers up to 65,536 answers. Moving a directory that another node has only just looked up can take 75 ms longer.
+Threads outside the node's process namespace cannot be told apart. Their `rename` or `rmdir` gives up every directory that they have found under that name and that is still in that parent, so a program that stands in one gets `ESTALE`.

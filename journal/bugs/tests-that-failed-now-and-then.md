@@ -90,7 +90,7 @@ failed twice at such loads: once at its limit of 120 s for a seed, and once with
 | 5a84137 | 1 | 0 | |
 | 584e3fb, e3e669a | 2 | 2 | `NoWaiting` in SQLite, by under 2 s, as it [gave up behind other nodes' turns](sqlite-gives-up-behind-long-turn.md) |
 
-Those waits have not been seen on a machine that ran nothing else. The test of random calls on all nodes [fails about once in twenty](racing-moves-confuse-the-kernel.md) at such loads.
+Those waits have not been seen on a machine that ran nothing else. The test of random calls on all nodes [failed about once in twenty](racing-moves-confuse-the-kernel.md) at such loads.
 
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 

@@ -3,7 +3,7 @@
 # Needs: a race, so it shows only now and then
 # Story: Programs on several nodes of two sites make, move and remove the same few directories as fast as they can. A call then fails with ESTALE,
 #   or one node afterwards lists a directory as empty that has entries on the others.
-# Cause: not traced. Probably crates/fs/src/fuse/node_ids.rs loses track of where the kernel has a directory.
+# Cause: crates/fs/src/fuse/node_ids.rs loses track of where the kernel has a directory.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen oslo:3
