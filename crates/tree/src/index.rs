@@ -301,6 +301,10 @@ impl Touched {
         places.flat_map(|(&parent, names)| names.keys().map(move |name| Place { parent, name: name.clone() }))
     }
 
+    pub fn has_changed_directories(&self) -> bool {
+        self.places.values().flat_map(BTreeMap::values).any(|change| !change.directories.is_empty())
+    }
+
     /// Adds what a [`crate::Part`] has touched, which is no place and no face.
     pub fn absorb(&mut self, part: Self) {
         debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());

@@ -100,6 +100,7 @@ impl<'a> Tree<'a> {
             changed.retain(|id, _| self.view().object(*id).is_some());
         }
         self.defer_for_drafts(changed);
+        self.keep_held_files_merged();
         self.keep_locked_names();
         std::mem::take(&mut self.touched.awaited).write(&mut self.txn);
         let (events, conflicts_changed) = std::mem::take(&mut self.touched).into_events(&self.view());

@@ -24,6 +24,7 @@ mod save;
 mod seal;
 mod stale;
 mod stall;
+mod twins;
 mod unseen;
 
 use hawser_model::Op;
