@@ -1,8 +1,8 @@
 # A stale editor's save becomes the copy, where it should take the name
-Status: open
+Status: fixed
 
 **How it showed.** Seed 2000081200 of the simulator (`Posix`), whose history also fails at db4aeda. Both versions are kept.
-**Cause.** Not traced. The file has several forks, and the editor counts as stale as in [one-site-makes-needless-copy](one-site-makes-needless-copy.md).
-**Fix.** None has been tried.
-**Test.** `tests/defects/simulated/stale-save-becomes-the-copy.sh`, which is expected to fail.
+**Cause.** A colleague's save had claimed the name, and was sealed while the file was held back for an incoming fork. What was held back kept the draft's claim, which is later than any, so the editor's own claim could not beat it.
+**Fix.** Such a claim takes its entry's timestamp (`hold_back`, `tree/src/record.rs`).
+**Test.** `tests/defects/simulated/stale-save-becomes-the-copy.sh` failed before, and passes.
 **Cost.** None.

@@ -7,7 +7,7 @@ use hawser_model::{Body, Content, ObjectId, Passage, Place, Seen, Time, VersionI
 use serde::{Deserialize, Serialize};
 
 use crate::choice::Choice;
-use crate::face::Face;
+use crate::face::{DRAFT, Face};
 use crate::local::{Stray, Unseen};
 use crate::object::{Branch, Object, OldVersion, Position};
 use crate::sketch::{Sketch, Slot};
@@ -213,6 +213,8 @@ impl Record {
             let (old, next) = pairs.remove(at);
             let (Face { place, arrival, claim, pinned_from, .. }, next) =
                 (old.clone(), next.unwrap_or_else(|| old.clone()));
+            // A draft's claim has its entry's timestamp from now on, or no later one could beat it.
+            let claim = if claim == DRAFT { next.saved_at } else { claim };
             awaited.push(next.place.clone());
             faces.push(Face { place, arrival, claim, pinned_from, ..next });
         }
