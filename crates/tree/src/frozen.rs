@@ -326,10 +326,9 @@ impl View<'_> {
         self.keeps_any() && self.record(id).faces(id).iter().any(|face| self.lock_over(&face.place).is_some())
     }
 
-    /// Whether such a name of an object's could pass to a rival, if the object took another rank.
+    /// Whether such an object could lose a name to a rival, if it took another rank. It is frozen with all its forks.
     pub(crate) fn must_keep_rank(&self, id: ObjectId) -> bool {
-        let is_at_stake = |face: &Face| self.lock_over(&face.place).is_some() && self.is_contested(face);
-        self.keeps_any() && self.record(id).faces(id).iter().any(is_at_stake)
+        self.is_under_lock(id) && self.record(id).faces(id).iter().any(|face| self.is_contested(face))
     }
 
     /// The locked file that wants a place, or whose companion's it is.
