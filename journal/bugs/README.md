@@ -13,7 +13,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
 
-## Open, and not reached (11)
+## Open, and not reached (10)
 
 - [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that meets a slow save which broke off has no copy under its own name
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
@@ -31,6 +31,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (366)
 ## Fixed (365)
 ## Fixed (367)
+## Fixed (368)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -218,6 +219,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-damaged-file-stops-rescue](one-damaged-file-stops-rescue.md): One damaged file kept `site rescue` from saving any
 - [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
 - [one-lease-stops-all-reads](one-lease-stops-all-reads.md): One user's lease stopped every read on a node
+- [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop

@@ -1,8 +1,8 @@
 # What a program has written to a conflict copy can reach other sites while it is still open
-Status: open
+Status: fixed
 
 **How it showed.** Seed 3300004148 of the simulator (`NoHalfWritten`), one of 6,000 new ones. It fails at db4aeda too.
-**Cause.** Not traced. The history has renames of both sites over one name, and three open files at one of them.
-**Fix.** None has been tried.
-**Test.** `tests/defects/simulated/open-copy-is-published-early.sh`, which is expected to fail.
+**Cause.** The copy was two equal files that showed as one, and two programs on one node had it open under different numbers. A release under either ended all of that node's holds on it, also the other program's.
+**Fix.** A release leaves a hold that is under another of the file's numbers (`release`, `tree/src/local/hold.rs`). The sweep for stray holds names each number.
+**Test.** `tests/defects/simulated/open-copy-is-published-early.sh` failed before, and passes.
 **Cost.** None.

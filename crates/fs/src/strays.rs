@@ -41,8 +41,13 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<R
             let (uid, ino) = (item.attrs.uid, item.ino);
             let file = files.get_or_open(&site, item, rows.position());
             let Ok(_turn) = file.turn.try_lock() else { continue };
-            let is_held = || as_shown(&rows, site.view().tree().held_by(site.node())).contains(&ino);
-            if file.state.lock().await.holders.is_empty() && is_held() {
+            if !file.state.lock().await.holders.is_empty() {
+                continue;
+            }
+            // A merged file may be held under any of its numbers.
+            let mut held = site.view().tree().held_by(site.node());
+            held.retain(|number| rows.tree().stat(*number).is_ok_and(|shown| shown.ino == ino));
+            for ino in held {
                 tracing::warn!(ino = ino.0, "releasing a file that no handle was holding");
                 drop(site.call(uid, Call::Release { ino, node: site.node() }).await);
             }

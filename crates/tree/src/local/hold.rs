@@ -6,7 +6,7 @@ use super::Journal;
 use super::edit::{Edit, SlotRef};
 use crate::face::{DRAFT, Face, Kept};
 use crate::sketch::Hold;
-use crate::{Companion, DraftId, Fate, Ino, Tree, UNFINISHED_XATTR};
+use crate::{Companion, DraftId, Fate, Ino, NO_NODE, Tree, UNFINISHED_XATTR};
 
 impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
@@ -56,8 +56,10 @@ impl Edit<'_, '_> {
                 faces.iter().filter_map(|face| view.draft(view.record(face.seen.object).draft()?)).collect()
             }
         };
-        let ends = |now: &Face, holder: (NodeId, Ino)| {
-            holder == (node, ino) || holder.0 == node && faces.iter().any(|face| face.ino == now.ino)
+        let is_of_file = |number: Ino| faces.iter().any(|face| face.ino == number);
+        // A hold under another number of a merged file is another handle's, which will release it itself.
+        let ends = |now: &Face, (by, number): (NodeId, Ino)| {
+            by == node && (number == ino || is_of_file(now.ino) && (node == NO_NODE || !is_of_file(number)))
         };
         let sketches =
             drafts.into_iter().flat_map(|draft| draft.objects).flat_map(|id| view.record(id).sketch);
