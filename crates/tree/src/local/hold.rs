@@ -128,6 +128,8 @@ impl Edit<'_, '_> {
         }
         if let Some(before) = self.slot(slot).shown_before().filter(|before| before.body == whole.body) {
             let Face { seen, author, saved_at, claim, apart, .. } = *before;
+            // A claim is to one name, and the save may have brought a conflict copy to another.
+            let claim = if before.place == whole.place { claim } else { Lamport(0) };
             whole = Face { seen, author, saved_at, claim, apart, ..whole };
         }
         let (mut unfinished, place) = (self.take(&[slot]), whole.place.clone());
