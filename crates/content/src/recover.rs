@@ -41,8 +41,7 @@ impl Mended {
         remote: Option<RemoteOptions>,
     ) -> Result<(Self, Packs)> {
         let index_dir = dir.join("index");
-        let start = if index_dir.exists() { Start::Checkpoint } else { Start::Nothing };
-        let opened = Index::open(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
+        let opened = open_existing(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
         let packs_dir = dir.join("packs");
         let found = remote.as_ref().and_then(|remote| {
@@ -55,7 +54,9 @@ impl Mended {
             let Some(first) = first.filter(|first| *first < checkpoint) else {
                 return Ok((checkpoint, index));
             };
-            index.insert(&[], Some(first)).and_then(|()| index.persist()).map(|()| (first, index))
+            index.insert(&[], Some(first))?;
+            index.persist()?;
+            Ok((first, index))
         });
         let knows_all = found.is_some_and(|found| {
             let taken = forgotten::take_in(&found, &packs_dir, used);
@@ -63,9 +64,9 @@ impl Mended {
         });
         let packs = Packs::open(packs_dir, pack_bytes, used, remote)?;
         packs.remote.iter().filter(|_| knows_all).for_each(Remote::note_all_known);
-        let caught_up = opened
-            .map_err(Error::from)
-            .and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint, start).map(|()| index));
+        let caught_up = opened.and_then(|(checkpoint, index)| {
+            catch_up(&index, &packs, checkpoint, Start::Checkpoint).map(|()| index)
+        });
         let index = match caught_up {
             Ok(index) => index,
             Err(Error::Full) => return Err(Error::Full),
@@ -145,9 +146,9 @@ impl Mended {
     fn reopen(&self) -> Result<()> {
         let mut current = self.current.write();
         current.index = None;
-        // Opening would otherwise make an empty one.
+        // An index that has lost its journal would be opened as an empty one.
         Runway::of(&self.dir)?;
-        current.index = Some(Index::open(&self.dir)?);
+        current.index = Some(open_existing(&self.dir)?);
         Ok(())
     }
 
@@ -159,15 +160,33 @@ impl Mended {
     }
 }
 
+fn open_existing(dir: &Path) -> Result<Index> {
+    fs::metadata(dir)?;
+    Ok(Index::open(dir)?)
+}
+
+/// Makes the index from the packs. A sweep takes whatever it lacks for waste, so `dir` must never hold part of one:
+/// the old one is removed, and the new one made, under another name.
 fn rebuild(dir: &Path, packs: &Packs, cause: &Error) -> Result<Index> {
-    tracing::warn!(%cause, "the content index is unusable; making it again from the packs");
-    match fs::remove_dir_all(dir) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-        _ => {}
+    let unfinished = dir.with_extension("unfinished");
+    let rename = |from: &Path, to: &Path| {
+        fs::rename(from, to).and_then(|()| fs::File::open(dir.with_file_name("."))?.sync_all())
+    };
+    let unless_missing = |result: io::Result<()>| match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    if !packs.list().is_empty() {
+        tracing::warn!(%cause, "the content index is unusable; making it again from the packs");
     }
-    let index = Index::open(dir)?;
+    unless_missing(fs::remove_dir_all(&unfinished))?;
+    unless_missing(rename(dir, &unfinished).and_then(|()| fs::remove_dir_all(&unfinished)))?;
+    let index = Index::open(&unfinished)?;
     catch_up(&index, packs, Position::default(), Start::Nothing)?;
-    Ok(index)
+    index.persist()?;
+    drop(index);
+    rename(&unfinished, dir)?;
+    open_existing(dir)
 }
 
 /// What the index had before it caught up.
