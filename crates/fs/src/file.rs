@@ -23,7 +23,7 @@ use crate::truncation::Truncated;
 use crate::{Errno, HandleId, Metadata};
 
 /// If a release has not begun this long after a close, another descriptor is still open.
-const RELEASE_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
+pub(crate) const RELEASE_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct OpenFile {
     pub ino: Ino,

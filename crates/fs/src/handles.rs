@@ -125,6 +125,8 @@ pub(crate) struct Handle {
     /// Its reads and writes go past the kernel's cache of pages.
     pub bypasses_cache: bool,
     has_written: AtomicBool,
+    /// A descriptor of it has been closed since it last took a lock. If that was the last one, its release is on the way.
+    pub closed_since_lock: AtomicBool,
     pub habit: Mutex<Habit>,
     /// It has read or replaced the file, and so knows what is before the bytes that it appends.
     knows_content: AtomicBool,
@@ -299,6 +301,7 @@ impl FileSystem {
             locks_database: false.into(),
             backoff: Mutex::default(),
             wrote_back: false.into(),
+            closed_since_lock: AtomicBool::new(false),
             dropping_pages: state.pages.changes.into(),
             discards: state.discards.into(),
         };
@@ -728,6 +731,7 @@ impl FileSystem {
     pub(crate) async fn close_by(&self, thread: Option<u32>, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
         self.close_document(&handle);
+        handle.closed_since_lock.store(true, Ordering::Relaxed);
         let saved = self.save_writes_of(&handle, thread).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {

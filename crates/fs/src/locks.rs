@@ -11,7 +11,7 @@ use hawser_site::{Family, Lock, Mode};
 use tokio::time::timeout;
 
 use crate::database::is_on_database;
-use crate::file::OpenFile;
+use crate::file::{OpenFile, RELEASE_FOLLOWS_WITHIN};
 use crate::handles::Handle;
 use crate::save::Occasion;
 use crate::{Errno, FileSystem, HandleId, Result};
@@ -62,9 +62,10 @@ impl FileSystem {
         database.map_or(Ok(()), |database| self.check_index(&handle, database))?;
         handle.locks_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
         file.is_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
+        self.outwait_namesake(&handle, owner).await;
         let is_first = !site.is_locking(file.ino, owner.0, owner.1);
         let held_before = file.lock_owners.lock().insert(owner, handle.id).is_some();
-        // The kernel names a handle by its address, which a new one may have before the old one's release is done.
+        // A namesake's release has begun to give its locks up.
         if !held_before && site.is_locking(file.ino, owner.0, owner.1) {
             drop(file.releasing.write().await);
         }
@@ -91,6 +92,7 @@ impl FileSystem {
             }
         }
         handle.note_lock(&lock, true);
+        handle.closed_since_lock.store(false, Ordering::Relaxed);
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);
 
@@ -109,6 +111,22 @@ impl FileSystem {
         }
         handle.dropping_pages.store(state.pages.changes, Ordering::Relaxed);
         Ok(!state.pages.is_current())
+    }
+
+    /// The kernel names a handle's locks by its address, which a new handle may have before the old one's release is done,
+    /// or has even arrived. This waits for that release, so that the new one does not inherit its locks.
+    async fn outwait_namesake(&self, handle: &Handle, owner: (Family, u64)) {
+        let until = Instant::now() + RELEASE_FOLLOWS_WITHIN;
+        let other = || handle.file.lock_owners.lock().get(&owner).copied().filter(|it| *it != handle.id);
+        // One that stays open belongs to a process which locks through both.
+        let may_be_closed =
+            |id| self.0.handles.get(id).map_or(true, |it| it.closed_since_lock.load(Ordering::Relaxed));
+        while other().is_some_and(may_be_closed) && Instant::now() < until {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        if other().is_some_and(|id| self.0.handles.get(id).is_err()) {
+            drop(handle.file.releasing.write().await);
+        }
     }
 
     /// The lock that is in the way of this one, if any.
