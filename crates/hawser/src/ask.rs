@@ -120,10 +120,29 @@ pub(crate) fn find(node: Running) -> Result<PathBuf> {
 }
 
 /// A data directory and a path in its tree. A path inside a mount says both.
+///
+/// No symbolic link in the tree is followed. A path that goes through one is refused, since it would be taken for another.
 pub(crate) fn find_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
-    let (data, inside) = match (hawser_fs::locate(path).ok().flatten(), node.data) {
+    let (data, names) = take_literally(node.data.as_deref(), path)?;
+    let by_data = node.data.as_deref().filter(|_| !matches!(hawser_fs::locate(path), Ok(Some(_))));
+    // `Path` overlooks a final `/` or `/.`, which goes through what is before it.
+    let ends_in_name = !matches!(path.as_os_str().as_bytes(), [.., b'/'] | [.., b'/', b'.']);
+    let last_dir = &names[..names.len().saturating_sub(usize::from(ends_in_name))];
+    let left_dirs = path.ancestors().filter(|it| it.ends_with("..")).filter_map(Path::parent);
+    let left_dirs = left_dirs.filter_map(|dir| take_literally(by_data, dir).ok());
+    for (data, dir) in left_dirs.chain([(data.clone(), last_dir.to_vec())]) {
+        if !dir.is_empty() {
+            ask(&data, Request::RequireNoLink(dir))?;
+        }
+    }
+    Ok((data, names))
+}
+
+/// Like [`find_path`], as if the tree had no symbolic links.
+fn take_literally(data: Option<&Path>, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
+    let (data, inside) = match (hawser_fs::locate(path).ok().flatten(), data) {
         (Some(located), _) => (located.data_dir, located.inside),
-        (None, Some(data)) => (data, path.to_owned()),
+        (None, Some(data)) => (data.to_owned(), path.to_owned()),
         (None, None) => {
             bail!("{} is not inside a Hawser mount\nhint: see whether its node is serving", path.display())
         }

@@ -51,6 +51,18 @@ impl Caller {
         Ok(item.ino)
     }
 
+    /// The part of `path` up to its first symbolic link, if this caller can reach one.
+    pub(crate) fn first_link<'a>(&self, view: &View, path: &'a [Name]) -> Option<&'a [Name]> {
+        let mut item = view.stat(Ino::ROOT).ok()?;
+        for (depth, name) in path.iter().enumerate() {
+            item = view.lookup(item.ino, name).ok().filter(|_| self.may_search(&item.attrs))?;
+            if matches!(item.body, hawser_model::Body::Symlink(_)) {
+                return Some(&path[..=depth]);
+            }
+        }
+        None
+    }
+
     /// Whether this caller could come upon what is in `dir` by listing directories from the root down.
     pub(crate) fn may_list(&self, view: &View, dir: Ino) -> bool {
         let mut above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));

@@ -31,7 +31,8 @@ impl Node {
         Ok(block_in_place(|| {
             let (view, mut who) = (rows.tree(), Who::default());
             let is_under = |conflict: &Conflict| {
-                conflict.path.starts_with(under) || conflict.copy_path.as_deref() == Some(under)
+                conflict.path.get(..under.len()).is_some_and(|start| is_same(&view, start, under))
+                    || is_at(&view, conflict, under)
             };
             visible(caller, &view, is_under).iter().map(|it| report(caller, &view, it, &mut who)).collect()
         }))
@@ -59,6 +60,16 @@ impl Node {
     }
 }
 
+/// By the fleet's rules for names.
+fn is_same(view: &View, one: &[Name], other: &[Name]) -> bool {
+    let rules = view.genesis().names;
+    one.len() == other.len() && one.iter().zip(other).all(|(a, b)| rules.same(a, b))
+}
+
+fn is_at(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
+    [&conflict.path].into_iter().chain(&conflict.copy_path).any(|own| is_same(view, own, path))
+}
+
 /// The conflicts that pass `is_wanted`, less all that the caller could not find by listing directories.
 fn visible(caller: &Caller, view: &View, is_wanted: impl Fn(&Conflict) -> bool) -> Vec<Conflict> {
     let may_see = |path: &Vec<Name>| {
@@ -83,7 +94,7 @@ fn decide(
 ) -> Result<(Plan, ResolveReport), String> {
     let mut named = visible(caller, view, |conflict| match which {
         Which::Id(wanted) => id(view, conflict) == *wanted,
-        Which::At(path) => conflict.path == *path || conflict.copy_path.as_ref() == Some(path),
+        Which::At(path) => is_at(view, conflict, path),
     });
     let is_about_copies = !matches!(how, Resolution::Redo | Resolution::Dismiss);
     let is_apt = |conflict: &Conflict| conflict.copy_path.is_some() == is_about_copies;

@@ -41,6 +41,8 @@ pub enum Request {
     Nodes,
     /// Answered with [`Response::Path`].
     Path(Vec<Name>),
+    /// Refused if the path is a symbolic link, or leads through one. Otherwise answered at once with [`Response::Done`].
+    RequireNoLink(Vec<Name>),
     /// The conflicts at or under a path. Answered with [`Response::Conflicts`].
     Conflicts(Vec<Name>),
     /// Answered with any number of [`Response::Waiting`], then [`Response::Done`].
