@@ -42,6 +42,8 @@ pub(super) struct Intake {
     /// Waiting for the fast lane of each class.
     fresh: ByClass<Fresh>,
     unsupplied: VecDeque<ObjectId>,
+    /// The versions that have been given up since the last poll.
+    given_up: Vec<Wanted>,
     pub backlogs: ByClass<Backlog>,
     swept_at: ByClass<Duration>,
     /// New files that are being given a moment to turn out temporary, oldest first.
@@ -96,6 +98,9 @@ impl Puller {
 
     pub(super) fn admit(&mut self, now: Duration, wants: &dyn Wants) {
         self.take_back_what_fits(wants);
+        for wanted in std::mem::take(&mut self.intake.given_up) {
+            self.take_on_next_fork(now, wanted, wants);
+        }
         while self.has_room(Class::Urgent)
             && let Some(object) = self.intake.urgent.pop_front()
         {
@@ -124,6 +129,16 @@ impl Puller {
             self.admit_backlog(now, class, wants);
         }
         self.take_on_repairs(now);
+    }
+
+    /// An author can have several forks of one file, of which one may be lost. They share a job, so they take turns.
+    fn take_on_next_fork(&mut self, now: Duration, given_up: Wanted, wants: &dyn Wants) {
+        let forks = wants.of(given_up.seen.object).into_iter().filter(|it| it.key() == given_up.key());
+        let next = forks.skip_while(|it| it.seen != given_up.seen).nth(1);
+        if let Some(next) = next.filter(|next| self.has_room(next.class())) {
+            self.intake.suspended.retain(|_, job| !job.is_for(&given_up));
+            self.take_on(now, next, next.class());
+        }
     }
 
     fn has_room(&self, class: Class) -> bool {
@@ -345,6 +360,7 @@ impl Puller {
             return;
         }
         let Some(wanted) = job.wanted else { return self.intake.repairs.handle_miss(now) };
+        self.intake.given_up.push(wanted);
         // The version that has superseded it may be of any size.
         for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {
             self.intake.sweeps[class].handle_miss(now);
