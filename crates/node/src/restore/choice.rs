@@ -1,10 +1,10 @@
 //! Which of the things that were deleted a restore brings back, and under what names.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
-use hawser_tree::{Branch, Imported, Item, Page, Remains, View, attributed_name};
+use hawser_tree::{Branch, Companion, Imported, Item, Page, Remains, View, attributed_name};
 
 use super::DENIED;
 use crate::access::Caller;
@@ -23,6 +23,8 @@ const NAMES_AT_ONCE: usize = 4096;
 const NAMES_BESIDE: i64 = 100;
 
 const IN_USE: &str = "its name is in use by something else; see `hawser history`";
+
+const STALE_LOG: &str = "it is named like a database's log, and that file has gone on without it; restore it by name only if it is no such log";
 
 /// What was deleted before it stays deleted.
 pub(super) enum Line {
@@ -148,6 +150,17 @@ pub(super) fn contents(
         }
         contents.deleted_dirs.extend(directories(&deleted).into_iter().cloned());
     }
+
+    // SQLite would write an old log over its database's later commits.
+    let coming: HashMap<_, _> =
+        contents.files.iter().map(|(name, it)| (key(name), it.branch.head.lamport)).collect();
+    let is_stale = |(name, log): &mut (Name, Remains)| {
+        Companion::of(name).is_some_and(|(_, database)| match view.lookup(dir.ino, &database) {
+            Ok(shown) => matches!(shown.body, Body::File(_)),
+            Err(_) => coming.get(&key(&database)).is_some_and(|saved| *saved > removed_at(log)),
+        })
+    };
+    contents.left_out.extend(contents.files.extract_if(.., is_stale).map(|(name, _)| (name, STALE_LOG)));
 
     let mut page = view.list(dir.ino, None, NAMES_AT_ONCE).ok();
     while let Some(Page { names, next }) = page {

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
 use hawser_model::{Attrs, Body, Name, ObjectId, Special, Time};
-use hawser_tree::{At, Call, Imported, Ino, Item, PastVersion, Plan, Remains, View};
+use hawser_tree::{At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, View};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -33,6 +33,10 @@ const FILES_AT_ONCE: usize = 64;
 const MAX_EXCUSES: usize = 100;
 
 const DENIED: &str = "permission denied";
+
+const LOCKED: &str = "a program at this site has it locked\nhint: close that program, and repeat the command";
+
+const HAS_LOG: &str = "it has a -wal or -journal file, which would damage any other version of a database\nhint: open and close the database, or move that file away";
 
 const JUST_GONE: &str = "its delete is not in the history yet\nhint: repeat the command; if that does not help, see `hawser status`";
 
@@ -185,12 +189,22 @@ impl Restorer<'_> {
     ) -> Result<(), String> {
         let (at, is_open) = self.read(|view| (view.locate(shown.ino), view.is_being_written(shown.ino)));
         let at = at.filter(|_| !shown.body.is_directory()).ok_or("a directory has its name")?;
-        if is_open {
+        if is_open || self.node.unsaved().await.contains(&shown.ino) {
             return Err("somebody at this site is writing to it".into());
+        }
+        let database = self.read(|view| view.database_of(&shown.place)).map(|(_, database)| database.ino);
+        let unlocked = Vec::from_iter(database.into_iter().chain([shown.ino]));
+        if self.read(|view| unlocked.iter().any(|file| view.is_locked(*file))) {
+            return Err(LOCKED.into());
+        }
+        let has_bytes = |it: Item| matches!(it.body, Body::File(content) if content.size > 0);
+        let has = |kind| self.read(|view| view.companion_of(&shown.place, kind)).is_some_and(has_bytes);
+        if has(Companion::Wal) || has(Companion::Journal) {
+            return Err(HAS_LOG.into());
         }
         // Programs that go by modification times must notice.
         let mtime = SystemTime::now().into();
-        let mut plan = Plan { premises: vec![(at.clone(), shown.clone())], ..Plan::default() };
+        let mut plan = Plan { premises: vec![(at.clone(), shown.clone())], unlocked, ..Plan::default() };
         let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, shown.place.parent));
         // Saved in place, the old bytes would be open to whoever may read the present file.
         let is_as_private = admits_no_more(&shown.attrs, &attrs);
@@ -314,6 +328,9 @@ impl Restorer<'_> {
                 Err(excuse) => excuses.push((name, excuse)),
             }
         }
+        let database_of = |name: &Name| self.read(|view| view.lookup(dir.ino, &Companion::of(name)?.1).ok());
+        plan.unlocked =
+            plan.goods.iter().filter_map(|(_, thing)| Some(database_of(&thing.name)?.ino)).collect();
         // The directory's permissions were checked, and must not have changed since.
         let at: Option<At> = self.read(|view| view.locate(dir.ino));
         plan.premises.extend(at.map(|at| (at, dir.clone())));
