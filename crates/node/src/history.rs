@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Name, ObjectId};
+use hawser_model::{Body, Content, Name, ObjectId, Seen};
 use hawser_tree::{CallError, Ino, Item, PastVersion, Remains, Standing, View};
 use hawser_wan::Waiting;
 use tokio::sync::watch;
@@ -78,11 +78,19 @@ impl Spot {
         self.shown.as_ref().filter(|item| item.body.is_directory())
     }
 
+    /// Where the file that is shown has its past. A draft has none of its own, and may have closed the file to the caller.
+    fn shown_lines(&self, caller: &Caller, view: &View) -> Vec<Seen> {
+        let Some(file) = self.shown.as_ref().filter(|item| !item.body.is_directory()) else {
+            return Vec::new();
+        };
+        let is_open = caller.may_read(&file.attrs);
+        let members = view.members_of(file.ino).unwrap_or_default().into_iter();
+        members.map(|(seen, _)| view.base_of_draft(seen).filter(|_| is_open).unwrap_or(seen)).collect()
+    }
+
     /// Those of the files here that the caller may know of, newest first.
     pub fn versions(&self, caller: &Caller, view: &View) -> Vec<PastVersion> {
-        let files = self.shown.iter().filter(|item| !item.body.is_directory());
-        let shown =
-            files.flat_map(|item| view.members_of(item.ino).unwrap_or_default()).map(|(seen, _)| seen);
+        let shown = self.shown_lines(caller, view).into_iter();
         let deleted = self.deleted.iter().filter(|remains| !remains.branch.head.body.is_directory());
         let lines = shown.chain(deleted.map(|remains| remains.seen).take(MAX_HOLDERS));
         let mut listed = HashSet::new();
@@ -96,8 +104,7 @@ impl Spot {
     pub fn deleted_with(&self, caller: &Caller, view: &View, past: &PastVersion) -> Option<&Remains> {
         let has_it =
             |seen| view.versions(seen, caller.as_reader()).iter().any(|it| it.version.id == past.version.id);
-        let mut shown = self.shown.iter().flat_map(|item| view.members_of(item.ino).unwrap_or_default());
-        if shown.any(|(seen, _)| has_it(seen)) {
+        if self.shown_lines(caller, view).into_iter().any(has_it) {
             return None;
         }
         self.deleted.iter().find(|remains| has_it(remains.seen))

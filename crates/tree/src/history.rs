@@ -10,6 +10,7 @@ use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
 use crate::index::name_key;
 use crate::object::{Branch, Position, Stamp, Version};
 use crate::record::Record;
+use crate::sketch::Before;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Tree, View};
 
@@ -93,6 +94,21 @@ impl Remains {
 }
 
 impl View<'_> {
+    /// The version in the log that the draft `seen` was made from. `None` if it is no draft, or is a new file.
+    pub fn base_of_draft(&self, seen: Seen) -> Option<Seen> {
+        let slots = self.record(seen.object).sketch?.slots;
+        let base = match slots
+            .into_iter()
+            .find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == seen))?
+            .before
+        {
+            Before::New => None,
+            Before::Shown(face) => Some(face.seen),
+            Before::Unshown(version) => Some(Seen { version, ..seen }),
+        };
+        base.filter(|base| *base != seen)
+    }
+
     /// The newest version on the branch of `seen`, and all that it was made from, newest first.
     ///
     /// A reader is told only of versions that they own, or could read
