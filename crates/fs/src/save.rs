@@ -457,7 +457,7 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
     state.database = role.database.or(state.database);
     let is_not_the_end = !is_asked || state.progress.outlives_closes;
     let fate = match role.companion {
-        Some(kind) if kind == Companion::Index || state.size() == 0 => Fate::Dropped,
+        Some(_) if role.is_disposable || state.size() == 0 => Fate::Dropped,
         // A database can recover from any state of its files, so none is half of a rewrite.
         _ if state.database.is_some() => Fate::Kept,
         _ if state.progress.change() == Change::Rewritten && is_not_the_end => Fate::SetAside,

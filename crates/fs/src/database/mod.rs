@@ -47,6 +47,8 @@ pub(crate) struct Role {
     pub database: Option<Ino>,
     /// Which companion it is.
     pub companion: Option<Companion>,
+    /// It is an index, which SQLite can make again. That is not told by its name alone: SQLite has locked its database here.
+    pub is_disposable: bool,
     /// Not even an `fsync` lets other sites see it.
     pub stays_here: bool,
     /// It holds this site's transactions. A site that has only cleared up after another's crash must not
@@ -67,7 +69,16 @@ impl FileSystem {
         let is_locked = |ino| view.is_locked(ino) || self.0.site.is_locked_here(ino);
         if let Some((kind, database)) = view.database_of(&file.place).filter(|(_, it)| is_locked(it.ino)) {
             let claims = kind != Companion::Index;
-            return Role { database: Some(database.ino), companion: Some(kind), stays_here: true, claims };
+            let is_sqlites =
+                self.0.files.get(database.ino).is_some_and(|it| it.is_database.load(Ordering::Relaxed));
+            let is_disposable = kind == Companion::Index && is_sqlites;
+            return Role {
+                database: Some(database.ino),
+                companion: Some(kind),
+                is_disposable,
+                stays_here: true,
+                claims,
+            };
         }
         if !is_locked(file.ino) {
             return Role::default();
@@ -77,6 +88,7 @@ impl FileSystem {
         Role {
             database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
             companion: None,
+            is_disposable: false,
             stays_here: wal.is_some(),
             claims: journal.iter().chain(&wal).any(|companion| companion.author == view.site()),
         }
