@@ -4,6 +4,7 @@ use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, 
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
+use crate::editors::Editor;
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
@@ -122,7 +123,13 @@ impl FileSystem {
     /// The target of a symbolic link.
     pub async fn read_link(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
         let rows = self.0.site.fresh().await;
-        let Body::Symlink(target) = self.item(&rows, ino)?.0.body else { return Err(Errno::INVAL) };
+        let link = self.item(&rows, ino)?.0;
+        let Body::Symlink(target) = link.body else { return Err(Errno::INVAL) };
+        if let Some((at, _)) = self.reached_by(&rows, ino) {
+            let name = self.address_in(&rows.tree(), caller, &at);
+            let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+            self.0.editors.lock().saw(editor, name, link.seen);
+        }
         if let Some(path) = rows.tree().path(ino) {
             self.0.links.lock().note(caller.thread, path, &target);
         }

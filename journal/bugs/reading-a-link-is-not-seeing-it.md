@@ -1,0 +1,8 @@
+# A program that had read a symbolic link still made a conflict by replacing it
+Status: fixed
+
+**How it showed.** Found by the audit. A service made a link, read it after another site had changed it, and changed it again. The other site's link stayed as a copy.
+**Cause.** Making a link was noted as a save, but reading one was not noted as a read.
+**Fix.** It is (`read_link` in `fs/src/attributes.rs`). So is following one, which the node cannot tell apart.
+**Test.** `tests/defects/wrong-answers/reading-a-link-is-not-seeing-it.sh` showed it before, and holds now.
+**Cost.** Following a link looks up the caller's process. Not measured.
