@@ -25,6 +25,10 @@ pub(crate) struct Stays {
 }
 
 impl Stays {
+    pub fn are_any(&self) -> bool {
+        !self.list().is_empty()
+    }
+
     fn list(&self) -> Vec<PackId> {
         self.firsts.lock().iter().filter_map(|first| Some(*first.upgrade()?)).collect()
     }

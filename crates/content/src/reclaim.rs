@@ -258,6 +258,10 @@ impl Store {
         let fits = |pack: &Wasteful| pack.live_bytes <= ballast_for(pack).max(space.available_bytes / 2);
         let Some(next) = std::iter::from_fn(|| waste.packs.pop()).find(fits) else { return Ok(None) };
         let (pack, ballast) = (next.pack, (ballast_for(&next) > 0).then(|| self.ballast()));
+        let is_remote = packs.is_remote(pack);
+        if is_remote && self.0.stays.are_any() {
+            return Ok(Some(0));
+        }
         packs.close(pack);
         // Before the scan flushes it through another descriptor, which might not hear of a failure.
         self.sync()?;
@@ -268,11 +272,18 @@ impl Store {
                 packs.append(&[blob], ballast)?;
             }
         }
+        // An older backup of this disk counts on the bucket. So the copies go there first, also those of an earlier try.
+        let mut copies = Vec::new();
+        if is_remote {
+            copies = packs.local();
+            copies.last().inspect(|&&last| packs.close(last));
+        }
         self.sync_index()?;
         if copied != next.live_bytes && self.note_damage_left_in(pack)? || packs.is_unread(pack) {
             return Ok(Some(0));
         }
         self.0.index.write(packs, 0, |index| index.persist())?;
+        copies.into_iter().try_for_each(|copy| packs.offload(copy))?;
         packs.delete(pack)?;
         Ok(Some(length.saturating_sub(copied)))
     }
