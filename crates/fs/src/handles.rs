@@ -730,7 +730,10 @@ impl FileSystem {
     /// Like [`Self::close`], for a `thread` that waits for the answer. If it [means](crate::duplicates) the close, no release is needed.
     pub(crate) async fn close_by(&self, thread: Option<u32>, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
-        self.close_document(&handle);
+        // Samba's children close all that they have inherited, which says nothing of the client.
+        if handle.of_samba().zip(thread).is_none_or(|((client, _), thread)| client.has_thread(thread)) {
+            self.close_document(&handle);
+        }
         handle.closed_since_lock.store(true, Ordering::Relaxed);
         let saved = self.save_writes_of(&handle, thread).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
@@ -778,7 +781,7 @@ impl FileSystem {
 
     /// Already at the close, since the client may open the name again before the release arrives.
     fn close_document(&self, handle: &Handle) {
-        handle.of_samba().inspect(|document| self.0.documents.lock().closed(*document, handle.id));
+        handle.of_samba().inspect(|(client, _)| self.0.documents.lock().closed(*client, handle.id));
     }
 
     /// A reader's close neither saves nor waits for a save.

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::appends::WriteCall;
 use crate::file_system::Shared;
 use crate::gate::Device;
-use crate::process::{family_has_open, has_open, is_closing, is_output_or_mapped, mapped_for_writing};
+use crate::process::{
+    family_has_open, has_open, is_closing, is_output_or_mapped, mapped_for_writing, open_as,
+};
 use crate::respelling::is_respelling;
 
 /// Each is named after the function that answers it.
@@ -22,6 +24,7 @@ pub(crate) enum Inquiry {
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
     IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
     IsClosing { thread: u32 },
+    OpenAs { pid: u32, device: Device, path: Vec<u8> },
 }
 
 impl Inquiry {
@@ -37,6 +40,7 @@ impl Inquiry {
                 codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
             }
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
+            Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),
         }
     }
 }

@@ -137,6 +137,17 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
     leads.find(|leads| *leads != Some(false)).unwrap_or(Some(false))
 }
 
+/// The inodes on `device` that a process has open by `path`, even if they have lost that name since.
+pub(crate) fn open_as(pid: u32, device: (u32, u32), path: &[u8]) -> Option<Vec<u64>> {
+    let inode = |descriptor: std::fs::DirEntry| {
+        let link = std::fs::read_link(descriptor.path()).ok()?.into_os_string().into_encoded_bytes();
+        link.strip_prefix(path).filter(|rest| matches!(*rest, b"" | b" (deleted)"))?;
+        let file = statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        ((file.stx_dev_major, file.stx_dev_minor) == device).then_some(file.stx_ino)
+    };
+    Some(std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().filter_map(inode).collect())
+}
+
 /// Whether any process that is not hidden has that inode on `device` as its standard output or error, or mapped for writing.
 /// This can wait for a process in `exec`, or for a call on the mount.
 pub(crate) fn is_output_or_mapped(device: (u32, u32), inode: u64, could_be_mapped: bool) -> Option<bool> {

@@ -7,9 +7,10 @@ use std::collections::HashMap;
 use hawser_model::{Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
-use crate::editors::{Address, Editor, NameKey};
+use crate::editors::{Address, Editor};
 use crate::error::Cause;
-use crate::handles::Handle;
+use crate::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
+use crate::inquiry::Inquiry;
 use crate::process::Process;
 use crate::respelling::spelling;
 use crate::stand_ins::{with_stand_ins, without_stand_ins};
@@ -19,26 +20,31 @@ use crate::{Caller, Errno, FileSystem, HandleId, Result};
 /// where it would otherwise read the whole directory for another spelling.
 pub(crate) const REAL_NAME_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 
-/// The files that each client has open, by the name that it opened. One entry for each descriptor.
+/// The files that each client has open, by the name that it knows them by. One entry for each descriptor.
 #[derive(Default)]
-pub(crate) struct Documents(HashMap<(Process, NameKey), Vec<(HandleId, Ino)>>);
+pub(crate) struct Documents(HashMap<Process, HashMap<HandleId, (Address, Ino)>>);
 
 impl Documents {
     pub fn opened(&mut self, (client, name): (Process, Address), handle: HandleId, ino: Ino) {
-        name.keys().for_each(|key| self.0.entry((client, key)).or_default().push((handle, ino)));
+        self.0.entry(client).or_default().insert(handle, (name, ino));
     }
 
-    pub fn closed(&mut self, (client, name): (Process, Address), handle: HandleId) {
-        for key in name.keys() {
-            let mut others = self.0.remove(&(client, key)).unwrap_or_default();
-            others.retain(|(other, _)| *other != handle);
-            self.0.extend((!others.is_empty()).then_some(((client, key), others)));
-        }
+    pub fn closed(&mut self, client: Process, handle: HandleId) {
+        let mut others = self.0.remove(&client).unwrap_or_default();
+        others.remove(&handle);
+        self.0.extend((!others.is_empty()).then_some((client, others)));
+    }
+
+    /// A handle follows a rename on this node, as Samba's own record of it does.
+    pub fn renamed(&mut self, file: Ino, to: Address) {
+        let open = self.0.values_mut().flat_map(HashMap::values_mut);
+        open.filter(|(_, ino)| *ino == file).for_each(|(name, _)| *name = to);
     }
 
     fn other_versions(&self, (client, name): (Process, Address), ino: Ino) -> Vec<Ino> {
-        let open = name.keys().filter_map(|key| self.0.get(&(client, key))).flatten();
-        open.map(|(_, other)| *other).filter(|other| *other != ino).collect()
+        let is_named = |other: &Address| other.keys().any(|key| name.keys().any(|it| it == key));
+        let open = self.0.get(&client).into_iter().flat_map(HashMap::values);
+        open.filter(|(other, file)| *file != ino && is_named(other)).map(|(_, file)| *file).collect()
     }
 }
 
@@ -76,13 +82,15 @@ impl FileSystem {
         let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
             return false;
         };
+        let mut open = self.open_by_path(client, at).await.unwrap_or_default();
         let rows = self.0.site.fresh().await;
         let view = rows.tree();
         let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
         let name = self.address_in(&view, caller, at);
+        // It has become a copy, has been moved elsewhere, or has given way to another site's version.
         let is_displaced =
-            |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
-        let open = self.0.documents.lock().other_versions((client, name), present.ino);
+            |ino: &Ino| *ino != present.ino && (view.stat(*ino).is_ok() || !view.was_unlinked(*ino));
+        open.extend(self.0.documents.lock().other_versions((client, name), present.ino));
         open.iter().any(is_displaced)
             && self
                 .0
@@ -90,5 +98,17 @@ impl FileSystem {
                 .lock()
                 .basis(Editor::new(Some(client), caller.uid), name, Some(present.seen))
                 .is_none_or(|basis| basis.seen != present.seen)
+    }
+
+    /// The files that `client` has open by that name, according to the kernel. A handle that is only for attributes
+    /// is an `O_PATH` descriptor, of which the node is not told.
+    async fn open_by_path(&self, client: Process, at: &At) -> Option<Vec<Ino>> {
+        let above = self.0.site.view().tree().path(at.dir)?;
+        let mut path = self.0.links.lock().mountpoint.clone()?.into_os_string().into_encoded_bytes();
+        path.extend(above.iter().chain([&at.name]).flat_map(|name| [b"/", name.as_bytes()].concat()));
+        let (shared, pid, device) = (self.0.clone(), client.pid(), *self.0.device.get()?);
+        let look = hawser_site::blocking(move || shared.inquire(Inquiry::OpenAs { pid, device, path }));
+        let inodes: Vec<u64> = tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.ok()??;
+        Some(inodes.into_iter().map(Ino).collect())
     }
 }

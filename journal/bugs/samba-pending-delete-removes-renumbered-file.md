@@ -1,0 +1,8 @@
+# A pending delete through Samba removed another drawing that had taken the name
+Status: fixed
+
+**How it showed.** Found by a tester of the clients. Another site renumbered two drawings while a viewer kept a deleted one open. At its close the wrong one went.
+**Cause.** The open file counted as displaced only if it was gone or was a copy.
+**Fix.** It also does if another node or site has moved it (`deletes_earlier_version` in `fs/src/samba.rs`).
+**Test.** `tests/defects/saves/samba-pending-delete-removes-renumbered-file.sh` showed it before, and holds now.
+**Cost.** While a client has such a file open, its delete of an unread file under the old name does nothing.
