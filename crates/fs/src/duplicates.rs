@@ -4,7 +4,8 @@
 //! the shell as it redirects. One is *meant* if the process that opened the file wrote to it last, and its first close is a
 //! call to `close`. While no write follows, and the file is not locked, mapped or anybody's output, the duplicate is only a
 //! leftover: the save keeps its name after a crash, and `hawser wait` waits for it. Other sites get it once that has lasted for
-//! [`SAVE_AFTER`](crate::progress::SAVE_AFTER), since the program may only be pausing.
+//! [`SAVE_AFTER`](crate::progress::SAVE_AFTER), since the program may only be pausing. A close is also meant if the opener
+//! has written over the whole file since the one before.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use crate::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
 use crate::inquiry::Inquiry;
 use crate::progress::Closing;
 use crate::save::Turn;
-use crate::{FileSystem, HandleId};
+use crate::{Edit, FileSystem, HandleId};
 
 /// How long a look at all processes may take. Only the autosave of that one file waits for it.
 const USERS_KNOWN_WITHIN: Duration = Duration::from_secs(5);
@@ -21,10 +22,10 @@ const USERS_KNOWN_WITHIN: Duration = Duration::from_secs(5);
 impl FileSystem {
     /// Notes a close for which `thread` is waiting, and returns whether it is meant.
     pub(crate) async fn means_close(&self, handle: &Handle, state: &mut State, thread: Option<u32>) -> bool {
-        let Some(thread) = thread.filter(|_| state.progress.closing(handle.id) == Closing::Awaited) else {
-            return false;
-        };
-        if !handle.process.is_some_and(|opener| opener.has_thread(thread)) {
+        let is_openers = |thread: &u32| handle.process.is_some_and(|opener| opener.has_thread(*thread));
+        let Some(thread) = thread.filter(is_openers) else { return false };
+        state.progress.note_openers_close(handle.id, state.size());
+        if state.progress.closing(handle.id) != Closing::Awaited {
             return false;
         }
         let is_meant = state.size() > 0
@@ -47,10 +48,14 @@ impl FileSystem {
         }
     }
 
-    /// Call it before the file is emptied. Whoever does that after a meant close was not pausing, but begins the next save.
-    pub(crate) async fn finish_closed_save(&self, file: &OpenFile, turn: &Turn<'_>) {
+    /// Call it before `edit` is made. Whoever empties the file after a meant close was not pausing, but begins the next save.
+    /// So does whoever overwrites it, if all of it was written anew between the last two closes.
+    pub(crate) async fn finish_closed_save(&self, file: &OpenFile, edit: &Edit, turn: &Turn<'_>) {
         let state = file.state.lock().await;
-        if state.unsaved.is_none() && state.database.is_none() && state.progress.is_as_closed() {
+        if state.unsaved.is_none()
+            && state.database.is_none()
+            && state.progress.begins_next_save(edit, state.size())
+        {
             drop(state);
             self.call_whole(file, turn).await;
         }

@@ -115,6 +115,8 @@ pub(crate) struct Unsaved {
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
     pub writers: HashMap<HandleId, Option<Editor>>,
+    /// See [`hawser_tree::Save::overwrites`].
+    pub overwrites: bool,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,
     /// What its ranges were written over.
@@ -138,6 +140,7 @@ impl Unsaved {
             basis: None,
             by_real_name: false,
             writers: HashMap::new(),
+            overwrites: false,
             truncated: None,
             overwritten: Overwritten::default(),
             programs: HashSet::new(),

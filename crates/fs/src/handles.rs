@@ -490,9 +490,7 @@ impl FileSystem {
         }
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
-        if let Edit::Truncate(0) = edit {
-            self.finish_closed_save(file, &turn).await;
-        }
+        self.finish_closed_save(file, &edit, &turn).await;
         self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
         if let Some(index) = &mut state.index {
@@ -607,6 +605,7 @@ impl FileSystem {
             Edit::Truncate(_) => unsaved.overwritten.remove(changed.clone()),
             _ => {}
         }
+        unsaved.overwrites |= Change::by(edit, base.size) == Change::Rewritten;
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
         unsaved.programs.insert(handle.writer());
@@ -620,6 +619,7 @@ impl FileSystem {
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
         let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
         state.progress.note(handle.id, change, is_by_opener);
+        state.progress.note_extent(handle.id, edit, is_by_opener);
         unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
         state.refused_close.take_if(|_| source != Source::Mapping);
         if empties {

@@ -79,11 +79,16 @@ struct Writer {
     /// A write that failed and has not been made good since: where it began, unless any write will do, and why.
     refused: Option<(Option<u64>, Errno)>,
     closing: Closing,
+    /// How far from its start the opener has written over the file since its own last close, without emptying it.
+    overwritten_to: Option<u64>,
+    /// It had written over all of the file between its last two closes. So those are saves, and not pauses in one.
+    saves_by_closing: bool,
 }
 
 impl Writer {
     fn new(began: Instant) -> Self {
-        Self { began, change: Change::Nothing, began_afresh: false, refused: None, closing: Closing::Unknown }
+        let (change, began_afresh, refused, closing, overwritten_to, saves_by_closing) = Default::default();
+        Self { began, change, began_afresh, refused, closing, overwritten_to, saves_by_closing }
     }
 }
 
@@ -116,6 +121,28 @@ impl Progress {
             _ => Closing::Never,
         };
         self.kept_since.get_or_insert(now);
+    }
+
+    /// Follows how much of the file `writer` has written over.
+    pub fn note_extent(&mut self, writer: HandleId, edit: &Edit, is_by_opener: bool) {
+        let Some(Writer { overwritten_to, .. }) = self.writers.get_mut(&writer) else { return };
+        *overwritten_to = overwritten_to.filter(|_| is_by_opener).and_then(|to| match *edit {
+            Edit::Truncate(0) => None,
+            Edit::Write { offset, .. } if offset <= to => Some(to.max(edit.reach(0))),
+            _ => Some(to),
+        });
+    }
+
+    /// The process that opened `writer` is closing one of its descriptors, and the file has `size` bytes.
+    pub fn note_openers_close(&mut self, writer: HandleId, size: u64) {
+        let Some(writer) = self.writers.get_mut(&writer) else { return };
+        let is_all_new = writer.overwritten_to.replace(0).is_some_and(|to| to >= size.max(1));
+        if is_all_new {
+            writer.closing = Closing::Awaited;
+        }
+        if writer.closing == Closing::Awaited {
+            writer.saves_by_closing = is_all_new;
+        }
     }
 
     /// `writer` has emptied or created the file.
@@ -189,11 +216,17 @@ impl Progress {
             && writers.all(|writer| writer.closing == Closing::Saving || writer.closing.is_meant())
     }
 
-    /// Whether no write has followed the closes that were meant, whatever else their programs do with the file.
-    pub fn is_as_closed(&self) -> bool {
+    /// Whether `edit`, to a file of `size` bytes, begins the next save. It must be the first write after the closes that were meant,
+    /// whatever else their programs do with the file.
+    pub fn begins_next_save(&self, edit: &Edit, size: u64) -> bool {
+        let (empties, overwrites) =
+            (matches!(edit, Edit::Truncate(0)), Change::by(edit, size) == Change::Rewritten);
+        let has_finished = |writer: &Writer| {
+            (writer.closing == Closing::InUse || writer.closing.is_meant())
+                && (empties || overwrites && writer.saves_by_closing)
+        };
         let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing).peekable();
-        writers.peek().is_some()
-            && writers.all(|writer| writer.closing == Closing::InUse || writer.closing.is_meant())
+        writers.peek().is_some() && writers.all(has_finished)
     }
 
     /// A close that was meant has succeeded. That says nothing if a write has come meanwhile.
@@ -224,7 +257,8 @@ impl Progress {
 
     /// A program has said that the file is whole as it is.
     pub fn begin_again(&mut self) {
-        let writers = self.writers.drain().map(|(id, writer)| (id, Writer::new(writer.began)));
+        let afresh = |Writer { began, overwritten_to, .. }| Writer { overwritten_to, ..Writer::new(began) };
+        let writers = self.writers.drain().map(|(id, writer)| (id, afresh(writer)));
         *self = Self { writers: writers.collect(), ..Self::new() };
     }
 

@@ -276,6 +276,7 @@ impl FileSystem {
             // Also if the inode is not shown: another node's save may have brought it back since.
             built_on: Some(state.base()),
             manner,
+            overwrites: unsaved.overwrites,
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
             is_blind: blind.is_some(),

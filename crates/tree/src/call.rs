@@ -151,6 +151,8 @@ pub struct Save {
     pub built_on: Option<Content>,
     /// How they were made from those.
     pub manner: Manner,
+    /// It changes or cuts some of the bytes that it was made from, and does not only add to them.
+    pub overwrites: bool,
     /// The file's present version stays, as a conflict copy: a change that came before it is only now being saved.
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
@@ -182,6 +184,7 @@ impl Save {
             mtime,
             built_on: None,
             manner: Manner::Rewrite,
+            overwrites: false,
             keeps_present: false,
             basis: None,
             is_blind: false,
@@ -239,6 +242,7 @@ pub enum Fate {
     /// It was still growing. It is the next version all the same, with [`UNFINISHED_XATTR`].
     Unfinished,
     /// It is half of a rewrite. The last whole version keeps the name, and this becomes a conflict copy.
+    /// So does what a program had closed in the meantime, if this has overwritten it.
     SetAside,
     /// It is of no use without its programs, and the file goes.
     Dropped,

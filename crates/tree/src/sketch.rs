@@ -12,6 +12,7 @@ use hawser_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::face::Face;
+use crate::local::Unseen;
 use crate::view::Directory;
 use crate::{Fate, Ino, NO_NODE, Writing};
 
@@ -73,6 +74,19 @@ pub(crate) struct Hold {
     pub saved: bool,
     /// As its latest save said.
     pub writing: Writing,
+    pub last_close: LastClose,
+}
+
+/// Where the bytes are that a program last saved by a close, after which the file stayed open. They may be a whole version or
+/// only half of one. So they get no name of their own, and are not given up either until the next close.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LastClose {
+    #[default]
+    None,
+    /// The file still has them, and perhaps more at its end.
+    Present,
+    /// Writes that nobody has closed have replaced them. This is the file as it was before.
+    Overwritten(Box<Unseen>),
 }
 
 /// A name that a file has just left. If the same user puts a new file there, the file has been saved by replacement.
@@ -99,8 +113,19 @@ impl Sketch {
 impl Hold {
     /// The hold of one node, with nothing public.
     pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
-        let (public, public_attrs, writing) = Default::default();
-        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing }
+        let (public, public_attrs, writing, last_close) = Default::default();
+        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing, last_close }
+    }
+
+    /// Notes what the latest save says.
+    pub fn after_save(self, writing: Writing) -> Self {
+        let last_close = if writing.is_unasked { self.last_close } else { LastClose::Present };
+        Self { saved: true, writing, last_close, ..self }
+    }
+
+    /// See [`LastClose::Overwritten`].
+    pub fn overwritten_close(&self) -> Option<&Unseen> {
+        if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
     }
 
     /// A file that has only been created is to outlive its node as it is.

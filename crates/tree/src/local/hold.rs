@@ -2,8 +2,8 @@
 
 use hawser_model::{Lamport, NodeId};
 
-use super::Journal;
-use super::edit::{Edit, SlotRef};
+use super::edit::{Edit, Inode, SlotRef};
+use super::{Journal, Unseen};
 use crate::face::{DRAFT, Face, Kept};
 use crate::sketch::Hold;
 use crate::{Companion, DraftId, Fate, Ino, NO_NODE, Tree, UNFINISHED_XATTR};
@@ -115,9 +115,12 @@ impl Edit<'_, '_> {
     /// The copy keeps the inode number, unless its writer `has_closed` it: a handle that outlives its hold
     /// must never add its writes to the old bytes.
     fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, has_closed: bool) {
-        self.slot(slot).hold = Some(hold);
+        self.slot(slot).hold = Some(hold.clone());
         let whole = self.slot(slot).public();
         self.slot(slot).hold = None;
+        if let Some(closed) = hold.overwritten_close() {
+            self.copy_last_close(slot, closed, whole.as_ref());
+        }
         if !has_closed {
             let ino = self.face(slot).ino;
             self.note_interrupted(ino, whole.as_ref());
@@ -138,6 +141,16 @@ impl Edit<'_, '_> {
         // An empty file is nobody's work.
         if unfinished.body.bytes_apart().is_some() {
             self.add(place, unfinished, None);
+        }
+    }
+
+    /// Puts what was `closed` beside the file in `slot`, unless that or its last `whole` version has the same bytes.
+    fn copy_last_close(&mut self, slot: SlotRef, closed: &Unseen, whole: Option<&Face>) {
+        let (file, Face { body, mtime, .. }) = (self.face(slot).clone(), closed.face.clone());
+        if body.bytes_apart().is_some() && whole.into_iter().chain([&file]).all(|it| it.body != body) {
+            let attrs = file.attrs.no_wider_than(&self.tree.view().attrs_of_copy(closed, file.place.parent));
+            let ino = self.tree.header.next_ino();
+            self.add(file.place, Inode { ino, body, mtime, attrs, hold: None }, None);
         }
     }
 

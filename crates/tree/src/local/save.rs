@@ -7,12 +7,12 @@ use hawser_model::{Action, AttrChange, Attrs, Body, Name, ObjectId, Op, Passage,
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
 use crate::face::{DRAFT, Face};
-use crate::sketch::Hold;
+use crate::sketch::{Hold, LastClose};
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
-    Ascent, Branch, CallError, ConflictKind, Event, Ino, LastSaves, LastShown, Manner, Note, NoteKind, Save,
-    View, Writing,
+    Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
+    Save, View, Writing,
 };
 
 /// The most bytes of extended attributes that a call may give one file.
@@ -80,6 +80,14 @@ impl Edit<'_, '_> {
         }
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
+        if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)
+            && save.overwrites
+            && save.writing.is_unasked
+            && save.writing.fate == Fate::SetAside
+        {
+            let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
+            hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
+        }
         let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
         if save.keeps_present {
             let dir = self.directory_of(file);
@@ -334,7 +342,7 @@ fn saved(inode: Inode, save: &Save) -> Inode {
             is_finished: save.writing.is_finished && hold.holders.iter().all(|(by, _)| *by == node),
             ..save.writing
         };
-        Hold { saved: true, writing, public, public_attrs, ..hold }
+        Hold { public, public_attrs, ..hold }.after_save(writing)
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
@@ -360,7 +368,7 @@ fn with_own_changes(mut attrs: Attrs, save: &Save) -> Attrs {
 
 /// The inode that `save` makes of a file that is not shown.
 fn brought_back(ino: Ino, attrs: Attrs, save: &Save) -> Inode {
-    let hold = save.held_by.map(|node| Hold { writing: save.writing, ..Hold::new(node, ino, true) });
+    let hold = save.held_by.map(|node| Hold::new(node, ino, true).after_save(save.writing));
     Inode { ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold }
 }
 

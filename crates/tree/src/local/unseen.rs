@@ -9,7 +9,7 @@
 //!
 //! That depends on no backup and no history, and not on where the version went.
 
-use hawser_model::{Barriers, Body, ObjectId, Place, Seen, Time};
+use hawser_model::{Attrs, Barriers, Body, ObjectId, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -24,7 +24,7 @@ use crate::{At, Call, Ino, NO_NODE, Remover, RenameMode, Tree, View};
 /// This begins the rows of `Table::Meta` that list the removals by [`Remover::read`].
 const ROW: &[u8] = b"unseen";
 
-/// A version as it was when it left its name. It has a record of its own, since its object may be forgotten.
+/// A version as it was when it left its name, for a copy to be made of later. It needs no other row, since its object may be forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Unseen {
     pub face: Face,
@@ -83,6 +83,12 @@ impl View<'_> {
         let logged = self.object(face.seen.object).and_then(|object| self.find(&object, face.seen));
         barriers.extend(logged.into_iter().flat_map(|it| it.version.concealed_by));
         Unseen { face, barriers }
+    }
+
+    /// The attributes for a copy of `unseen` in `directory`.
+    pub(super) fn attrs_of_copy(&self, Unseen { face, barriers }: &Unseen, directory: ObjectId) -> Attrs {
+        let fallen = barriers - &self.barriers_of_file(&face.attrs, directory);
+        kept_private(face.attrs.clone(), &fallen, face.author.uid)
     }
 
     /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
@@ -196,13 +202,12 @@ impl Tree<'_> {
         of: &Place,
         journal: &mut dyn Journal,
     ) {
-        let (Unseen { mut face, barriers }, view) = (unseen, self.view());
+        let view = self.view();
+        let mut face = Face { attrs: view.attrs_of_copy(&unseen, of.parent), ..unseen.face };
         // A copy is named after whoever moved the file to its place only if that is the place of the conflict.
         if std::mem::replace(&mut face.place, of.clone()) != face.place {
             face.arrival.by = face.author;
         }
-        let fallen = &barriers - &view.barriers_of_file(&face.attrs, face.place.parent);
-        face.attrs = kept_private(face.attrs, &fallen, face.author.uid);
         let rivals = view.things(dir, &view.key(&face.place.name));
         let name = view.free_copy_name(dir, &face, &Vec::from_iter(rivals.iter().map(|it| &it.name)));
         let is_delete_in_draft = view.is_deleted_in_draft(uid, face.seen);
