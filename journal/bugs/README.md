@@ -16,6 +16,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that meets a slow save which broke off has no copy under its own name
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor leaves no copy if other processes take unusual steps of its save
+- [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
+- [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
@@ -98,6 +100,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
 - [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
+- [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has

@@ -1,11 +1,14 @@
 //! Programs that have another process, such as `rm` or `mv`, take a step of their save.
 //!
 //! That process has read nothing. So a removal counts for the processes that started it, or failing those for any of its user's on
-//! this node, if they have read another version. A file that is renamed into place is the save of the process that made it.
+//! any node, if they have read another version. A file that is renamed into place is the save of the process that made it.
+
+use std::pin::Pin;
 
 use hawser_model::Seen;
 use hawser_replica::Command;
-use hawser_tree::{At, Companion, Ino, Remover, Witness};
+use hawser_tree::{At, Basis, Companion, Ino, Item, Remover, Witness};
+use serde::{Deserialize, Serialize};
 
 use crate::editors::{Address, Editor};
 use crate::lock_files::is_lock_name;
@@ -15,7 +18,37 @@ use crate::{Caller, FileSystem};
 /// The most processes for which one removed version is held.
 const MOST_WITNESSES: usize = 16;
 
+/// Asks a node which of a user's processes have read or saved a file under a name.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WhoHasRead {
+    uid: u32,
+    name: Address,
+    /// The version that is there now.
+    present: Option<Seen>,
+    /// Only the one that has made this file.
+    maker_of: Option<Ino>,
+}
+
+/// Gets the [answers](FileSystem::who_has_read) of the site's other nodes, as far as they give any.
+pub type AskForReaders =
+    Box<dyn Fn(WhoHasRead) -> Pin<Box<dyn Future<Output = Vec<Witness>> + Send>> + Send + Sync>;
+
 impl FileSystem {
+    /// Says how to learn of the other nodes' processes.
+    pub fn ask_for_readers_by(&self, ask: AskForReaders) {
+        self.0.ask_for_readers.get_or_init(|| ask);
+    }
+
+    /// Those of this node. It blocks.
+    pub fn who_has_read(&self, WhoHasRead { uid, name, present, maker_of }: WhoHasRead) -> Vec<Witness> {
+        let mut readers = self.0.editors.lock().readers(name);
+        readers.retain(|process| {
+            maker_of.is_none_or(|file| self.0.editors.lock().maker_of(file) == Some(*process))
+        });
+        let editors = readers.into_iter().filter(|process| process.user() == Some(uid));
+        editors.filter_map(|it| self.witness(Editor::new(Some(it), uid)?, name, present, true)).collect()
+    }
+
     /// Has the site hold on to what `editor` is about to take from a name, for the others who have not seen it.
     /// Returns the remover that the call itself is to name.
     pub(crate) async fn announce_removal(
@@ -27,14 +60,7 @@ impl FileSystem {
         let editor = editor.filter(|_| may_hold_work(at))?;
         let present = self.version_at(at);
         let own = self.witness(editor, name, present, false);
-        let (ancestors, bystanders) = self.other_readers(editor, name);
-        let mut witnesses =
-            Vec::from_iter(ancestors.iter().filter_map(|it| self.witness(*it, name, present, false)));
-        // A process that knows the file, or works for one that does, is not working for a stranger.
-        if own.is_none() && witnesses.is_empty() {
-            let bystanders = bystanders.into_iter().filter(|it| it.uid() == editor.uid());
-            witnesses.extend(bystanders.filter_map(|it| self.witness(it, name, present, true)));
-        }
+        let mut witnesses = self.other_witnesses(editor, own.is_some(), at, name).await;
         // The call looks for itself, and so also meets a version that comes at the last moment.
         let named =
             own.or(witnesses.first().filter(|it| !it.is_bystander && it.uid == editor.uid()).copied());
@@ -48,19 +74,75 @@ impl FileSystem {
         let rows = self.0.site.view();
         let Some(at) = rows.tree().locate(ino).filter(may_hold_work) else { return };
         let (name, present) = (Address::new(&rows.tree(), &at, |_| None), self.version_at(&at));
-        let ancestors = self.other_readers(editor, name).0.into_iter();
-        let witnesses = ancestors.filter_map(|it| self.witness(it, name, present, false)).collect();
+        let witnesses = self.other_witnesses(editor, false, &at, name).await;
         self.hold_for(witnesses, &at, present).await;
     }
 
-    /// The editor for whom `caller` renames a file: itself, unless only a process that started it knows both names, and made the file.
-    pub(crate) fn renaming_editor(&self, caller: Caller, [from, to]: [Address; 2]) -> Option<Editor> {
+    /// The editor for whom `caller` renames a file: itself, unless it does not know the new name, and the file's maker does.
+    pub(crate) fn renaming_editor(
+        &self,
+        caller: Caller,
+        file: &At,
+        [from, to]: [Address; 2],
+    ) -> Option<Editor> {
         let own = Editor::new(self.0.threads.process_of(caller.thread), caller.uid)?;
         if self.0.editors.lock().basis(Some(own), to, None).is_some() {
             return Some(own);
         }
-        let ancestors = self.other_readers(own, to).0;
-        ancestors.into_iter().find(|it| self.0.editors.lock().has_made(*it, from)).or(Some(own))
+        let (file, (ancestors, others)) = (self.item_at(file), self.other_readers(own, to));
+        let editors = self.0.editors.lock();
+        let is_maker =
+            |it: &Editor| file.as_ref().is_some_and(|file| editors.maker_of(file.ino) == Some(it.process()));
+        // Only the name is remembered across a restart.
+        let ancestor = ancestors.into_iter().find(|it| is_maker(it) || editors.has_made(*it, from));
+        ancestor.or(others.into_iter().find(|it| it.uid() == own.uid() && is_maker(it))).or(Some(own))
+    }
+
+    /// What the maker of the file at `from` has read at `to`, if it is on another node and that may matter.
+    pub(crate) async fn basis_of_distant_maker(
+        &self,
+        uid: u32,
+        [from, to]: [&At; 2],
+        name: Address,
+    ) -> Option<Basis> {
+        let (file, target, rows) = (self.item_at(from)?, self.item_at(to), self.0.site.view());
+        let may_matter = self.has_neighbours()
+            && !file.body.is_directory()
+            && self.0.editors.lock().maker_of(file.ino).is_none()
+            && !rows.tree().may_hold_foreign_work(&file)
+            && target
+                .as_ref()
+                .map_or_else(|| rows.tree().has_removals(), |it| rows.tree().may_hold_foreign_work(it));
+        let ask = self.0.ask_for_readers.get().filter(|_| may_matter)?;
+        let question = WhoHasRead { uid, name, present: target.map(|it| it.seen), maker_of: Some(file.ino) };
+        // That process will not hear of this save, so what it knows may be older than its last.
+        ask(question).await.first().map(|maker| Basis { seen: maker.by.read, may_be_outdated: true })
+    }
+
+    /// Those for whom `editor` may be taking the file from a name.
+    async fn other_witnesses(
+        &self,
+        editor: Editor,
+        knows_file: bool,
+        at: &At,
+        name: Address,
+    ) -> Vec<Witness> {
+        let file = self.item_at(at);
+        let present = file.as_ref().map(|file| file.seen);
+        let ancestors = self.other_readers(editor, name).0.into_iter();
+        let ancestors = Vec::from_iter(ancestors.filter_map(|it| self.witness(it, name, present, false)));
+        // A process that knows the file, or works for one that does, is not working for a stranger.
+        if knows_file || !ancestors.is_empty() {
+            return ancestors;
+        }
+        let question = WhoHasRead { uid: editor.uid(), name, present, maker_of: None };
+        let mut bystanders = self.who_has_read(question);
+        let is_foreign =
+            |file: Item| !file.body.is_directory() && self.0.site.view().tree().may_hold_foreign_work(&file);
+        if let Some(ask) = self.0.ask_for_readers.get().filter(|_| file.is_some_and(is_foreign)) {
+            bystanders.extend(ask(question).await);
+        }
+        bystanders
     }
 
     fn witness(

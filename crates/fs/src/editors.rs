@@ -12,9 +12,9 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::{Name, NodeId, Seen, codec};
-use hawser_tree::{At, Basis, Ino, Remover, View};
-use serde::Serialize;
+use hawser_tree::{At, Basis, Ino, Item, Remover, View};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::FileSystem;
 use crate::editors_file::{EditorsFile, Opened};
@@ -25,6 +25,8 @@ use crate::recent::Recent;
 const NAMES_PER_PROCESS: usize = 1 << 19;
 /// Beyond this many in all, the readers with the most are forgotten.
 const MAX_NAMES: usize = 1 << 21;
+/// For how many new files it is known who made them.
+const MAKERS: usize = 1 << 16;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
 const SWEEP_EVERY: usize = 2048;
 /// The most news that waits to be passed on.
@@ -33,12 +35,12 @@ const MAX_NEWS_BYTES: usize = 1 << 20;
 const BATCH_BYTES: usize = 256 << 10;
 
 /// A directory and a name, both hashed: the table is large, and never needs either back.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct NameKey(u64, u64);
 
 /// The ways in which a program can come back to a name: by its directory, wherever that has been moved, and by its path,
 /// whichever directory that leads to by then. Neither has an inode number, since those change when a site is rebuilt.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Address {
     in_directory: NameKey,
     by_path: Option<NameKey>,
@@ -119,6 +121,7 @@ pub(crate) struct Moved {
 pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
+    makers: Recent<Ino, Process>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
     news: Vec<u8>,
 }
@@ -128,6 +131,7 @@ impl Editors {
         Self {
             processes: Table::new(Process::may_be_running),
             samba_users: Table::new(|_| true),
+            makers: Recent::new(MAKERS),
             news: Vec::new(),
         }
     }
@@ -167,14 +171,24 @@ impl Editors {
         self.sighting(Some(editor), name).is_some_and(|it| it.made && it.removed.is_none())
     }
 
+    /// The process of this node that has created `file`, whatever names that has had since.
+    pub fn maker_of(&self, file: Ino) -> Option<Process> {
+        self.makers.get(&file).copied()
+    }
+
     /// The process read or saved `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
         self.note(editor, name, Sighting { basis: seen.into(), made, removed: None, followed: false });
     }
 
-    pub fn made(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
-        self.note(editor, name, Sighting { basis: seen.into(), made: true, removed: None, followed: false });
+    pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {
+        self.note(
+            editor,
+            name,
+            Sighting { basis: file.seen.into(), made: true, removed: None, followed: false },
+        );
+        editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, editor.process));
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the

@@ -16,6 +16,7 @@ use crate::autosave::autosave;
 use crate::change_times::ChangeTimes;
 use crate::database::{IndexMemory, clear_up_after_dead_nodes};
 use crate::dead_files::DeadFile;
+use crate::deputies::AskForReaders;
 use crate::editors::Editors;
 use crate::error::Cause;
 use crate::file::OpenFile;
@@ -91,6 +92,7 @@ pub(crate) struct Shared {
     /// Has the kernel write back what programs have stored in their mappings of a file. It blocks.
     pub write_back: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     pub ask_neighbours: OnceLock<AskNeighbours>,
+    pub ask_for_readers: OnceLock<AskForReaders>,
     /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
     pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
@@ -121,6 +123,7 @@ impl FileSystem {
             refresh: OnceLock::new(),
             write_back: OnceLock::new(),
             ask_neighbours: OnceLock::new(),
+            ask_for_readers: OnceLock::new(),
             can_bypass: true.into(),
             handles: Handles::new(),
             dir_handles: Handles::new(),

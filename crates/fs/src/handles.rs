@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_model::{Body, Content};
+use hawser_model::{Body, Content, Seen};
 use hawser_site::{BytesError, Family};
 use hawser_tree::{Basis, Companion, Fate, Ino, Item};
 use parking_lot::{Mutex, RwLock};
@@ -94,6 +94,7 @@ pub(crate) struct Way {
     name: Option<Address>,
     by_conflict_name: bool,
     basis: Option<Basis>,
+    read_before: Option<Seen>,
     unread: bool,
     is_blind: bool,
 }
@@ -116,6 +117,8 @@ pub(crate) struct Handle {
     pub by_real_name: bool,
     /// What the process had seen before it opened the file blind. The first write that is no append uses it up.
     basis: Mutex<Option<Basis>>,
+    /// See [`hawser_tree::Save::refills`].
+    pub read_before: Option<Seen>,
     /// See [`hawser_tree::Save::is_blind`].
     pub is_blind: AtomicBool,
     /// The process, and the name that it opened.
@@ -235,6 +238,7 @@ impl FileSystem {
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
             let is_new =
                 || basis.map_or_else(|| view.has_strayed(state.item.seen), |it| it.seen != state.item.seen);
+            way.read_before = basis.map(|basis| basis.seen);
             way.unread = reads && state.size() > 0 && is_new();
             (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
@@ -279,7 +283,7 @@ impl FileSystem {
         file: &Arc<OpenFile>,
         state: &State,
         access: Access,
-        Way { name, by_conflict_name, basis, unread, is_blind }: Way,
+        Way { name, by_conflict_name, basis, read_before, unread, is_blind }: Way,
     ) -> Arc<Handle> {
         let document = process.zip(name);
         let handle = |id| Handle {
@@ -291,6 +295,7 @@ impl FileSystem {
             writer: Mutex::new(Program { uid: caller.uid, id: process.map_or(0, Process::pid) }),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
+            read_before,
             is_blind: is_blind.into(),
             document,
             unread_bytes: if unread { state.size() } else { 0 }.into(),

@@ -54,6 +54,7 @@ mod writers;
 
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use autosave::WritesPaused;
+pub use deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};

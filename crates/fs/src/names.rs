@@ -196,7 +196,7 @@ impl FileSystem {
         // If another site's change has already displaced it, the kernel starts the call again.
         let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
         self.remember(before, &item, at);
-        self.0.editors.lock().made(editor, name, item.seen);
+        self.0.editors.lock().made(editor, name, &item);
         Ok(item)
     }
 
@@ -219,7 +219,11 @@ impl FileSystem {
     }
 
     pub(crate) fn version_at(&self, at: &At) -> Option<Seen> {
-        self.0.site.view().tree().lookup(at.dir, &at.name).ok().map(|item| item.seen)
+        self.item_at(at).map(|item| item.seen)
+    }
+
+    pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
+        self.0.site.view().tree().lookup(at.dir, &at.name).ok()
     }
 
     /// Removes an empty directory.
@@ -279,9 +283,12 @@ impl FileSystem {
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
-        let editor = self.renaming_editor(caller, [source_name, target_name]);
+        let editor = self.renaming_editor(caller, &from, [source_name, target_name]);
         let target = self.version_at(&to);
-        let basis = self.0.editors.lock().basis(editor, target_name, target);
+        let mut basis = self.0.editors.lock().basis(editor, target_name, target);
+        if basis.is_none() {
+            basis = self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await;
+        }
         let remover = self.announce_removal(editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {

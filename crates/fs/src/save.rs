@@ -264,8 +264,8 @@ impl FileSystem {
             _ if unsaved.writers.keys().any(can_read) => Manner::Update,
             _ => Manner::Patch,
         };
-        let mut writers = unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
-        let blind = writers.find(|handle| handle.is_blind.load(Ordering::Relaxed));
+        let writers = || unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
+        let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
         if let Some(editor) = blind.as_ref().and_then(|it| it.editor()).filter(|_| content.size == 0) {
             self.announce_emptying(editor, ino).await;
         }
@@ -279,6 +279,7 @@ impl FileSystem {
             overwrites: unsaved.overwrites,
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
+            refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
             is_blind: blind.is_some(),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name && !state.has_replaced_copy,

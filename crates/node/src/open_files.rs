@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_fs::{FileSystem, Mount};
+use hawser_fs::{FileSystem, Mount, WhoHasRead};
 use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_site::{Holder, NodeStatus, Role, View};
 use hawser_tree::Ino;
 use hawser_wan::{Goal, UnknownSite, Waiting};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
@@ -33,6 +34,9 @@ const SAVE_LIMIT: Duration = Duration::from_secs(10);
 
 /// How long opening something up waits for a neighbour that is up, but slow to save. No call may depend on a minority.
 const REWRITES_LIMIT: Duration = Duration::from_secs(5);
+
+/// How long a delete waits to hear who has read the file on a neighbour. One that is silent counts as down by then.
+const READERS_LIMIT: Duration = Duration::from_secs(2);
 
 /// Without a majority there is no saving, but an election can look like that for this long.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
@@ -59,6 +63,8 @@ enum Question {
     Sightings(Vec<u8>),
     /// They have read these at some time, here or elsewhere. You may have missed that.
     EarlierSightings(Vec<u8>),
+    /// A file is about to leave a name, or come to it. The answer is a list of witnesses, where all others are one of files.
+    Readers(WhoHasRead),
 }
 
 /// What a neighbour has yet to be told of Samba's users.
@@ -81,7 +87,22 @@ impl Node {
             let node = asker.upgrade();
             Box::pin(async move {
                 let Some(node) = node else { return Vec::new() };
-                node.ask_neighbours(Question::SaveRewrites(ino), REWRITES_LIMIT).await.into_keys().collect()
+                node.ask_neighbours::<Ino>(Question::SaveRewrites(ino), REWRITES_LIMIT)
+                    .await
+                    .into_keys()
+                    .collect()
+            })
+        }));
+        let asker = node.clone();
+        fs.ask_for_readers_by(Box::new(move |question| {
+            let node = asker.upgrade();
+            Box::pin(async move {
+                let Some(node) = node else { return Vec::new() };
+                node.ask_neighbours(Question::Readers(question), READERS_LIMIT)
+                    .await
+                    .into_values()
+                    .flatten()
+                    .collect()
             })
         }));
         self.net.serve(Service::Mount, move |from, question| {
@@ -108,6 +129,10 @@ impl Node {
                     (Ok(Question::EarlierSightings(records)), _) => {
                         fs.fill_in_sightings(&records);
                         Vec::new()
+                    }
+                    (Ok(Question::Readers(question)), _) => {
+                        let readers = hawser_site::blocking(move || fs.who_has_read(question)).await;
+                        return Bytes::from(codec::encode(&readers));
                     }
                     _ => fs.unsaved().await,
                 };
@@ -191,7 +216,7 @@ impl Node {
             let why = "the site has no majority, or no room";
             tracing::error!(file = ?spell(&file), "the last writes to an open file are lost: {why}");
         }
-        self.ask_neighbours(Question::Farewell, SAVE_LIMIT).await;
+        self.ask_neighbours::<Ino>(Question::Farewell, SAVE_LIMIT).await;
     }
 
     /// The files with writes that no disk has, on any node of the site. Ask before taking a view of the site.
@@ -204,7 +229,11 @@ impl Node {
         unsaved
     }
 
-    async fn ask_neighbours(&self, question: Question, limit: Duration) -> HashMap<NodeId, Vec<Ino>> {
+    async fn ask_neighbours<T: DeserializeOwned>(
+        &self,
+        question: Question,
+        limit: Duration,
+    ) -> HashMap<NodeId, Vec<T>> {
         let (question, mut answers) = (Bytes::from(codec::encode(&question)), JoinSet::new());
         for node in self.site.nodes().into_iter().filter(|node| node.role != Role::Down) {
             let to = NodeAddr { id: node.member.id, address: node.member.address };

@@ -157,6 +157,9 @@ pub struct Save {
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
     pub basis: Option<Basis>,
+    /// The file is empty, and this is the version that its program had read under this name before it opened it. If
+    /// a later one was emptied unseen, this save takes that one's place, even if it only appends.
+    pub refills: Option<Seen>,
     /// Its program has never read or saved a file under this name.
     pub is_blind: bool,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
@@ -187,6 +190,7 @@ impl Save {
             overwrites: false,
             keeps_present: false,
             basis: None,
+            refills: None,
             is_blind: false,
             held_by: None,
             reclaim: false,

@@ -5,11 +5,11 @@
 //! the site holds on to that one, with its bytes. If the program fills the name again, it becomes a conflict copy. If the
 //! program ends first, its node [lets go](Tree::let_go_of_unseen).
 //!
-//! A program may have another process do the removing, so the same goes for [other readers](Witness) on the caller's node.
+//! A program may have another process do the removing, so the same goes for [other readers](Witness) at this site.
 //!
 //! That depends on no backup and no history, and not on where the version went.
 
-use hawser_model::{Attrs, Barriers, Body, ObjectId, Place, Seen, Time};
+use hawser_model::{Attrs, Barriers, Body, Content, ObjectId, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -62,6 +62,11 @@ impl View<'_> {
     pub fn removals(&self) -> Vec<Removal> {
         let rows = self.rows.scan(Table::Meta, ROW, ROW);
         rows.flat_map(|(_, row)| decode_row::<Vec<Removal>>(Table::Meta, &row)).collect()
+    }
+
+    /// Whether there are any.
+    pub fn has_removals(&self) -> bool {
+        self.rows.scan(Table::Meta, ROW, ROW).next().is_some()
     }
 
     pub(super) fn removals_after(&self, read: Seen) -> Vec<Removal> {
@@ -163,9 +168,15 @@ impl Tree<'_> {
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
                 let is_save = (author.site, author.uid) == (view.site(), uid)
                     || !is_backup && view.thing(face.ino).is_err();
-                // Whoever removed it has saved a successor, and so was not working for the bystander.
-                let is_replaced =
-                    || view.branch_of(face.seen).is_some_and(|it| it.head.id != face.seen.version);
+                // Whoever removed it has saved a successor, and so was not working for the bystander. An empty file is nobody's work.
+                let is_replaced = || {
+                    let head = view.branch_of(face.seen).map(|it| it.head);
+                    head.is_some_and(|it| {
+                        it.id != face.seen.version
+                            && it.body != Body::File(Content::EMPTY)
+                            && it.body != file.leader().body
+                    })
+                };
                 let is_save = is_save && !(removal.is_bystander && is_replaced());
                 let needs_copy =
                     is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file);
@@ -245,7 +256,7 @@ fn filled_by(call: &Call) -> Vec<(Seen, Option<&At>)> {
             let swapper = remover.filter(|_| *mode == RenameMode::Exchange);
             [(basis.map(|it| it.seen), Some(to)), (swapper.map(|it| it.read), Some(from))]
         }
-        Call::Save(save) => [(save.basis.map(|it| it.seen), None), (None, None)],
+        Call::Save(save) => [(save.basis.map(|it| it.seen), None), (save.refills, None)],
         _ => return Vec::new(),
     };
     ends.into_iter().filter_map(|(read, at)| Some((read?, at))).collect()
