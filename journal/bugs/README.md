@@ -16,6 +16,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that meets a slow save which broke off has no copy under its own name
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor leaves no copy if other processes take unusual steps of its save
+## Open, and not reached (12)
+
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
 - [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
@@ -29,6 +31,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (381)
 ## Fixed (366)
 ## Fixed (365)
+## Fixed (367)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -46,6 +49,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
 - [broken-save-after-another-takes-edit-along](broken-save-after-another-takes-edit-along.md): A save that broke off just after another took another site's edit to the backup's name
 - [bucket-compaction-outruns-the-backup](bucket-compaction-outruns-the-backup.md): Compaction took a file out of the bucket, and a restored backup then lacked it
+- [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that met a slow save which broke off had no copy under its own name
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
 - [bucket-outage-hangs-long-save](bucket-outage-hangs-long-save.md): A bucket's outage hung the second half of a long save
 - [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way

@@ -1,8 +1,10 @@
-# An edit that meets a slow save which broke off has no copy under its own name
-Status: open
+# An edit that met a slow save which broke off had no copy under its own name
+Status: fixed
 
-**How it showed.** In the audit's seed 1132, where the edit ended as a conflict copy of `NAME.previous`. In 1133 no save had been finished, and it ended as `NAME.previous` itself. Nothing was lost.
-**Cause.** The edit follows the slow editor's rename. [Its copy](next-editor-replaces-edit-in-backup.md) is made only while the old name has a file, and a save that broke off has left none.
-**Fix.** None has been tried. Where no save was finished, the calls are those of a plain rename, which an edit must follow.
-**Test.** `tests/defects/audited/broken-slow-save-leaves-edit-under-backups-name.sh`, which is expected to fail. Its control, in which the save ends, passes.
-**Cost.** None.
+**How it showed.** In the audit's seed 1132, where the edit ended as a conflict copy of `NAME.previous`. Nothing was lost.
+**Cause.** The edit follows the slow editor's rename. [Its copy](next-editor-replaces-edit-in-backup.md) was made only while the old name had a file, and a later save that broke off had left none.
+**Fix.** Once a program has put a new file in the old one's place, the rename is known to have been half of a save. The copy is then made whatever has that name now (`due_copies`, `tree/src/local/astray.rs`).
+**What cannot be changed.** In seed 1133 no save had been finished, and the edit ended as `NAME.previous` itself. The site had then had only the calls of a plain rename, which [an edit must follow](../../docs/conflicts.md#not-conflicts) without a copy.
+It gets its copy if that program does put a file there, or if the old name is in use when the edit is replaced or deleted unread.
+**Test.** `tests/defects/audited/broken-slow-save-leaves-edit-under-backups-name.sh` failed before, and passes.
+**Cost.** If the document has been deleted or renamed since that save, a concurrent edit now has a copy under the old name too.

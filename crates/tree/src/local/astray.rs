@@ -4,7 +4,7 @@
 //! backup is sealed as a move too, and the edit then lies where nobody looks, and where the next save destroys it. The log says
 //! which versions have [strayed](crate::object::Trail) like that. Such a version gets a conflict copy where it was saved:
 //!
-//! - at once, if a program here had read the file at that place, and has put a new one there;
+//! - at once, if a program here had read the file at that place, and has put a new one there, whatever has become of that;
 //! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
 //!
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
@@ -67,7 +67,7 @@ impl View<'_> {
     fn due_copies(&self, id: ObjectId) -> Vec<(Unseen, Place)> {
         let record = self.record(id);
         match (record.stray.as_deref(), record.unseen.clone()) {
-            (Some(Stray::MadeWay(place)), _) if self.file_at(place).is_some() => {
+            (Some(Stray::MadeWay(place)), _) if self.directory_of(place.parent).is_some() => {
                 let is_due = |face: &Face| {
                     self.strayed_from(face).is_some_and(|from| self.is_same_place(&from, place))
                 };
