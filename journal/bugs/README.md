@@ -32,6 +32,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (366)
 ## Fixed (365)
 ## Fixed (367)
+## Fixed (368)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -297,6 +298,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [resolve-deletes-copy-in-moved-directory](resolve-deletes-copy-in-moved-directory.md): `resolve --id` deleted a copy whose directory was no longer at the path that was listed
 - [resolve-deletes-copy-that-lost-its-name](resolve-deletes-copy-that-lost-its-name.md): `resolve --id` deleted a version that was no longer at the path which had been listed
 - [resolve-does-not-keep-withheld-version](resolve-does-not-keep-withheld-version.md): A withheld version that one site kept was lost when another kept the copy
+- [resolve-drops-saves-of-open-file](resolve-drops-saves-of-open-file.md): Settling a conflict dropped the saves of a program that had the losing file open
 - [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen

@@ -49,6 +49,15 @@ pub trait Journal {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
 }
 
+/// What becomes of saves through the handles of a file that a call has removed or replaced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LaterSaves {
+    /// They have nowhere to go, as on any file system.
+    Dropped,
+    /// They bring it back, as after another site's change.
+    Kept,
+}
+
 impl Tree<'_> {
     /// Makes a call for the user `uid`, and returns what it made, saved, moved or changed.
     /// After an error the whole command must be dropped.
@@ -56,6 +65,16 @@ impl Tree<'_> {
         &mut self,
         uid: u32,
         call: &Call,
+        journal: &mut dyn Journal,
+    ) -> Result<Option<Item>, CallError> {
+        self.make_call(uid, call, LaterSaves::Dropped, journal)
+    }
+
+    fn make_call(
+        &mut self,
+        uid: u32,
+        call: &Call,
+        later_saves: LaterSaves,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
         if let Call::Release { ino, node: NO_NODE } = call {
@@ -72,7 +91,9 @@ impl Tree<'_> {
         let moved_directory = self.note_moved_directories(uid, call);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
-        edit.mark_unlinked();
+        if later_saves == LaterSaves::Dropped {
+            edit.mark_unlinked();
+        }
         let displaced = std::mem::take(&mut edit.displaced);
         edit.finish(journal);
         self.hold_strays(strays);

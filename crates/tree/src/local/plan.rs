@@ -4,7 +4,7 @@ use hawser_model::AttrChange;
 use serde::{Deserialize, Serialize};
 
 use super::namespace::require;
-use super::{Imported, Journal};
+use super::{Imported, Journal, LaterSaves};
 use crate::{At, Call, CallError, Ino, Item, Tree};
 
 /// Changes that are made all together, or not at all.
@@ -39,6 +39,8 @@ impl Tree<'_> {
             self.recovering = self.view().change_in_doubt(plan.premises.iter().map(|(_, file)| file.ino));
         }
         let earlier = plan.is_final.then(|| self.view().all_drafts());
+        // Whoever decided on it could not see what programs have yet to save.
+        let later_saves = if plan.clears_up { LaterSaves::Dropped } else { LaterSaves::Kept };
         for call in &plan.calls {
             // An earlier call may have sealed a draft, and so let through what another site had done.
             let is_premise = |item: Item| plan.premises.iter().any(|(_, then)| then.ino == item.ino);
@@ -48,7 +50,7 @@ impl Tree<'_> {
                 _ => true,
             };
             require(still_meant, CallError::Changed)?;
-            self.call(uid, call, journal)?;
+            self.make_call(uid, call, later_saves, journal)?;
             // What waits for a lock must not come through between two calls either.
             self.touched.files = self.freeze_changed_files();
         }
