@@ -10,7 +10,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
-- [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies, or cuts them in two
+- [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 
 ## Open, and not reached (8)
 
@@ -33,6 +33,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (365)
 ## Fixed (367)
 ## Fixed (368)
+## Fixed (369)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -411,6 +412,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
+- [unprivileged-node-cuts-appends](unprivileged-node-cuts-appends.md): A node that may not trace its users' programs cut their long appends in two
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy

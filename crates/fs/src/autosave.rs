@@ -66,7 +66,7 @@ impl FileSystem {
         if file.is_unlinked(&self.0.site) || !needs_saving(&*file.state.lock().await) {
             return;
         }
-        let turn = file.turn_to_save().await;
+        let turn = self.turn_to_save(file).await;
         let mut state = file.state.lock().await;
         if !needs_saving(&state) || self.may_have_refused_last_close(&state).await {
             return;
@@ -101,7 +101,7 @@ impl FileSystem {
         let mut saves = JoinSet::new();
         for file in self.0.files.all() {
             let fs = self.clone();
-            saves.spawn(async move { fs.save_if_written(&file, &file.turn_to_save().await).await });
+            saves.spawn(async move { fs.save_if_written(&file, &fs.turn_to_save(&file).await).await });
         }
         // In a task of its own, since a save must run to its end.
         let all = async move {

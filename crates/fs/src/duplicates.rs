@@ -74,7 +74,7 @@ impl FileSystem {
         let (file, could_be_mapped) = (&handle.file, handle.could_be_mapped());
         let inquiry = Inquiry::IsOutputOrMapped { device, inode: file.ino.0, could_be_mapped };
         let is_in_use = self.ask(inquiry, USERS_KNOWN_WITHIN).await;
-        let turn = file.turn_to_save().await;
+        let turn = self.turn_to_save(file).await;
         let mut state = file.state.lock().await;
         if state.progress.closing(handle.id) != closing {
             return;

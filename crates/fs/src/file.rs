@@ -53,6 +53,10 @@ pub(crate) struct OpenFile {
     /// Its last write could not learn how far the site has come.
     pub is_out_of_touch: AtomicBool,
     pub half_appended: parking_lot::Mutex<Option<HalfAppended>>,
+    /// Shared by the saves that wait for the kernel to show that no [append](crate::appends) is under way.
+    pub awaiting_gap: RwLock<()>,
+    /// This node keeps other nodes' saves out until an append has ended. It changes only with the turn.
+    pub keeps_right_of_way: AtomicBool,
     unlinked: AtomicBool,
     table: OpenFiles,
 }
@@ -202,6 +206,8 @@ impl OpenFile {
             is_autosaving: false.into(),
             is_out_of_touch: false.into(),
             half_appended: None.into(),
+            awaiting_gap: RwLock::new(()),
+            keeps_right_of_way: false.into(),
             unlinked: false.into(),
             table,
         }

@@ -10,7 +10,7 @@ use hawser_site::{Change, Position, Site, View};
 use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::autosave::autosave;
 use crate::change_times::ChangeTimes;
@@ -91,6 +91,8 @@ pub(crate) struct Shared {
     pub refresh: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     /// Has the kernel write back what programs have stored in their mappings of a file. It blocks.
     pub write_back: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
+    /// Has the kernel take an open file's lock, and [say when it has it](FileSystem::answer_probe).
+    pub probe_inode_lock: OnceLock<Box<dyn Fn(Ino) -> JoinHandle<()> + Send + Sync>>,
     pub ask_neighbours: OnceLock<AskNeighbours>,
     pub ask_for_readers: OnceLock<AskForReaders>,
     /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
@@ -122,6 +124,7 @@ impl FileSystem {
             creating,
             refresh: OnceLock::new(),
             write_back: OnceLock::new(),
+            probe_inode_lock: OnceLock::new(),
             ask_neighbours: OnceLock::new(),
             ask_for_readers: OnceLock::new(),
             can_bypass: true.into(),

@@ -22,7 +22,7 @@ use crate::inquiry::Inquiry;
 use crate::lost_locks::Program;
 use crate::process::Process;
 use crate::progress::{Change, SAVE_AFTER};
-use crate::save::Occasion;
+use crate::save::{Occasion, Turn};
 use crate::stage::{Piece, Stage};
 use crate::twins::TwinsOf;
 use crate::{Caller, Edit, Errno, FileSystem, Metadata, Result};
@@ -706,9 +706,12 @@ impl FileSystem {
     /// `fsync`: saves the file, and lets other sites see it.
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
+        self.sync_in_turn(&handle, &self.turn_to_save(&handle.file).await).await
+    }
+
+    pub(crate) async fn sync_in_turn(&self, handle: &Handle, turn: &Turn<'_>) -> Result<()> {
         let file = &handle.file;
-        let turn = file.turn_to_save().await;
-        self.discard_unlocked_writes(file, &turn).await;
+        self.discard_unlocked_writes(file, turn).await;
         let state = file.state.lock().await;
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
@@ -716,11 +719,11 @@ impl FileSystem {
         // Another program has emptied the file, and has yet to write it.
         if state.is_emptied() && !state.progress.has_changed(handle.id) && state.database.is_none() {
             drop(state);
-            return self.save_if_written(file, &turn).await;
+            return self.save_if_written(file, turn).await;
         }
         let stays_here = self.role_of(&state.item).stays_here;
         drop(state);
-        self.save(file, &turn, if stays_here { Occasion::Close } else { Occasion::Sync }).await?;
+        self.save(file, turn, if stays_here { Occasion::Close } else { Occasion::Sync }).await?;
         // Its writes may have been saved before the loss, to a log that others have recovered and removed since.
         let database = file.state.lock().await.database;
         database.map_or(Ok(()), |database| self.check_locks_of(handle.writer(), Some(database)))
@@ -740,6 +743,7 @@ impl FileSystem {
             self.close_document(&handle);
         }
         handle.closed_since_lock.store(true, Ordering::Relaxed);
+        thread.into_iter().for_each(|thread| handle.file.note_other_call(thread));
         let saved = self.save_writes_of(&handle, thread).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
@@ -794,7 +798,7 @@ impl FileSystem {
         if !handle.may_have_written() {
             return Ok(());
         }
-        let turn = handle.file.turn_to_save().await;
+        let turn = self.turn_to_save(&handle.file).await;
         let mut state = handle.file.state.lock().await;
         let is_whole = if handle.has_part_in(&state) { state.check_whole(Occasion::Close) } else { Ok(()) };
         if let Some(error) = state.abandoned.get(&handle.id).copied().or(is_whole.err()) {

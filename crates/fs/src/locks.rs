@@ -233,7 +233,7 @@ impl FileSystem {
         if self.has_neighbours() {
             self.collect_mapped_pages(file).await;
         }
-        let (turn, state) = (file.turn_to_save().await, file.state.lock().await);
+        let (turn, state) = (self.turn_to_save(file).await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();
         // A user who has written nothing must not be able to have other users' writes thrown away.

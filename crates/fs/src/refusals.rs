@@ -109,7 +109,7 @@ impl FileSystem {
         files.sort_by_key(|(rank, _)| *rank);
         let mut outcome = Ok(());
         for (_, file) in files {
-            let (turn, mut state) = (file.turn_to_save().await, file.state.lock().await);
+            let (turn, mut state) = (self.turn_to_save(&file).await, file.state.lock().await);
             if state.refused_close.is_some() && !state.is_built_on() {
                 continue;
             }

@@ -73,29 +73,31 @@ impl FileSystem {
     }
 
     async fn save_despite_other_nodes(&self, file: &OpenFile, occasion: Occasion) -> Result<()> {
-        let site = &self.0.site;
-        let (family, mode) = (Family::RightOfWay, Mode::Exclusive);
-        let right_of_way =
-            Lock { file: file.ino, place: None, family, owner: 0, pid: 0, uid: 0, range: 0..=0, mode };
-        for _ in 0..TRIES_WITHOUT_RIGHT_OF_WAY {
-            if !site.seems_free(&right_of_way) {
-                break;
+        let keeps_right_of_way = file.keeps_right_of_way.load(Ordering::Relaxed);
+        if !keeps_right_of_way {
+            for _ in 0..TRIES_WITHOUT_RIGHT_OF_WAY {
+                if self.try_save(file, occasion, false).await? == Attempt::Done {
+                    return Ok(());
+                }
             }
-            if self.try_save(file, occasion).await? == Attempt::Done {
-                return Ok(());
-            }
+            // Other nodes now queue behind this one, so only the saves that they have begun can overtake it.
+            self.0.site.lock(right_of_way(file.ino)).await;
         }
-        // Other nodes now queue behind this one, so only the saves that they have begun can overtake it.
-        site.lock(right_of_way).await;
         let mut attempt = Ok(Attempt::Overtaken);
         while attempt == Ok(Attempt::Overtaken) {
-            attempt = self.try_save(file, occasion).await;
+            attempt = self.try_save(file, occasion, true).await;
         }
-        site.unlock(file.ino, family, 0, 0..=0).await;
+        if !keeps_right_of_way {
+            self.give_way(file).await;
+        }
         attempt.map(drop)
     }
 
-    async fn try_save(&self, file: &OpenFile, occasion: Occasion) -> Result<Attempt> {
+    pub(crate) async fn give_way(&self, file: &OpenFile) {
+        self.0.site.unlock(file.ino, Family::RightOfWay, 0, 0..=0).await;
+    }
+
+    async fn try_save(&self, file: &OpenFile, occasion: Occasion, has_right_of_way: bool) -> Result<Attempt> {
         let site = &self.0.site;
         let mut state = file.state.lock().await;
         if file.is_unlinked(site) && occasion != Occasion::StageFull {
@@ -103,6 +105,10 @@ impl FileSystem {
         }
         let rows = site.view();
         state.observe(site, &rows);
+        // Only now, so that nothing is built on what another node has saved with the right of way, and may be adding to.
+        if !has_right_of_way && !site.seems_free(&right_of_way(file.ino)) {
+            return Ok(Attempt::Overtaken);
+        }
         let size = state.size();
         let spared = state.order_truncation(&rows);
         drop(rows);
@@ -453,6 +459,12 @@ impl FileSystem {
         // It can fail only if the file is gone, and its hold with it.
         drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
     }
+}
+
+/// The lock that keeps other nodes from beginning a save of `file`.
+pub(crate) fn right_of_way(file: Ino) -> Lock {
+    let (family, mode) = (Family::RightOfWay, Mode::Exclusive);
+    Lock { file, place: None, family, owner: 0, pid: 0, uid: 0, range: 0..=0, mode }
 }
 
 fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {

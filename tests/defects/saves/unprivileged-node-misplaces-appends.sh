@@ -1,8 +1,7 @@
 #!/bin/bash
 # Harm: wrong answer
 # Needs: ordinary use
-# Story: As in unprivileged-node-spoils-appends. No record is lost, but those that meet at one offset end in conflict copies, and not in the log.
-#   For the same reason an append of 1 MiB or more can be cut in two. Breaks P3.
+# Story: As in unprivileged-node-spoils-appends. No record is lost, but those that meet at one offset end in conflict copies, and not in the log. Breaks P3.
 # Cause: only `/proc` tells an append by RWF_APPEND from a write at the file's end.
 . "$(dirname "$0")/../lib.sh"
 

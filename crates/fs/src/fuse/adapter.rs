@@ -21,7 +21,7 @@ use hawser_tree::{Ino, RenameMode};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::cache::KernelCache;
+use super::cache::{KernelCache, PROBE_XATTR};
 use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
@@ -318,6 +318,7 @@ impl fuser::Filesystem for Adapter {
         let (caller, changes) = (caller(req), convert::changes(&changes, drop_set_id));
         let handle = fh.map(|fh| HandleId(fh.0));
         let fs = self.fs.clone();
+        fs.note_no_write_under_way(ino(id));
         let work = async move { fs.set_metadata(caller, ino(id), handle, changes).await };
         self.run(req, Change, work, reply, attributes)
     }
@@ -517,14 +518,12 @@ impl fuser::Filesystem for Adapter {
         let sync = owner.is_some() && flags.0 & libc::O_DSYNC != 0;
         let (fs, caller, handle) = (self.fs.clone(), caller(req), HandleId(fh.0));
         let work = async move {
-            let is_last = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-                true => fs.write_back(handle, edit).await.map(|()| true)?,
-                false => {
-                    fs.write_as(caller, handle);
-                    fs.write_part(caller, handle, offset, edit, drop_set_id).await?
-                }
-            };
-            if sync && is_last { fs.sync(handle).await } else { Ok(()) }
+            if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                fs.write_back(handle, edit).await?;
+                return if sync { fs.sync(handle).await } else { Ok(()) };
+            }
+            fs.write_as(caller, handle);
+            fs.write_part(caller, handle, offset, edit, drop_set_id, sync).await
         };
         self.run(req, Irrevocable, work, reply, move |reply, ()| reply.written(len))
     }
@@ -573,8 +572,9 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Irrevocable, work, reply, done)
     }
 
-    fn fsync(&self, req: &Request, _: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+    fn fsync(&self, req: &Request, id: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
         let fs = self.fs.clone();
+        fs.note_no_write_under_way(ino(id));
         let work = async move { fs.sync(HandleId(fh.0)).await };
         self.run(req, Change, work, reply, done)
     }
@@ -684,6 +684,13 @@ impl fuser::Filesystem for Adapter {
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
+        if name == PROBE_XATTR.as_bytes() {
+            let work = async move {
+                fs.answer_probe(ino(id)).await;
+                Err(Errno::NODATA)
+            };
+            return self.run(req, Query, work, reply, done);
+        }
         let work = async move { fs.set_xattr(caller, ino(id), name, None, Some(true)).await };
         self.run(req, Change, work, reply, done)
     }

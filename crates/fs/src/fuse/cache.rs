@@ -46,6 +46,9 @@ const LONGEST_LOOKUP: Duration = Duration::from_secs(5);
 
 const DROPPING_THREADS: usize = 16;
 
+/// No file has this attribute. The kernel lets anybody ask to remove one of its kind, and locks the inode for that.
+pub(super) const PROBE_XATTR: &str = "system.hawser.probe";
+
 pub(super) struct KernelCache {
     fs: FileSystem,
     runtime: Handle,
@@ -106,6 +109,18 @@ impl KernelCache {
         match state.pages.ends_before(state.size()) {
             true => Err(Errno::AGAIN),
             false => Ok(Metadata { mtime: state.pages.stamp, ..state.metadata(ino) }),
+        }
+    }
+
+    /// Causes a request that the kernel makes only between two writes to an open file.
+    pub async fn probe_inode_lock(&self, ino: Ino) {
+        for _ in 0..TRIES_TO_REFRESH {
+            let path = self.by_number.join(ino.0.to_string());
+            let probe = move || on_own_mount(|| Ok(rustix::fs::lremovexattr(&path, PROBE_XATTR)?));
+            match hawser_site::blocking(probe).await {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.up_to_date(ino).await,
+                _ => return,
+            }
         }
     }
 
@@ -255,19 +270,26 @@ impl Cache for KernelCache {
 }
 
 /// Looks up a path on this node's own mount, after saying by which thread.
+pub(super) fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
+    on_own_mount(|| {
+        by(rustix::thread::gettid().as_raw_nonzero().get() as u32);
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+        Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::MTIME)?)
+    })
+}
+
+/// Makes a call on this node's own mount. It must use no descriptor.
 ///
 /// That is done by a thread which shares no descriptors. A killed process closes those only when the last thread
 /// that has them ends, and this one would wait for ever for a mount that stayed open with nobody to serve it.
 #[expect(unsafe_code, reason = "no crate offers this call safely")]
-pub(super) fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
+fn on_own_mount<T: Send>(call: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let alone = || {
         // SAFETY: it affects only this thread, which uses no descriptor and ends with the next call.
         if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
             return Err(io::Error::last_os_error());
         }
-        by(rustix::thread::gettid().as_raw_nonzero().get() as u32);
-        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-        Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::MTIME)?)
+        call()
     };
     thread::scope(|scope| {
         thread::Builder::new().spawn_scoped(scope, alone)?.join().expect("it does not panic")

@@ -107,6 +107,17 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     // It fails only if the mount is gone.
     fs.0.write_back
         .get_or_init(|| Box::new(move |ino| _ = kernel.upgrade().map(|it| it.drop_pages(INodeNo(ino.0)))));
+    let kernel = Arc::downgrade(&cache);
+    fs.0.probe_inode_lock.get_or_init(|| {
+        Box::new(move |ino| {
+            let cache = kernel.upgrade();
+            tokio::spawn(async move {
+                if let Some(cache) = cache {
+                    cache.probe_inode_lock(ino).await;
+                }
+            })
+        })
+    });
     let (guarded_sender, guarded) = watch::channel(false);
     let adapter = Adapter {
         gate: gate.clone(),
