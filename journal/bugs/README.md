@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (8)
+## Tried, and still open (7)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
@@ -12,14 +12,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 
-## Open, and not reached (8)
+## Open, and not reached (6)
 
-- [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that meets a slow save which broke off has no copy under its own name
-- [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor leaves no copy if other processes take unusual steps of its save
-## Open, and not reached (12)
-
-- [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
-- [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
@@ -27,13 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (387)
-## Fixed (381)
-## Fixed (366)
-## Fixed (365)
-## Fixed (367)
-## Fixed (368)
-## Fixed (369)
+## Fixed (393)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -50,8 +38,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
 - [broken-save-after-another-takes-edit-along](broken-save-after-another-takes-edit-along.md): A save that broke off just after another took another site's edit to the backup's name
-- [bucket-compaction-outruns-the-backup](bucket-compaction-outruns-the-backup.md): Compaction took a file out of the bucket, and a restored backup then lacked it
 - [broken-slow-save-leaves-edit-under-backups-name](broken-slow-save-leaves-edit-under-backups-name.md): An edit that met a slow save which broke off had no copy under its own name
+- [bucket-compaction-outruns-the-backup](bucket-compaction-outruns-the-backup.md): Compaction took a file out of the bucket, and a restored backup then lacked it
 - [bucket-node-restored-from-backup-loses-old-files](bucket-node-restored-from-backup-loses-old-files.md): A node restored from a backup lost old files that its bucket still had
 - [bucket-outage-hangs-long-save](bucket-outage-hangs-long-save.md): A bucket's outage hung the second half of a long save
 - [bucket-outage-hangs-save-under-way](bucket-outage-hangs-save-under-way.md): A bucket's outage hung a large save that was under way
@@ -105,8 +93,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
-- [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
+- [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
@@ -200,6 +188,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
+- [move-over-a-file-deletes-its-copy](move-over-a-file-deletes-its-copy.md): Moving an old file over a name deleted a conflict copy of that name
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save

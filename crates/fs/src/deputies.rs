@@ -89,13 +89,20 @@ impl FileSystem {
         if self.0.editors.lock().basis(Some(own), to, None).is_some() {
             return Some(own);
         }
-        let (file, (ancestors, others)) = (self.item_at(file), self.other_readers(own, to));
-        let editors = self.0.editors.lock();
-        let is_maker =
-            |it: &Editor| file.as_ref().is_some_and(|file| editors.maker_of(file.ino) == Some(it.process()));
-        // Only the name is remembered across a restart.
-        let ancestor = ancestors.into_iter().find(|it| is_maker(it) || editors.has_made(*it, from));
-        ancestor.or(others.into_iter().find(|it| it.uid() == own.uid() && is_maker(it))).or(Some(own))
+        let (ancestors, others) = self.other_readers(own, to);
+        let maker = self.maker_at(file);
+        let stranger = others.into_iter().find(|it| it.uid() == own.uid() && Some(it.process()) == maker);
+        ancestors.into_iter().find(|it| self.has_made(*it, file, from)).or(stranger).or(Some(own))
+    }
+
+    /// Whether `editor` has created the file that is now `at` a `name`. Only its first name is remembered across a restart.
+    pub(crate) fn has_made(&self, editor: Editor, at: &At, name: Address) -> bool {
+        self.maker_at(at) == Some(editor.process()) || self.0.editors.lock().has_made(editor, name)
+    }
+
+    fn maker_at(&self, at: &At) -> Option<Process> {
+        let file = self.item_at(at)?;
+        self.0.editors.lock().maker_of(file.ino)
     }
 
     /// What the maker of the file at `from` has read at `to`, if it is on another node and that may matter.

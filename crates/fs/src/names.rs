@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
 use hawser_site::Found;
-use hawser_tree::{At, Call, CallError, Ino, Item, RenameMode};
+use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode};
 
 use crate::attributes::SET_GID;
 use crate::editors::{Address, Editor, Moved};
@@ -285,10 +285,12 @@ impl FileSystem {
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let editor = self.renaming_editor(caller, &from, [source_name, target_name]);
         let target = self.version_at(&to);
-        let mut basis = self.0.editors.lock().basis(editor, target_name, target);
-        if basis.is_none() {
-            basis = self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await;
-        }
+        let basis = self.0.editors.lock().basis(editor, target_name, target);
+        let basis = match editor.zip(basis) {
+            Some((editor, basis)) if self.has_made(editor, &from, source_name) => Some(basis),
+            Some((_, basis)) => Some(Basis { may_be_outdated: true, ..basis }),
+            None => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
+        };
         let remover = self.announce_removal(editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {

@@ -116,7 +116,7 @@ pub enum Call {
 pub struct Basis {
     /// The version that it last read or saved there.
     pub seen: Seen,
-    /// Its node has restarted since, and may have forgotten a later reading. So the new bytes need not come from `seen`.
+    /// The new bytes need not come from `seen`: another process wrote them, or the node has restarted since, and may have forgotten a later reading.
     pub may_be_outdated: bool,
 }
 

@@ -143,6 +143,10 @@ impl Edit<'_, '_> {
 
         let is_file = !source.is_directory();
         let is_save = is_file && self.succeeds((&from_dir, &source), (&to_dir, &to.name), just_closed);
+        // A file that has been lying about was not made from what the caller has read, and must not take the place of that.
+        if !is_save || source.is_copy() {
+            self.source = Source::Nothing;
+        }
         let mut left = self.vacancies(&to_dir, &to.name, is_file);
         let is_save = is_save || target.is_none() && self.is_late_stale_save(&source, &left, read);
         let moving = self.vacate(&from_dir, &source, is_backup_of(&from.name, &to.name));
