@@ -51,6 +51,8 @@ pub struct Access {
     pub append: bool,
     /// `O_TRUNC`.
     pub truncate: bool,
+    /// `O_NOFOLLOW`.
+    pub no_follow: bool,
     /// To run it.
     pub execute: bool,
     /// The caller lacks the privilege to truncate a file and leave it set-user-id.

@@ -21,6 +21,9 @@ const NAME_BYTES: u64 = 4096;
 /// How often `O_CREAT` starts again by itself when another site's changes take the file away.
 const TRIES_TO_CREATE: usize = 8;
 
+/// As many symbolic links as Linux follows in one path.
+const MOST_LINKS: usize = 40;
+
 /// False leaves it to the kernel, which also knows of capabilities.
 fn surely_may_open(caller: Caller, attrs: &Attrs, access: Access) -> bool {
     let wanted = (u16::from(access.read) * 0o4) | (u16::from(access.write || access.truncate) * 0o2);
@@ -131,7 +134,8 @@ impl FileSystem {
     /// `O_CREAT` without `O_EXCL`, for a name that was free when the kernel looked it up.
     ///
     /// If another node has taken it since, the kernel has not checked the caller's right to that file.
-    /// `ESTALE` makes it start again, but only once, so that is kept for when the caller seems to lack it.
+    /// `ESTALE` makes it start again, but only once, so that is kept for when the caller seems to lack it,
+    /// or for a link that only the kernel can follow.
     pub async fn create_or_open(
         &self,
         caller: Caller,
@@ -140,18 +144,25 @@ impl FileSystem {
         mode: u16,
         access: Access,
     ) -> Result<Opened> {
-        let mut tries = 1..TRIES_TO_CREATE;
+        let (mut name, mut tries, mut links) = (name.to_vec(), 1..TRIES_TO_CREATE, 0..MOST_LINKS);
         loop {
-            match self.create_file(caller, dir, name, mode, access).await {
+            match self.create_file(caller, dir, &name, mode, access).await {
                 Err(Errno::EXIST) => {}
                 Err(Errno::STALE) if tries.next().is_some() => continue,
                 result => return result,
             }
-            let file = match self.lookup(dir, &self.name_from(caller, name)).await {
+            let file = match self.lookup(dir, &self.name_from(caller, &name)).await {
                 Ok(file) if file.kind == Kind::Directory => return Err(Errno::ISDIR),
                 Err(Errno::NOENT) => continue,
                 found => found?,
             };
+            // The kernel's checks hold for any name in this directory, and a caller may always follow its own links.
+            if file.kind == Kind::Symlink && file.uid == caller.uid {
+                links.next().filter(|_| !access.no_follow).ok_or(Errno::LOOP)?;
+                name = self.read_link(caller, file.ino).await?;
+                Name::new(&name[..]).map_err(|_| Errno::STALE)?;
+                continue;
+            }
             let attrs = self.current(&self.0.site.view(), file.ino).await?.attrs;
             if file.kind != Kind::File || !surely_may_open(caller, &attrs, access) {
                 return Err(Errno::STALE);

@@ -195,9 +195,12 @@ pub(crate) fn is_dead(thread: u32) -> bool {
     has_ended(thread) || read_proc(thread, "status").is_some_and(|status| status.contains("\nState:\tZ"))
 }
 
-/// Whether a thread is on a processor, or waits for one.
-pub(crate) fn is_runnable(thread: u32) -> bool {
-    read_proc(thread, "status").is_some_and(|status| status.contains("\nState:\tR"))
+/// Whether a thread has ended, or waits for something that a signal can interrupt. `None` if it is hidden.
+pub(crate) fn is_idle(thread: u32) -> Option<bool> {
+    match read_proc(thread, "status") {
+        Some(status) => Some(!status.contains("\nState:\tR") && !status.contains("\nState:\tD")),
+        None => has_ended(thread).then_some(true),
+    }
 }
 
 pub(crate) fn has_ended(pid: u32) -> bool {

@@ -246,7 +246,10 @@ fn misses_directory(rows: &dyn Rows, call: &Call, removed: Option<Ino>) -> bool 
     let view = hawser_tree::View::new(rows);
     let under = |at: &At| view.lookup(at.dir, &at.name).ok().map(|item| item.ino);
     let removed = removed.and_then(|dir| view.stat(dir).ok());
-    removed.is_some_and(|dir| under(to) != Some(dir.ino) && under(from).is_some())
+    removed.is_some_and(|dir| {
+        let stays = matches!(call, Call::Rename { .. }) && under(from) == Some(dir.ino);
+        under(from).is_some() && (under(to) != Some(dir.ino) || stays)
+    })
 }
 
 /// What orders have done, beyond changing rows.

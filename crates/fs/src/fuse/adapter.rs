@@ -110,9 +110,7 @@ impl Adapter {
         let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
         let (cache, place) = (self.cache.clone(), (parent, name.clone()));
         let work = async move { fs.make(caller, ino(parent), &name, body?, mode).await };
-        self.run(req, Change, work, reply, move |reply, made| {
-            reply.entry(&TTL, &entry(&cache, caller, place, &made), GENERATION)
-        })
+        self.run(req, Change, work, reply, move |reply, made| introduce(reply, &cache, caller, place, &made))
     }
 
     /// What a `rename` or `rmdir` must fit. At its second try it goes ahead even if the directory to be `removed` has moved away
@@ -197,19 +195,20 @@ fn done(reply: ReplyEmpty, (): ()) {
     reply.ok()
 }
 
-/// What introduces an inode to the kernel. Here, and only here, the inode number is the node id.
-fn entry(cache: &KernelCache, by: Caller, place: Place, metadata: &Metadata) -> FileAttr {
+/// Introduces an inode to the kernel. Here, and only here, the inode number is the node id.
+fn introduce(reply: ReplyEntry, cache: &KernelCache, by: Caller, place: Place, metadata: &Metadata) {
     let directories = &cache.mover.directories;
     if metadata.kind != Kind::Directory {
         directories.lock().found_none(by.thread, place);
-        return attr(metadata);
+        return reply.entry(&TTL, &attr(metadata), GENERATION);
     }
     let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
+    reply.entry(&TTL, &FileAttr { ino: id, ..attr(metadata) }, GENERATION);
+    directories.lock().sent(by.thread, id);
     // It may have moved since it was found.
     if is_new {
         cache.follow_move(metadata.ino);
     }
-    FileAttr { ino: id, ..attr(metadata) }
 }
 
 /// The directory in which the [`KernelCache`] looks inodes up.
@@ -273,7 +272,7 @@ impl fuser::Filesystem for Adapter {
             Ok(found)
         };
         self.calls.run(req, Query, work, drop, move |found| match found {
-            Ok(metadata) => reply.entry(&TTL, &entry(&kernel, caller, place, &metadata), GENERATION),
+            Ok(metadata) => introduce(reply, &kernel, caller, place, &metadata),
             Err(error) => {
                 kernel.mover.directories.lock().found_none(caller.thread, place);
                 reply.fail(error)
@@ -412,8 +411,9 @@ impl fuser::Filesystem for Adapter {
         };
         let (fs, caller) = (self.fs.clone(), caller(req));
         let (from, to) = ((parent, bytes(name)), (to, bytes(to_name)));
-        let [moved, displaced] =
-            [&from, &to].map(|at| self.directories.lock().begin_change(caller.thread, at));
+        // If both are one name, the last answer was for the target.
+        let [displaced, moved] =
+            [&to, &from].map(|at| self.directories.lock().begin_change(caller.thread, at));
         let is_exchange = mode == RenameMode::Exchange;
         let checked = [moved.id, displaced.id.filter(|_| is_exchange)];
         let checked = checked.into_iter().flatten().map(ino).collect();

@@ -41,6 +41,7 @@ pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
         append: flags.0 & libc::O_APPEND != 0,
         execute: flags.0 & OPEN_TO_RUN != 0,
         truncate: flags.0 & libc::O_TRUNC != 0,
+        no_follow: flags.0 & libc::O_NOFOLLOW != 0,
         drop_set_id,
     }
 }

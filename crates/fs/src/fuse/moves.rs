@@ -17,14 +17,14 @@ use parking_lot::Mutex;
 
 use super::cache::look_up;
 use super::node_ids::{Directories, ino};
-use crate::process::is_runnable;
+use crate::process::is_idle;
 
 const TRIES_TO_MOVE: usize = 200;
 const BETWEEN_TRIES: Duration = Duration::from_millis(25);
 
-/// How long an answer may take to wake its thread, and how long that thread may then wait for a processor.
-const LONGEST_WAKING: Duration = Duration::from_millis(50);
+/// How long a thread that has been answered may wait for a processor. One that is hidden is taken to get one soon.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
+const USUAL_QUEUEING: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct Mover {
@@ -102,6 +102,9 @@ impl Mover {
 }
 
 /// For a thread that has asked nothing since. Its call may as well have ended with that lookup.
-fn may_yet_act(thread: u32, answered: Instant) -> bool {
-    answered.elapsed() < LONGEST_WAKING || answered.elapsed() < LONGEST_QUEUEING && is_runnable(thread)
+fn may_yet_act(thread: u32, answered: Option<Instant>) -> bool {
+    answered.is_none_or(|answered| match is_idle(thread) {
+        Some(is_idle) => !is_idle && answered.elapsed() < LONGEST_QUEUEING,
+        None => answered.elapsed() < USUAL_QUEUEING,
+    })
 }

@@ -51,7 +51,8 @@ pub(super) struct Directories {
     ids: HashMap<Ino, Vec<Known>>,
     answers: Recent<(u32, Place), Answer>,
     /// The id that each thread has just been given, until a further request shows that the kernel has acted on it.
-    under_way: Recent<u32, (INodeNo, Instant)>,
+    /// With it is the time at which the answer was sent, once it has been.
+    under_way: Recent<u32, (INodeNo, Option<Instant>)>,
     /// Threads that have been answered `ESTALE`. The kernel then makes the call again, but only once.
     refused: Recent<u32, ()>,
     /// This node's threads that are having the kernel move an id, each with the parent in which its last lookup found that.
@@ -98,7 +99,7 @@ impl Directories {
         }
     }
 
-    /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one.
+    /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one. [`Self::sent`] must follow.
     pub fn found(&mut self, thread: u32, place: Place, dir: Ino) -> (INodeNo, bool) {
         let moving = self.movers.get(&thread).map(|(id, _)| *id).filter(|id| ino(*id) == dir);
         let (ids, state) = (self.ids.entry(dir).or_default(), State::Under(place.0));
@@ -128,7 +129,7 @@ impl Directories {
             *parent = is_moving_it.then_some(place.0);
         }
         match id.filter(|_| !is_moving_it) {
-            Some(id) => self.under_way.insert(thread, (id, Instant::now())),
+            Some(id) => self.under_way.insert(thread, (id, None)),
             None => self.under_way.remove(&thread),
         };
         let (state, key) = (State::Under(place.0), (thread, place));
@@ -141,13 +142,20 @@ impl Directories {
         }
     }
 
+    /// The kernel has been given the answer with `id`, and has woken `thread`.
+    pub fn sent(&mut self, thread: u32, id: INodeNo) {
+        if self.under_way.get(&thread) == Some(&(id, None)) {
+            self.under_way.insert(thread, (id, Some(Instant::now())));
+        }
+    }
+
     /// `thread` has gone on from its last lookup.
     pub fn heard_from(&mut self, thread: u32) {
         self.under_way.remove(&thread);
     }
 
-    /// The threads in which the kernel may yet act on an answer with `id`, and when each had it.
-    pub fn under_way(&self, id: INodeNo) -> Vec<(u32, Instant)> {
+    /// The threads in which the kernel may yet act on an answer with `id`, and when each was sent.
+    pub fn under_way(&self, id: INodeNo) -> Vec<(u32, Option<Instant>)> {
         let given = self.under_way.iter().filter(|(_, (given, _))| *given == id);
         given.map(|(thread, (_, at))| (*thread, *at)).collect()
     }

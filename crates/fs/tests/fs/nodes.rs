@@ -165,6 +165,25 @@ async fn whoever_loses_the_race_to_create_a_file_opens_it_if_its_own_groups_allo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn whoever_loses_the_race_to_create_a_file_follows_its_own_link_within_the_directory() {
+    let (_group, [a, b, _]) = site().await;
+    for (name, target) in [("latest", "log"), ("loop", "loop"), ("far", "old/log"), ("up", "..")] {
+        let link = hawser_model::Body::Symlink(target.into());
+        a.make(USER, Ino::ROOT, name.as_bytes(), link, 0o777).await.unwrap();
+    }
+    let open = async |caller, name: &str, access| {
+        let opened = b.create_or_open(caller, Ino::ROOT, name.as_bytes(), 0o666, access).await;
+        opened.map(|opened| opened.metadata.ino)
+    };
+    assert_eq!(open(USER, "latest", APPEND).await, Ok(b.stat("log").await.ino));
+    assert_eq!(open(USER, "latest", hawser_fs::Access { no_follow: true, ..APPEND }).await, Err(Errno::LOOP));
+    assert_eq!(open(USER, "loop", APPEND).await, Err(Errno::LOOP));
+    for (caller, name) in [(USER, "far"), (USER, "up"), (Caller { uid: 1001, ..USER }, "latest")] {
+        assert_eq!(open(caller, name, APPEND).await, Err(Errno::STALE), "the kernel must follow {name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_save_gets_in_though_another_node_never_stops_saving() {
     let (_group, [quick, slow, _]) = site().await;
     quick.put("f", "").await;

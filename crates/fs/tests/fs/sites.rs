@@ -164,4 +164,12 @@ async fn a_change_of_attributes_follows_a_file_that_was_replaced_since_its_looku
     trade([&shore, &vessel]).await;
     replace_there(0o600).await;
     assert_eq!(mark(latest).await, Err(hawser_fs::Errno::STALE), "the kernel must check this one");
+    let root = hawser_fs::Caller { uid: 0, ..USER };
+    assert_eq!(a.set_xattr(root, latest, b"user.mark".into(), Some(b"y".into()), None).await, Ok(()));
+
+    trade([&shore, &vessel]).await;
+    let last = a.stat("f").await.ino;
+    there.unlink(USER, Ino::ROOT, b"f").await.unwrap();
+    trade([&shore, &vessel]).await;
+    assert_eq!(mark(last).await, Err(hawser_fs::Errno::NOENT));
 }

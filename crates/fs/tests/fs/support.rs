@@ -6,8 +6,15 @@ use hawser_site::testing::Group;
 use hawser_tree::Ino;
 
 pub const USER: Caller = Caller { uid: 1000, gid: 100, umask: 0, thread: 0 };
-pub const READ: Access =
-    Access { read: true, write: false, append: false, truncate: false, execute: false, drop_set_id: false };
+pub const READ: Access = Access {
+    read: true,
+    write: false,
+    append: false,
+    truncate: false,
+    no_follow: false,
+    execute: false,
+    drop_set_id: false,
+};
 pub const UPDATE: Access = Access { write: true, ..READ };
 pub const REWRITE: Access = Access { read: false, truncate: true, ..UPDATE };
 pub const APPEND: Access = Access { read: false, append: true, ..UPDATE };
