@@ -115,8 +115,8 @@ impl Adapter {
 
     /// What a `rename` or `rmdir` must fit. At its second try it goes ahead even if the directory to be `removed` has moved away
     /// again, which then costs that directory its id.
-    fn found(&self, caller: Caller, checked: Vec<Ino>, removed: Option<INodeNo>) -> Found {
-        let is_last_try = self.directories.lock().take_refusal(caller.thread);
+    fn found(&self, caller: Caller, checked: Vec<Ino>, target: &Place, removed: Option<INodeNo>) -> Found {
+        let is_last_try = self.directories.lock().is_second_try(caller.thread, target.clone());
         Found { checked, removed: removed.filter(|_| !is_last_try).map(ino) }
     }
 
@@ -125,6 +125,7 @@ impl Adapter {
         &self,
         req: &Request,
         work: impl Future<Output = Result<()>> + Send + 'static,
+        target: Place,
         outcomes: [(Answer, Outcome); N],
         reply: ReplyEmpty,
     ) {
@@ -134,7 +135,7 @@ impl Adapter {
                 directories.lock().end_change(found, result.map_or(Outcome::Unchanged, |()| *outcome));
             }
             if result == Err(Errno::STALE) {
-                directories.lock().note_refusal(thread);
+                directories.lock().note_refusal(thread, target);
             }
             match result {
                 Ok(()) => reply.ok(),
@@ -288,15 +289,13 @@ impl fuser::Filesystem for Adapter {
         if id == BY_NUMBER {
             return reply.attr(&FOR_EVER, &by_number());
         }
-        let (directories, thread) = (self.directories.clone(), req.pid());
-        directories.lock().heard_from(thread);
-        let is_given_up = directories.lock().is_given_up(id);
+        self.directories.lock().heard_from(req.pid());
+        let is_given_up = self.directories.lock().is_given_up(id);
         let (fs, cache) = (self.fs.clone(), self.cache.clone());
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
             // The kernel asks this before each step from a directory. It would find it empty, or go astray at `..`.
             if is_given_up && metadata.linked {
-                directories.lock().note_refusal(thread);
                 return Err(Errno::STALE);
             }
             cache.up_to_date(ino(id)).await;
@@ -386,10 +385,11 @@ impl fuser::Filesystem for Adapter {
 
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        let removed = self.directories.lock().begin_change(caller.thread, &(parent, name.clone()));
-        let found = self.found(caller, Vec::new(), removed.id);
+        let target = (parent, name.clone());
+        let removed = self.directories.lock().begin_change(caller.thread, &target);
+        let found = self.found(caller, Vec::new(), &target, removed.id);
         let work = async move { fs.remove_dir_checked(caller, ino(parent), &name, Some(found)).await };
-        self.change_names(req, work, [(removed, Outcome::Removed)], reply)
+        self.change_names(req, work, target, [(removed, Outcome::Removed)], reply)
     }
 
     fn rename(
@@ -417,13 +417,14 @@ impl fuser::Filesystem for Adapter {
         let is_exchange = mode == RenameMode::Exchange;
         let checked = [moved.id, displaced.id.filter(|_| is_exchange)];
         let checked = checked.into_iter().flatten().map(ino).collect();
-        let found = self.found(caller, checked, displaced.id.filter(|_| !is_exchange));
+        let found = self.found(caller, checked, &to, displaced.id.filter(|_| !is_exchange));
+        let target = to.clone();
         let outcome = if is_exchange { Outcome::MovedTo(from.0) } else { Outcome::Removed };
         let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];
         let work = async move {
             fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, Some(found)).await
         };
-        self.change_names(req, work, outcomes, reply)
+        self.change_names(req, work, target, outcomes, reply)
     }
 
     /// `EPERM` is how Linux says that a file system has no hard links. Git then renames instead.

@@ -34,6 +34,9 @@ pub(super) const BY_NUMBER: INodeNo = INodeNo((1 << INO_BITS) - 1);
 const REMEMBERED_ANSWERS: usize = 32_768;
 const REMEMBERED_THREADS: usize = 1024;
 
+/// The kernel may ask twice for each name of a `rename`, and both may be the same.
+const LOOKUPS_PER_TRY: usize = 4;
+
 /// What the kernel calls every thread outside the node's process namespace.
 const HIDDEN_THREAD: u32 = 0;
 
@@ -53,8 +56,8 @@ pub(super) struct Directories {
     /// The id that each thread has just been given, until a further request shows that the kernel has acted on it.
     /// With it is the time at which the answer was sent, once it has been.
     under_way: Recent<u32, (INodeNo, Option<Instant>)>,
-    /// Threads that have been answered `ESTALE`. The kernel then makes the call again, but only once.
-    refused: Recent<u32, ()>,
+    /// The target of each call that has been answered `ESTALE`, and how often its thread has looked that up since.
+    refused: Recent<(u32, Place), usize>,
     /// This node's threads that are having the kernel move an id, each with the parent in which its last lookup found that.
     movers: HashMap<u32, (INodeNo, Option<INodeNo>)>,
 }
@@ -133,6 +136,9 @@ impl Directories {
             None => self.under_way.remove(&thread),
         };
         let (state, key) = (State::Under(place.0), (thread, place));
+        if let Some(lookups) = self.refused.remove(&key).filter(|lookups| *lookups < LOOKUPS_PER_TRY) {
+            self.refused.insert(key.clone(), lookups + 1);
+        }
         let last = self.answers.remove(&key).filter(|_| thread == HIDDEN_THREAD).unwrap_or_default();
         let earlier = last.earlier.into_iter().chain(last.id);
         let earlier = earlier.filter(|other| Some(*other) != id && self.state(*other) == Some(state));
@@ -184,13 +190,13 @@ impl Directories {
         };
     }
 
-    pub fn note_refusal(&mut self, thread: u32) {
-        self.refused.insert(thread, ());
+    /// The kernel will make the call again, but only once. That need not come as far as a request.
+    pub fn note_refusal(&mut self, thread: u32, target: Place) {
+        self.refused.insert((thread, target), 0);
     }
 
-    /// Whether `thread` has been answered `ESTALE` since this was last asked.
-    pub fn take_refusal(&mut self, thread: u32) -> bool {
-        self.refused.remove(&thread).is_some()
+    pub fn is_second_try(&mut self, thread: u32, target: Place) -> bool {
+        self.refused.remove(&(thread, target)).is_some()
     }
 
     /// The directories that the kernel has.
