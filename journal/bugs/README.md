@@ -22,6 +22,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (393)
+## Fixed (381)
+## Fixed (366)
+## Fixed (369)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -46,6 +49,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bucket-outage-stops-all-incoming](bucket-outage-stops-all-incoming.md): One edit that needed the bucket stopped all incoming files
 - [bucket-outage-stops-all-outgoing](bucket-outage-stops-all-outgoing.md): One ask that needed the bucket stopped all that a link sent
 - [bucket-outage-stops-saves](bucket-outage-stops-saves.md): Reads that waited for a bucket took every thread, and saves stopped
+- [bundle-leaves-out-latest-saves](bundle-leaves-out-latest-saves.md): A bundle left out the latest saves without a word
 - [bundle-loses-file-between-disks](bundle-loses-file-between-disks.md): The start of a file was reclaimed between two disks of a bundle
 - [bundle-out-of-order-fails-silently](bundle-out-of-order-fails-silently.md): Disks that were applied out of order left a file out, with success
 - [bundle-resumed-lacks-changed-files](bundle-resumed-lacks-changed-files.md): A resumed export had a changed file's entry without its bytes
@@ -125,6 +129,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
+- [handover-then-retiring-loses-history](handover-then-retiring-loses-history.md): Retiring a site lost the old versions and deleted files that only it had
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
@@ -280,6 +285,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rescue-at-retired-primary-finds-nothing](rescue-at-retired-primary-finds-nothing.md): The rescue at a retired primary found nothing
 - [rescue-exposes-private-files](rescue-exposes-private-files.md): The rescue at a retired site opened private files
 - [rescue-leaves-out-names](rescue-leaves-out-names.md): The rescue at a retired site left out renames, empty files and directories
+- [rescue-skips-what-the-lost-primary-had](rescue-skips-what-the-lost-primary-had.md): A rescue left out a save that only a lost primary had received
 - [reset-empties-primary-after-handover](reset-empties-primary-after-handover.md): `reset` emptied the primary's only node after a handover
 - [reset-founds-a-second-site](reset-founds-a-second-site.md): `reset` founded a second site on a guess
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
@@ -314,7 +320,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
 - [restored-site-repeats-draft-while-catching-up](restored-site-repeats-draft-while-catching-up.md): A restored site with its links up took its own saves for lost, and repeated its drafts
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
+- [restored-site-waits-for-nothing](restored-site-waits-for-nothing.md): `hawser wait` at a restored site returned while it showed the backup's tree
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
+- [retiring-after-wait-loses-relayed-file](retiring-after-wait-loses-relayed-file.md): Retiring a site after `hawser wait` lost a file that it held for another
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves

@@ -87,7 +87,7 @@ pub fn is_unfinished(notes: &Path, request: &Export) -> Result<bool, Error> {
     Ok(!request.restart && note(notes, request)?.load::<Cursor>().is_some())
 }
 
-/// Writes what is `lacking`. If that ends early, for whatever reason, the next call carries on.
+/// Writes what is `lacking`, of what is in the log. If that ends early, for whatever reason, the next call carries on.
 pub async fn export(
     site: &Site,
     (keys, signer): (Keys<'_>, &Signer),
@@ -97,7 +97,6 @@ pub async fn export(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     request.dirs.iter().try_for_each(|dir| fs::create_dir_all(dir).map_err(at(dir)))?;
-    site.stop_doubting(|_| true).await;
     let (note, fleet) = (note(notes, request)?, site.fresh().await.tree().genesis().fleet);
     let cursor = note.load().filter(|_| !request.restart).unwrap_or_else(|| {
         let bundle = BundleId(Time::from(SystemTime::now()).0 as u64);

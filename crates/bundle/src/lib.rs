@@ -41,6 +41,8 @@ pub struct Progress {
     pub began_earlier: bool,
     /// Files that the site still lacks after all that was given.
     pub still_incoming: u64,
+    /// The paths of files whose latest changes are not in the log yet, and so not in the bundle.
+    pub unlogged: Vec<String>,
     /// Files written, or made readable.
     pub files: u64,
     /// How many things went wrong without stopping the rest.

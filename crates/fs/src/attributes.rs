@@ -296,7 +296,7 @@ impl FileSystem {
             None => false,
         };
         // A version that is no longer shown may or may not have been committed; never claim that it was.
-        let committed = !unsaved && self.0.site.view().log().is_committed(ino).unwrap_or(false);
+        let committed = !unsaved && self.0.site.view().is_committed(ino).unwrap_or(false);
         Ok(if committed { "committed" } else { "tentative" }.into())
     }
 

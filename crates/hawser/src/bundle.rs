@@ -122,6 +122,12 @@ fn conclude(verb: &str, progress: &BundleProgress) -> Result<()> {
             "The log no longer goes back that far, so it holds only bytes. Apply it once the link has brought the names."
         );
     }
+    if !progress.unlogged.is_empty() {
+        say!(
+            "It may lack the latest changes to these files, which are open for writing or named by an alarm:"
+        );
+        progress.unlogged.iter().for_each(|path| say!("  {}", plain(path)));
+    }
     progress.problems.iter().for_each(|problem| say!("  {}", plain(problem)));
     ensure!(
         progress.failures == 0,

@@ -11,7 +11,7 @@ use hawser_model::SiteName;
 use hawser_node::{Client, FleetOrder, Request, Response};
 
 use crate::args::{Own, Running, duration};
-use crate::ask::{ask, find, unexpected};
+use crate::ask::{ask, find, follow, unexpected};
 use crate::escape::{plain, say, stdout};
 
 #[derive(clap::Subcommand)]
@@ -47,6 +47,8 @@ pub(crate) enum Primary {
 #[derive(clap::Subcommand)]
 pub(crate) enum Site {
     /// At the primary: take a site out of the fleet for good, whether it is running or not
+    ///
+    /// If it is running, the old versions and deleted files that it has are fetched first.
     Retire {
         /// The site
         name: SiteName,
@@ -208,7 +210,12 @@ fn order(Change { node, yes }: Change, order: FleetOrder) -> Result<PathBuf> {
     if !yes {
         bail!("nothing has been done\nhint: to go ahead, run this again with --yes");
     }
-    ask(&data, Request::Fleet { order, confirmed: true }).map(|_| data)
+    match follow(Client::ask(&data, &Request::Fleet { order, confirmed: true })?, None)? {
+        Response::Consequences(remark) if remark.is_empty() => {}
+        Response::Consequences(remark) => writeln!(stdout(), "{remark}")?,
+        other => return Err(unexpected(other)),
+    }
+    Ok(data)
 }
 
 /// Waits until `heir`, or else this site, is seen to commit.

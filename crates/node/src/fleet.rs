@@ -6,7 +6,9 @@ use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
 use hawser_replica::{Command, Log};
 use hawser_tree::View;
 use hawser_trust::Credentials;
+use hawser_wan::{HistoryError, Waiting};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::home::{Home, Identity};
@@ -31,8 +33,13 @@ pub enum FleetOrder {
 type Plan = (FleetChange, String);
 
 impl Node {
-    /// Says what `order` does, and does it if it is `confirmed`.
-    pub(crate) async fn order_fleet(&self, order: FleetOrder, confirmed: bool) -> Result<String, String> {
+    /// Says what `order` would do. If it is `confirmed`, does it, and returns what there is to add, if anything.
+    pub(crate) async fn order_fleet(
+        &self,
+        order: FleetOrder,
+        confirmed: bool,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<String, String> {
         self.require_current().await?;
         let (rows, contact) = (self.fresh().await?, self.wan.contact().await.unwrap_or_default());
         let (change, plan) = block_in_place(|| {
@@ -41,11 +48,36 @@ impl Node {
             Planner { view: rows.tree(), log: rows.log(), ours: self.credentials(), reached }.plan(order)
         })?;
         drop(rows);
-        if confirmed {
-            tracing::warn!(plan, "an administrator is changing the fleet");
-            self.site.execute(Command::Fleet(change)).await.map_err(|refusal| refusal.to_string())?;
+        if !confirmed {
+            return Ok(plan);
         }
-        Ok(plan)
+        let remark = match change {
+            FleetChange::Retire(site) => self.take_history_of(site, progress).await?,
+            _ => String::new(),
+        };
+        tracing::warn!(plan, remark, "an administrator is changing the fleet");
+        self.site.execute(Command::Fleet(change)).await.map_err(|refusal| refusal.to_string())?;
+        Ok(remark)
+    }
+
+    /// A site that is away can be retired all the same, since it may be lost. That is then remarked on.
+    async fn take_history_of(
+        &self,
+        site: SiteId,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<String, String> {
+        let name = name_of(&self.site.view().tree(), site);
+        match self.wan.fetch_history_of(site, progress).await {
+            Ok(()) => Ok(String::new()),
+            Err(HistoryError::Away) => Ok(format!(
+                "This site lacks some old versions or deleted files, and {name} did not answer. Any that only it has \
+                 can now be had only there, with `hawser history --cat`."
+            )),
+            Err(error) => Err(format!(
+                "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
+                 hint: run this again. To give them up, stop its nodes first"
+            )),
+        }
     }
 
     /// Fails at a site that has been superseded, which no longer speaks for anybody.
@@ -201,10 +233,20 @@ impl Planner<'_> {
              previous versions.\n\
              What it has not sent stays on its disks: see `hawser site unsent --help`."
         );
+        let others = self.view.wants(None).filter(|want| want.author != *id).count();
+        if others > 0 {
+            plan += &format!(
+                "\n{others} file(s) of other sites have not arrived either, and it may have the only copies."
+            );
+        }
         if self.reached.contains(id) {
             plan += &format!(
-                "\nIt is running. To lose nothing, stop work there and run `hawser wait --site {name}` first."
+                "\nIt is running. To lose nothing, stop work there and run `hawser wait --site {name}` first.\n\
+                 Its old versions and deleted files will be fetched before it leaves, so keep it running until then."
             );
+        } else {
+            plan += "\nIt cannot be reached, so old versions and deleted files that only it has leave with it. \
+                     If it can still run, start it first.";
         }
         if self.view.has_authority(*id) {
             plan += "\nIts disks hold the fleet's authority, which this does not void: erase them, or see `hawser rekey --help`.";

@@ -92,7 +92,7 @@ impl Node {
                 found => found?,
             };
             let (item, is_unsaved) = (view.stat(ino)?, unsaved.contains(&ino));
-            let is_committed = !is_unsaved && rows.log().is_committed(ino)?;
+            let is_committed = !is_unsaved && rows.is_committed(ino)?;
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
                 state: if is_committed { State::Committed } else { State::Tentative },

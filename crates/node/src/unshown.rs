@@ -22,7 +22,8 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
         Some((want, between))
     })?;
     let is_on_the_way = |id| id == want.seen.object || between.contains(&id);
-    let is_committed = want.stored && !rows.log().tentative_objects().any(is_on_the_way);
+    let is_committed =
+        want.stored && !rows.may_give_way() && !rows.log().tentative_objects().any(is_on_the_way);
     Some(PathReport {
         path: spell(path),
         state: if is_committed { State::Committed } else { State::Tentative },

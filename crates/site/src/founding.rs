@@ -3,10 +3,9 @@
 use hawser_model::{Founding, Tenure};
 use hawser_replica::Command;
 use hawser_tree::Call;
-use hawser_tree::storage::{Table, load};
 
 use crate::Site;
-use crate::order::{Order, Row};
+use crate::order::Order;
 
 impl Site {
     /// Whether the fleet, or the site's other nodes, have gone on without these. They then take no changes and hold no links.
@@ -32,8 +31,8 @@ impl Site {
     /// know nothing of that, so the word lapses when this site hears of one, or becomes it.
     pub fn is_retired(&self) -> bool {
         let rows = self.view();
-        let told: Option<Tenure> = load(&rows, Table::Host, Row::Retired.key()).flatten();
-        told.is_some_and(|told| hawser_replica::is_started(&rows) && told >= rows.tree().regime().tenure)
+        rows.retired_in()
+            .is_some_and(|told| hawser_replica::is_started(&rows) && told >= rows.tree().regime().tenure)
     }
 
     /// Records that word, with the tenure that its sender knew of, or takes it back.

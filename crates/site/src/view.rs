@@ -1,7 +1,9 @@
 //! Reading the site's metadata.
 
+use hawser_model::Tenure;
 use hawser_store::Snapshot;
 use hawser_tree::storage::{Rows, Scan, Table, load};
+use hawser_tree::{CallError, Ino};
 
 use crate::Position;
 use crate::order::Row;
@@ -33,6 +35,21 @@ impl View {
     /// The entries that the site holds, and their commit order.
     pub fn log(&self) -> hawser_replica::Log<'_> {
         hawser_replica::Log::new(&self.rows)
+    }
+
+    /// Like [`hawser_replica::Log::may_give_way`]. A retired site hears of a later primary only by being refused.
+    pub fn may_give_way(&self) -> bool {
+        self.retired_in() > Some(self.tree().regime().tenure) || self.log().may_give_way()
+    }
+
+    /// Like [`hawser_replica::Log::is_committed`], and likewise.
+    pub fn is_committed(&self, ino: Ino) -> Result<bool, CallError> {
+        Ok(self.log().is_committed(ino)? && !self.may_give_way())
+    }
+
+    /// The tenure known to whoever told this site that it is retired.
+    pub(crate) fn retired_in(&self) -> Option<Tenure> {
+        load(self, Table::Host, Row::Retired.key()).flatten()
     }
 }
 

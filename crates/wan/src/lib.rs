@@ -9,6 +9,7 @@ mod drain;
 mod fetch;
 mod founding;
 mod gateway;
+mod history;
 mod hurry;
 mod log;
 mod mark;
@@ -38,6 +39,7 @@ use serde::{Deserialize, Serialize};
 pub use delivery::Delivered;
 pub use drain::Drain;
 use gateway::Gateway;
+pub use history::HistoryError;
 pub use hurry::Scope;
 use mark::Topic;
 pub use progress::{PeerProgress, Progress, Wait};
@@ -194,7 +196,7 @@ impl Wan {
         }
     }
 
-    /// Names all that `site` had saved when this was called, however long it takes to reach it.
+    /// Names all that `site` had saved or received when this was called, however long it takes to reach it.
     async fn mark_of(&self, site: SiteId) -> Vector {
         if site == self.0.net.site() {
             return mark::take(&self.0.site).await;
@@ -207,9 +209,15 @@ impl Wan {
         self.report_of(site, Topic::Lacking).await
     }
 
+    /// Those of `things` of which `site` says yes, however long it takes to reach it.
+    async fn which_at<T: Copy>(&self, site: SiteId, things: &[T], topic: fn(Vec<T>) -> Topic) -> Vec<T> {
+        let answers: Vec<bool> = self.report_of(site, topic(things.to_vec())).await;
+        things.iter().zip(answers).filter_map(|(thing, yes)| yes.then_some(*thing)).collect()
+    }
+
     async fn report_of<T: DeserializeOwned>(&self, site: SiteId, topic: Topic) -> T {
         loop {
-            if let Some(Answer::Report(report)) = self.ask(Question::Report(site, topic)).await
+            if let Some(Answer::Report(report)) = self.ask(Question::Report(site, topic.clone())).await
                 && let Ok(report) = codec::decode(&report)
             {
                 return report;

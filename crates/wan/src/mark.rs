@@ -1,6 +1,7 @@
-//! Asks other sites what they have saved, or what they lack.
+//! Asks other sites what they have, or what they lack.
 //!
-//! A site's *mark* is the version vector of its own entries, taken once its drafts are sealed. Two sites
+//! A site's *mark* is the version vector of all entries that it holds, taken once its drafts are sealed. Other sites'
+//! entries count, since their authors may have been lost, or restored from a backup. Two sites
 //! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
 //! answer is signed so that they cannot make it smaller.
 
@@ -9,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use hawser_model::SiteId;
+use futures_util::future::join_all;
 use hawser_model::codec::{self, DecodeError};
+use hawser_model::{Content, Seen, SiteId};
 use hawser_net::Lane;
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
@@ -29,19 +31,23 @@ const COPIES: usize = 8;
 const QUEUED_MESSAGES: usize = 128;
 /// Questions from one link that are being answered. More are dropped likewise.
 const OPEN_QUESTIONS: usize = 64;
-/// Room for the mark of a site that has had some 20,000 leaders. Relays queue messages, so they must be small.
-const MAX_MESSAGE_BYTES: usize = 512 << 10;
+/// Room for the mark of a fleet that has had some 50,000 leaders. Relays queue messages, so they must be small.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 
 /// What a site is asked to report.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Topic {
     /// Its mark, as a [`Vector`].
     Saved,
     /// A [`Lacking`].
     Lacking,
+    /// For each of these versions, whether it has landed there, as a `Vec<bool>`.
+    Landed(Vec<Seen>),
+    /// For each of these, whether it can supply all the bytes, likewise.
+    Holds(Vec<Content>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,7 +93,7 @@ pub(crate) struct Marks {
     asking: Mutex<HashMap<u64, Asking>>,
 }
 
-/// Names all that this site had saved when this was called.
+/// Names all that this site had saved or received when this was called.
 pub(crate) async fn take(site: &Site) -> Vector {
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
     let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
@@ -102,8 +108,7 @@ pub(crate) async fn take(site: &Site) -> Vector {
         draft.timed || draft.is_stuck || draft.is_in_doubt || draft.held_saves.iter().any(is_awaited)
     })
     .await;
-    let rows = site.view();
-    rows.log().held().of_site(rows.tree().site())
+    site.view().log().held()
 }
 
 /// Waits for the drafts that `matter` now to be sealed in their own time. Sealing them early could
@@ -146,10 +151,10 @@ impl Marks {
     pub(crate) async fn ask(&self, site: SiteId, topic: Topic) -> Vec<u8> {
         let (nonce, (reply_to, mut reply)) = (rand::random(), oneshot::channel());
         self.asking.lock().retain(|_, (.., reply_to)| !reply_to.is_closed());
-        self.asking.lock().insert(nonce, (site, topic, reply_to));
+        self.asking.lock().insert(nonce, (site, topic.clone(), reply_to));
         let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
         loop {
-            self.pass_on(nonce, site, topic, Vec::new(), COPIES);
+            self.pass_on(nonce, site, &topic, Vec::new(), COPIES);
             tokio::select! {
                 report = &mut reply => return report.expect("a question stays listed until it is answered"),
                 _ = links.changed() => pause = FIRST_RETRY,
@@ -177,7 +182,7 @@ impl Marks {
                         path.push(peer);
                         while answers.try_join_next().is_some() {}
                         if site != self.me {
-                            self.pass_on(nonce, site, topic, path, copies.min(COPIES));
+                            self.pass_on(nonce, site, &topic, path, copies.min(COPIES));
                         } else if answers.len() < OPEN_QUESTIONS {
                             answers.spawn(tokio::time::timeout(
                                 ANSWER_LIMIT,
@@ -198,7 +203,7 @@ impl Marks {
         }
     }
 
-    fn pass_on(&self, nonce: u64, site: SiteId, topic: Topic, path: Vec<SiteId>, copies: usize) {
+    fn pass_on(&self, nonce: u64, site: SiteId, topic: &Topic, path: Vec<SiteId>, copies: usize) {
         let links = self.links.borrow();
         let open = links.iter().filter(|(peer, queue)| !queue.is_closed() && !path.contains(peer));
         let (direct, relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
@@ -211,19 +216,34 @@ impl Marks {
         };
         let copies = copies.saturating_sub(next.len()) / next.len().max(1);
         for (_, queue) in next {
-            let _ = queue.try_send(Message::Ask { nonce, site, topic, path: path.clone(), copies });
+            let _ = queue.try_send(Message::Ask {
+                nonce,
+                site,
+                topic: topic.clone(),
+                path: path.clone(),
+                copies,
+            });
         }
     }
 
     async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
         let site = self.site.clone();
-        let report = match topic {
+        let report = match topic.clone() {
             Topic::Saved => codec::encode(&take(&site).await),
             Topic::Lacking => {
                 hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
             }
+            Topic::Landed(versions) => {
+                let rows = site.fresh().await;
+                let landed =
+                    move || Vec::from_iter(versions.into_iter().map(|it| rows.tree().has_landed(it)));
+                codec::encode(&hawser_site::blocking(landed).await)
+            }
+            Topic::Holds(contents) => {
+                codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
+            }
         };
-        let signature = self.key.sign(&statement(nonce, topic, &report));
+        let signature = self.key.sign(&statement(nonce, &topic, &report));
         self.pass_back(nonce, path, report, signature);
     }
 
@@ -234,13 +254,14 @@ impl Marks {
             }
             return;
         }
-        let Some((site, topic)) = self.asking.lock().get(&nonce).map(|(site, topic, _)| (*site, *topic))
+        let Some((site, topic)) =
+            self.asking.lock().get(&nonce).map(|(site, topic, _)| (*site, topic.clone()))
         else {
             return;
         };
         let member = self.site.view().tree().member(site);
         let key = member.and_then(|member| VerifyingKey::from_bytes(&member.key.0).ok());
-        if key.is_none_or(|key| key.verify_strict(&statement(nonce, topic, &report), &signature).is_err()) {
+        if key.is_none_or(|key| key.verify_strict(&statement(nonce, &topic, &report), &signature).is_err()) {
             tracing::error!(%site, "ignored an answer that does not bear that site's signature");
         } else if let Some((.., reply_to)) = self.asking.lock().remove(&nonce) {
             let _ = reply_to.send(report);
@@ -249,7 +270,7 @@ impl Marks {
 }
 
 /// The label keeps this apart from everything else that a site's key signs.
-fn statement(nonce: u64, topic: Topic, report: &[u8]) -> Vec<u8> {
+fn statement(nonce: u64, topic: &Topic, report: &[u8]) -> Vec<u8> {
     codec::encode(&("hawser mark", nonce, topic, report))
 }
 
@@ -268,7 +289,7 @@ mod tests {
             let tell = Message::Tell { nonce: 0, path, report, signature: Signature::from_bytes(&[0; 64]) };
             Message::decode(&codec::encode(&tell)).is_ok()
         };
-        assert!(is_taken(COPIES, 20_000));
+        assert!(is_taken(COPIES, 50_000));
         assert!(!is_taken(1000, 1) && !is_taken(1, 200_000));
     }
 }

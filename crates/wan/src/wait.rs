@@ -15,6 +15,9 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::Wan;
+use crate::mark::Topic;
+
+const VERSIONS_PER_QUESTION: usize = 4096;
 
 /// How far the saves must have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +48,8 @@ pub enum Waiting {
     Outgoing(usize),
     /// Programs at this site, which keep other sites' changes to this many files from being shown.
     Programs(usize),
+    /// The history of a site that is to be retired, of which this many versions have come.
+    History(usize),
     /// One of the others, with the locks that may be holding it up, in words.
     Because(Box<Self>, String),
     /// Files that have been put before all others.
@@ -74,6 +79,7 @@ impl fmt::Display for Waiting {
             Self::Programs(files) => {
                 write!(f, "programs here to let go of {files} file(s) that changed elsewhere")
             }
+            Self::History(done) => write!(f, "its old versions and deleted files to arrive ({done} so far)"),
             Self::Because(waiting, locks) => write!(f, "{waiting}: {locks}"),
             Self::Fetching { files, done_bytes, total_bytes } => {
                 const WIDTH: usize = 24;
@@ -138,7 +144,13 @@ impl Wan {
             }
             self.await_entries(more, goal, progress).await;
         }
-        self.await_bytes(&sites, names.is_empty(), goal, progress).await;
+        let mut relayed = Vec::new();
+        if goal == Goal::Committed {
+            for site in members().into_iter().filter(|member| names.contains(&member.name)) {
+                relayed.extend(self.relayed_by(site, &sites, progress).await);
+            }
+        }
+        self.await_bytes(&sites, relayed, names.is_empty(), goal, progress).await;
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
@@ -192,17 +204,52 @@ impl Wan {
             if !log.held().covers(&marks) || log.is_adopting() {
                 return Some(Waiting::Entries);
             }
-            (goal == Goal::Committed && (!log.committed().covers(&marks) || log.may_give_way()))
+            // A primary that was restored has yet to say which of the bytes that are called stored it lacks.
+            let is_unsure = rows.may_give_way() || log.is_primary() && rows.tree().totals().owed_files > 0;
+            (goal == Goal::Committed && (!log.committed().covers(&marks) || is_unsure))
                 .then_some(Waiting::Commits)
         })
         .await;
     }
 
-    /// Only the bytes of `sites`: those of a site that was not named may be out of reach for weeks.
+    /// The versions that `site` has and the primary lacks, other than those of `authors`. It may have the only copy.
+    async fn relayed_by(
+        &self,
+        site: Member,
+        authors: &BTreeSet<SiteId>,
+        progress: &watch::Sender<Waiting>,
+    ) -> Vec<Seen> {
+        let rows = self.0.site.view();
+        if site.id == rows.tree().primary() {
+            return Vec::new();
+        }
+        let mut unstored: Vec<Seen> = block_in_place(|| {
+            let view = rows.tree();
+            let versions = view.unstored().flat_map(|newest| view.superseded(newest.object).chain([newest]));
+            versions.filter(|it| !authors.contains(&it.version.origin.site) && !view.is_stored(*it)).collect()
+        });
+        if site.id == rows.tree().site() {
+            block_in_place(|| unstored.retain(|seen| rows.tree().has_landed(*seen)));
+            return unstored;
+        }
+        drop(rows);
+        let mut landed = Vec::new();
+        for versions in unstored.chunks(VERSIONS_PER_QUESTION) {
+            progress.send_replace(Waiting::Answers(vec![site.name.clone()]));
+            tokio::select! {
+                more = self.which_at(site.id, versions, Topic::Landed) => landed.extend(more),
+                () = self.retirement_of(site.id) => break,
+            }
+        }
+        landed
+    }
+
+    /// Only the bytes of `sites`, and what they have `relayed`: those of other sites may be out of reach for weeks.
     /// What retired sites saved counts if `sites` are the whole fleet, and as the primary's if that holds it.
     async fn await_bytes(
         &self,
         sites: &BTreeSet<SiteId>,
+        relayed: Vec<Seen>,
         is_fleet: bool,
         goal: Goal,
         progress: &watch::Sender<Waiting>,
@@ -223,7 +270,7 @@ impl Wan {
             };
             let incoming: Vec<_> = view.wants(None).map(|want| want.seen).flat_map(theirs_in).collect();
             let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
-            (incoming, unstored.flat_map(theirs_in).collect::<Vec<_>>())
+            (incoming, unstored.flat_map(theirs_in).chain(relayed).collect::<Vec<_>>())
         });
         self.until(progress, |rows| {
             // Stopping at the first that is missing keeps each look cheap, with a million files to come.

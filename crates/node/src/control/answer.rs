@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use super::{Request, Response};
 use crate::access::Caller;
 use crate::serve::{Node, Starting};
+use crate::unsent::Purpose;
 
 pub(super) const READ_BYTES: usize = 4 << 20;
 
@@ -91,9 +92,9 @@ pub(super) async fn answer(
             opened()?.remove_node(&which, may_lose, progress).await.map(|()| Response::Done)
         }
         Request::Fleet { order, confirmed } => {
-            serving()?.order_fleet(order, confirmed).await.map(Response::Consequences)
+            serving()?.order_fleet(order, confirmed, progress).await.map(Response::Consequences)
         }
-        Request::Unsent => serving()?.unsent().await.map(Response::Paths),
+        Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(Response::Paths),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),
         Request::Recover(plan) => {

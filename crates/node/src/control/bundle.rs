@@ -8,11 +8,13 @@ use hawser_model::{Csn, SiteName};
 use hawser_replica::Lacking;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::block_in_place;
 
 use super::Response;
 use super::answer::{ADMINISTRATORS_ONLY, serving};
 use crate::access::Caller;
 use crate::serve::{Node, Starting};
+use crate::status::spell;
 
 const NOTES_DIR: &str = "bundles";
 
@@ -52,6 +54,12 @@ pub(super) async fn work(
                 Some(site) if !resumes => node.lacking_at(site, since).await?,
                 _ => Lacking::default(),
             };
+            let unlogged = node.wan.await_saves_logged().await;
+            let unlogged = block_in_place(|| {
+                let rows = node.site.view();
+                Vec::from_iter(unlogged.into_iter().filter_map(|ino| Some(spell(&rows.tree().path(ino)?))))
+            });
+            progress.send_modify(|progress| progress.unlogged = unlogged);
             let key = node.identity.credentials.signing_key();
             let authority = node.credentials().commit_key(&node.identity.genesis.primary.name);
             let keys = hawser_replica::Keys { site: &key, authority: authority.as_ref() };

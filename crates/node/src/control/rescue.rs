@@ -17,6 +17,7 @@ use super::answer::{ADMINISTRATORS_ONLY, READ_BYTES, text};
 use super::{Response, frame, serving};
 use crate::access::Caller;
 use crate::serve::Starting;
+use crate::unsent::Purpose;
 
 pub(super) async fn converse(mut stream: UnixStream, caller: &Caller, node: &Starting) -> io::Result<()> {
     let outcome = send_archive(&mut stream, caller, node).await;
@@ -36,7 +37,7 @@ async fn send_archive(
         stream.write_all(&frame(&Ok::<_, String>(Response::Bytes(bytes, 0)))).await.map_err(text)
     };
     let (node, mut sent, mut damaged) = (serving(node)?, HashSet::new(), Vec::new());
-    let (unsent, rows) = (node.unsent().await?, node.fresh().await?);
+    let (unsent, rows) = (node.unsent(Purpose::Rescue).await?, node.fresh().await?);
     let with_ancestors = unsent.iter().flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
     for path in with_ancestors.filter(|path| sent.insert(*path)).collect::<Vec<_>>() {
         let item = block_in_place(|| Ok(rows.tree().stat(caller.resolve(&rows.tree(), path)?)?));

@@ -49,7 +49,7 @@ impl Node {
     pub(super) async fn listing(&self, path: &[Name], from: &[u8]) -> Result<Listing, String> {
         let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
         let list = || {
-            let (view, log) = (rows.tree(), rows.log());
+            let view = rows.tree();
             let dir = Caller::ROOT.resolve(&view, path)?;
             let after = (!from.is_empty()).then(|| Cursor(view.genesis().names.key(from).into_owned()));
             let page = view.list(dir, after.as_ref(), NAMES_PER_PAGE)?;
@@ -68,7 +68,7 @@ impl Node {
                     size: item.body.bytes_apart().map_or(0, |content| content.size),
                     modified: item.mtime.to_string(),
                     site: site_name(&view, item.author),
-                    state: if log.is_committed(ino)? && !unsaved.contains(&ino) {
+                    state: if rows.is_committed(ino)? && !unsaved.contains(&ino) {
                         State::Committed
                     } else {
                         State::Tentative

@@ -210,6 +210,12 @@ impl Site {
         }
     }
 
+    /// Like [`Self::hold`], but it does not wait for nodes that are down. Returns whether it succeeded.
+    pub async fn try_hold(&self, content: Content) -> bool {
+        self.mend().await;
+        self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await.is_ok()
+    }
+
     /// Whether every node has said that it cannot supply some of `content`. A store that fails has said nothing.
     pub async fn lacks(&self, content: Content) -> bool {
         let pulled = self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await;

@@ -1,5 +1,7 @@
 //! What is still on its way: bytes to this site, bytes to the primary, and drafts to the log.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{Content, Name, NodeId, ObjectId, Place, Seen, SiteId};
 
 use super::View;
@@ -243,6 +245,19 @@ impl View<'_> {
         let slots = objects.flat_map(|object| self.record(object).sketch).flat_map(|sketch| sketch.slots);
         let held = slots.filter(|slot| slot.hold.as_ref().is_some_and(|hold| hold.is_by(node)));
         held.filter_map(|slot| Some(slot.now?.ino)).collect()
+    }
+
+    /// The files whose content is kept from the log until a program closes them.
+    pub fn held_files(&self) -> BTreeSet<Ino> {
+        let objects = self.all_drafts().into_iter().flat_map(|(_, draft)| draft.objects);
+        let slots = objects.flat_map(|object| self.record(object).sketch).flat_map(|sketch| sketch.slots);
+        slots.filter(|slot| slot.hold.is_some()).filter_map(|slot| Some(slot.now?.ino)).collect()
+    }
+
+    /// The files of the drafts that [are stuck](DraftInfo::is_stuck).
+    pub fn stuck_files(&self) -> BTreeSet<Ino> {
+        let stuck = self.all_drafts().into_iter().filter(|(_, draft)| draft.is_stuck);
+        stuck.flat_map(|(_, draft)| draft.objects).flat_map(|object| self.inodes_of(object)).collect()
     }
 
     /// What is known of a file's content, if that is held.
