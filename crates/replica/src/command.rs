@@ -127,6 +127,8 @@ pub enum Command {
     HoldUnseen(hawser_tree::At, Vec<hawser_tree::Witness>),
     /// Deals with some of [`View::strays`](hawser_tree::View::strays).
     CopyStrays(Vec<hawser_model::ObjectId>),
+    /// Like [`Self::Land`], for a version that was incoming and that superseded nodes have delivered.
+    LandDelivered(Seen),
 }
 
 /// What a command returns.
@@ -325,6 +327,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             tree.read_ahead_of_landing(versions);
             writer.land(tree, versions);
         }
+        Command::LandDelivered(seen) => match &tree.save_delivered(*seen)[..] {
+            [] => writer.land(tree, &[*seen]),
+            ops => writer.write_from_here(tree, ops),
+        },
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);

@@ -8,11 +8,15 @@
 //!
 //! A retired author says nothing any more, so all others speak at once, and it is not waited for.
 //!
+//! A site that gets the bytes after it has spoken says that it has them, and is then the one with the newest version.
+//! Another site that is still silent had them too, so nobody can have given them up meanwhile. That is not so for bytes
+//! that superseded nodes deliver. Those are saved again, since a save prevails over a delete that had not seen it.
+//!
 //! Time plays no part. While one vessel is away it may hold the bytes, so the file stays incoming.
 
 use hawser_model::{Action, Content, Lamport, Name, ObjectId, Op, Place, Seen};
 
-use crate::object::{Branch, Doubt, NoteKind, OldVersion, Stamp};
+use crate::object::{Branch, Doubt, Note, NoteKind, OldVersion, Stamp};
 use crate::record::Record;
 use crate::storage::{Key, Table};
 use crate::{Remains, Tree, View};
@@ -36,6 +40,15 @@ impl View<'_> {
             };
             due.filter_map(head).collect::<Vec<_>>()
         })
+    }
+
+    /// If this site has said that it lacks a version that is still incoming: what takes that back.
+    pub fn retraction(&self, seen: Seen) -> Option<Op> {
+        self.rows.get(Table::Doubted, Key::of(seen.object).as_ref())?;
+        let record = self.record(seen.object);
+        let branch = record.incoming().find(|branch| branch.head.id == seen.version)?;
+        let has_spoken = branch.doubts.iter().any(|doubt| doubt.site == self.site());
+        has_spoken.then_some(Op { seen, action: Action::Lack { has: Some(branch.head.depth) } })
     }
 
     /// Whether a version is lacked by the primary and by another site. One site's word is too little: while it is
@@ -166,6 +179,21 @@ impl Tree<'_> {
         earlier.and_then(|earlier| self.land(earlier));
         let view = self.view();
         if view.is_primary() { view.missing_of(seen.object, &view.record(seen.object)) } else { Vec::new() }
+    }
+
+    /// For a version that was incoming, and whose bytes have been delivered: the operations that save it again,
+    /// if it has been given up meanwhile or still could be. The version that they make is here.
+    pub fn save_delivered(&mut self, seen: Seen) -> Vec<Op> {
+        let view = self.view();
+        let Some(object) = view.object(seen.object) else { return Vec::new() };
+        let Some(found) = view.find(&object, seen) else { return Vec::new() };
+        let lost = Note { kind: NoteKind::Lost, by: found.version.by };
+        let is_given_up = !view.wants_of(seen.object).iter().any(|want| want.seen == seen)
+            && object.branches[found.branch].notes.contains(&lost);
+        if found.version.stored || !is_given_up && view.retraction(seen).is_none() {
+            return Vec::new();
+        }
+        self.put_back(&object, seen, found).into()
     }
 
     /// The operations that follow from this site's lacking a version. Any that they make is here.

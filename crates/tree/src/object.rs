@@ -116,7 +116,7 @@ pub struct LateChange {
 pub struct Doubt {
     /// The site.
     pub site: SiteId,
-    /// The depth of the newest version that it has of the same branch.
+    /// The depth of the newest version that it has of the same branch. That is the head's, if the bytes have come since.
     pub has: Option<u64>,
 }
 

@@ -272,7 +272,9 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
     }
     for files in block_in_place(|| awaited_from(site, peer.site)).chunks(FILES_AT_ONCE) {
         let (versions, _pins) = fetch(site, sender, files).await?;
-        site.land(&versions).await.map_err(io::Error::other)?;
+        for seen in versions {
+            site.execute_remote(Command::LandDelivered(seen)).await.map_err(io::Error::other)?;
+        }
     }
     Ok(())
 }

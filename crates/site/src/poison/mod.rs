@@ -87,7 +87,7 @@ impl Sort {
         match command {
             Command::Call { uid, .. } | Command::CarryOut { uid, .. } => Self::Call(*uid),
             Command::Ingest { .. } | Command::Transfer { .. } => Self::Intake,
-            Command::Land(_) => Self::Landing,
+            Command::Land(_) | Command::LandDelivered(_) => Self::Landing,
             Command::Tick { .. } | Command::Seal | Command::SealDraft(_) | Command::ReviewDrafts { .. } => {
                 Self::Sealing
             }
