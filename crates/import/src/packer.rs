@@ -9,7 +9,7 @@ use hawser_content::{Purpose, Saved};
 use hawser_model::{AttrChange, Attrs, Body, Kind, Name, Time};
 use hawser_replica::Command;
 use hawser_site::Site;
-use hawser_tree::{Call, Imported, Ino, Item, Listed, Plan, Protection, Shipment, placeholder};
+use hawser_tree::{Call, Companion, Imported, Ino, Item, Listed, Plan, Protection, Shipment, placeholder};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
@@ -120,6 +120,12 @@ impl Packer {
             self.batch.unchanged += 1;
             return self.count();
         }
+        if self.is_stale_log(found.path) {
+            return self.problem(
+                found.path,
+                "it is named like the log of a database that has been used in the tree",
+            );
+        }
         match open().map_err(Error::Source).and_then(|reader| self.store(reader)) {
             Ok(saved) if saved.content.size == size => {
                 let (body, is_new) = (Body::File(saved.content), self.make_way(found.path)?);
@@ -131,6 +137,19 @@ impl Packer {
             Err(Error::Source(error)) => self.problem(found.path, error),
             Err(error) => Err(error),
         }
+    }
+
+    /// SQLite would write an old log over its database's later commits.
+    fn is_stale_log(&mut self, path: &Path) -> bool {
+        let Ok(mut path) = self.names(path) else { return false };
+        let Some((_, name)) = path.pop().and_then(|name| Companion::of(&name)) else { return false };
+        path.push(name);
+        self.in_tree(&path).is_some_and(|database| {
+            let (rows, is_first_version) =
+                (self.site.view(), database.seen.object.0 == database.seen.version);
+            matches!(database.body, Body::File(_))
+                && (!is_first_version || rows.tree().is_locked(database.ino))
+        })
     }
 
     /// Adds a copy of something that came earlier in the source, since the tree has no hard links.

@@ -1,0 +1,8 @@
+# Repeating an import brought an old log back beside a live database
+Status: fixed
+
+**How it showed.** Found by a tester of the operator's tools. The import left the database out, but not its `-wal` file. The next reader wrote that over 20 commits.
+**Cause.** A log was taken for a file like any other.
+**Fix.** A file that is named like a database's companion is left out, and reported, if that database has been changed in the tree or is locked (`is_stale_log` in `import/src/packer.rs`).
+**Test.** `tests/defects/history/import-again-undoes-database-commits.sh` showed it before, and holds now.
+**Cost.** A file that only happens to have such a name must then be copied by hand. A log still comes in beside another database of that name which has never been changed in the tree.
