@@ -45,6 +45,12 @@ const ANNOUNCE_EVERY: Duration = Duration::from_millis(100);
 /// How long a primary that has started cold waits for absent peers, which may have a longer commit log.
 const ADOPTION_WAIT: Duration = Duration::from_secs(6);
 
+/// How long it waits for a peer that had a longer one to come back. A peer opens its links again when it hears of a takeover.
+const RETURN_WAIT: Duration = Duration::from_secs(20);
+
+/// A primary that commits nothing for this long, though there is work, may have a full or hung disk.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
+
 /// The most origins that a peer may claim to know of.
 const MAX_ORIGINS: usize = 1 << 20;
 
@@ -70,6 +76,10 @@ pub struct Exchange {
     proof: Option<Claim>,
     diverged: BTreeSet<SiteId>,
     primary_lags: bool,
+    /// The CSN at which entries have been waiting to be committed, and since when.
+    waiting: Option<(Csn, Duration)>,
+    /// When each peer was last known to have more than this site, as a primary that has yet to commit.
+    ahead: BTreeMap<SiteId, Duration>,
 }
 
 /// How a peer's log stands to this site's.
@@ -160,6 +170,8 @@ impl Exchange {
             proof: None,
             diverged,
             primary_lags: false,
+            waiting: None,
+            ahead: BTreeMap::new(),
         }
     }
 
@@ -186,7 +198,7 @@ impl Exchange {
     }
 
     /// What the site should execute next, besides the batches. `effort` is as for [`Command::Ingest`].
-    pub fn duty(&self, now: Duration, log: &Log, effort: u64) -> Option<Command> {
+    pub fn duty(&mut self, now: Duration, log: &Log, effort: u64) -> Option<Command> {
         if self.is_silent(log) {
             None
         } else if let Some(proof) = self
@@ -316,12 +328,14 @@ impl Exchange {
         if let Some(complaint) = self.poll_complaint(log, site) {
             return Some(complaint);
         }
+        let is_stalled = self.is_primary_stalled(now, log);
         let is_founder = log.view.site() == log.view.genesis().primary.id;
         let keys =
             Keys { site: &self.key, authority: self.authority.as_ref().or(is_founder.then_some(&self.key)) };
         let primary = log.view.primary();
         let agrees = |heard: &&Status| heard.tenure == Some(log.view.regime().tenure);
         let reaches_primary = !self.primary_lags
+            && !is_stalled
             && self
                 .peers
                 .get(&primary)
@@ -361,8 +375,15 @@ impl Exchange {
         peer.serve(log, keys, quiet)
     }
 
+    /// Sites then pass their entries on to each other, as if it were away.
+    fn is_primary_stalled(&mut self, now: Duration, log: &Log) -> bool {
+        let waiting = self.waiting.filter(|(csn, _)| *csn == log.csn()).unwrap_or((log.csn(), now));
+        self.waiting = Some(waiting).filter(|_| log.tentative_entries() > 0 && !log.is_primary());
+        self.waiting.is_some_and(|(_, since)| now >= since + STALLED_AFTER)
+    }
+
     /// Whether this is a primary that has started cold, and has adopted any longer commit log within reach.
-    fn epoch_is_due(&self, now: Duration, log: &Log) -> bool {
+    fn epoch_is_due(&mut self, now: Duration, log: &Log) -> bool {
         if !log.is_primary() || log.is_committing() || log.has_lost_authority() {
             return false;
         }
@@ -377,7 +398,15 @@ impl Exchange {
                     || heard.tenure > Some(log.view.regime().tenure) && !log.held().covers(&heard.held)
             }),
         };
-        !self.peers.values().any(has_more) && (now >= self.started + ADOPTION_WAIT || all_heard())
+        for (site, peer) in &self.peers {
+            if has_more(peer) {
+                self.ahead.insert(*site, now);
+            } else if peer.heard.is_some() {
+                self.ahead.remove(site);
+            }
+        }
+        self.ahead.values().all(|at| now >= *at + RETURN_WAIT)
+            && (now >= self.started + ADOPTION_WAIT || all_heard())
     }
 
     /// Whether this site has to adopt the state of some peer.

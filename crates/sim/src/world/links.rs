@@ -156,7 +156,7 @@ impl World {
                 self.reopen(index);
                 self.commands += 1;
             }
-            let site = &self.sites[index];
+            let site = &mut self.sites[index];
             let Some(duty) = site.exchange.duty(self.elapsed, &Log::new(&site.disk.rows), site.effort) else {
                 return Ok(());
             };
