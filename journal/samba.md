@@ -1,7 +1,7 @@
 # Stock Samba on the mount
 
 We wanted no Samba module of our own: it would have to be rebuilt for each of Samba's releases. So the configuration does what it can, and
-the mount does three things differently (spelling, what counts as seen, and bytes that are not UTF-8) for a process named `smbd`. None gives it a right that others lack. Timings are medians from a
+the mount does a few things differently (spelling, what counts as seen, the link count of a replaced file, and bytes that are not UTF-8) for a process named `smbd`. None gives it a right that others lack. Timings are medians from a
 machine with a load of about 240 on 32 cores, so compare them only with each other.
 
 ## Case

@@ -12,16 +12,17 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 
-## Open, and not reached (6)
+## Open, and not reached (7)
 
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
+- [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (402)
+## Fixed (405)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -105,6 +106,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [editor-is-taken-to-have-read-new-version](editor-is-taken-to-have-read-new-version.md): An editor was taken to have seen a version that it had only renamed, or that another program had patched
 - [editor-of-forgotten-version-leaves-no-copy](editor-of-forgotten-version-leaves-no-copy.md): An editor whose version has been forgotten replaces one that it never saw
+- [editor-that-renamed-earlier-misses-replacement](editor-that-renamed-earlier-misses-replacement.md): An editor that had renamed its file replaced what another site moved over it, and left no copy
+- [editor-that-renames-its-file-leaves-no-copy](editor-that-renames-its-file-leaves-no-copy.md): A stale editor that renamed its file replaced another site's version, and left no copy
 - [editor-that-renames-patched-version-loses-it](editor-that-renames-patched-version-loses-it.md): A stale editor that renamed a file away and back replaced another site's work, if a colleague had patched that
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
 - [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md): A stale editor that gave up a slow save, and saved later, left no copy
@@ -336,6 +339,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md): Root could stop a full node by deleting files with large attributes
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
+- [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived
 - [samba-pending-delete-behind-attribute-handle](samba-pending-delete-behind-attribute-handle.md): A pending delete behind a handle for attributes removed a newer version
 - [samba-pending-delete-removes-newer-version](samba-pending-delete-removes-newer-version.md): Samba's pending delete removed a version that had arrived since
 - [samba-pending-delete-removes-renumbered-file](samba-pending-delete-removes-renumbered-file.md): A pending delete through Samba removed another drawing that had taken the name

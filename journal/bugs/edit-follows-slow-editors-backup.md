@@ -4,7 +4,7 @@ Status: fixed
 **How it showed.** In the audit's seed 843, after [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md) had been fixed. Nine versions were in no file at the end,
 all of documents whose slow editors keep a backup in another directory or under an unusual name.
 **Cause.** By the story: the editor had seen the version that it moved, so nothing is held, and the rename is sealed as a move. The other site's edit arrives later, and follows it.
-**Fix.** What a process has seen follows its own rename, and counts under the new name for as long as that very file is there (`Sighting::followed`, `fs/src/editors.rs`). So deleting a later version
+**Fix.** What a process has seen follows its own rename, and counts under the new name for as long as that very file is there (now `Tie::Backup`, `fs/src/editors.rs`). So deleting a later version
 there is [removing it unseen](slow-editor-of-reclaimed-version-leaves-no-copy.md). It becomes a copy of that user's file under a name that it had before (`tree/src/local/packages.rs`), or at the refill if that
 is yet to come. A rename or a write over it keeps it as a copy where it is.
 **Test.** `tests/defects/audited/edit-follows-slow-editors-backup.sh` failed before, and passes.

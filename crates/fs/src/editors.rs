@@ -27,6 +27,8 @@ const NAMES_PER_PROCESS: usize = 1 << 19;
 const MAX_NAMES: usize = 1 << 21;
 /// For how many new files it is known who made them.
 const MAKERS: usize = 1 << 16;
+/// How many renames are remembered that may yet turn out to have made a backup. To forget one risks a needless copy.
+const MOVES: usize = 4096;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
 const SWEEP_EVERY: usize = 2048;
 /// The most news that waits to be passed on.
@@ -106,8 +108,25 @@ struct Sighting {
     made: bool,
     /// The version that it has since renamed from there.
     removed: Option<Seen>,
-    /// It has only moved the file here, from a name where it had read it. That says nothing of any other file under this name.
-    followed: bool,
+    tie: Tie,
+}
+
+impl Sighting {
+    fn new(basis: impl Into<Basis>, tie: Tie) -> Self {
+        Self { basis: basis.into(), made: false, removed: None, tie }
+    }
+}
+
+/// What a process has had to do with a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tie {
+    /// It has read or saved a file there.
+    Used,
+    /// It has renamed its document to that, and the basis is what it had read under the old name.
+    Renamed,
+    /// It has then filled the old name again, so this is a backup. The basis is the version that it moved, and says
+    /// nothing of any other file under this name.
+    Backup,
 }
 
 /// A file just before it was renamed.
@@ -122,6 +141,8 @@ pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
     makers: Recent<Ino, Process>,
+    /// The new name of a file that a process has [renamed](Tie::Renamed), by its old one, and the version that was moved.
+    moves: Recent<(Process, NameKey), (Address, Seen)>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
     news: Vec<u8>,
 }
@@ -132,14 +153,16 @@ impl Editors {
             processes: Table::new(Process::may_be_running),
             samba_users: Table::new(|_| true),
             makers: Recent::new(MAKERS),
+            moves: Recent::new(MOVES),
             news: Vec::new(),
         }
     }
 
     /// What a save by `editor` to `name` is based on, now that `present` is there.
     pub fn basis(&self, editor: Option<Editor>, name: Address, present: Option<Seen>) -> Option<Basis> {
-        let applies =
-            |it: &Sighting| !it.followed || present.is_some_and(|file| file.object == it.basis.seen.object);
+        let applies = |it: &Sighting| {
+            it.tie != Tie::Backup || present.is_some_and(|file| file.object == it.basis.seen.object)
+        };
         self.sighting(editor, name).filter(applies).map(|sighting| sighting.basis)
     }
 
@@ -179,15 +202,12 @@ impl Editors {
     /// The process read or saved `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
         let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
-        self.note(editor, name, Sighting { basis: seen.into(), made, removed: None, followed: false });
+        self.note(editor, name, Sighting { made, ..Sighting::new(seen, Tie::Used) });
     }
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {
-        self.note(
-            editor,
-            name,
-            Sighting { basis: file.seen.into(), made: true, removed: None, followed: false },
-        );
+        self.note(editor, name, Sighting { made: true, ..Sighting::new(file.seen, Tie::Used) });
+        self.filled(editor, name);
         editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, editor.process));
     }
 
@@ -197,24 +217,42 @@ impl Editors {
     /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
     pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [Address; 2], source: Moved, seen: Seen) {
         let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
-        let at_to = at_to.filter(|it| !it.followed);
+        let at_to = at_to.filter(|it| it.tie != Tie::Backup);
         let comes_back = at_to.is_some_and(|it| it.removed == Some(source.seen));
-        let is_known = !comes_back && !source.is_foreign
-            || at_from.is_some_and(|it| !it.followed && it.basis.seen == source.seen);
+        let has_read = at_from.is_some_and(|it| it.tie != Tie::Backup && it.basis.seen == source.seen);
+        let is_known = has_read || !comes_back && !source.is_foreign;
         self.removed(editor, from, source.seen);
-        if is_known && (at_from.is_some_and(|sighting| sighting.made) || at_to.is_some()) {
-            self.note(
-                editor,
-                to,
-                Sighting { basis: seen.into(), made: false, removed: None, followed: false },
-            );
-        } else if at_from.is_some() && at_to.is_none() {
-            // Another site's edit may follow the file, and then be removed with it.
-            self.note(
-                editor,
-                to,
-                Sighting { basis: seen.into(), made: false, removed: None, followed: true },
-            );
+        self.filled(editor, to);
+        match (at_from, at_to) {
+            _ if is_known && (at_from.is_some_and(|it| it.made) || at_to.is_some()) => {
+                self.note(editor, to, Sighting::new(seen, Tie::Used))
+            }
+            (Some(Sighting { tie: Tie::Backup, .. }), None) => {
+                self.note(editor, to, Sighting::new(seen, Tie::Backup))
+            }
+            (Some(Sighting { basis, .. }), None) => {
+                self.note(
+                    editor,
+                    to,
+                    Sighting::new(if has_read { seen.into() } else { basis }, Tie::Renamed),
+                );
+                for key in editor.iter().flat_map(|it| from.keys().map(|key| (it.process, key))) {
+                    self.moves.insert(key, (to, seen));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The process has put a file under `name`. So the one that it has renamed from there is a backup, and the site
+    /// has made a copy of that if it was unseen. Another site's edit may still follow it, and be removed with it.
+    fn filled(&mut self, editor: Option<Editor>, name: Address) {
+        for key in editor.iter().flat_map(|it| name.keys().map(|key| (it.process, key))) {
+            if let Some((backup, moved)) = self.moves.remove(&key)
+                && self.sighting(editor, backup).is_some_and(|it| it.tie == Tie::Renamed)
+            {
+                self.note(editor, backup, Sighting::new(moved, Tie::Backup));
+            }
         }
     }
 
@@ -301,11 +339,12 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn add(&mut self, mut records: &[u8], replaces: bool) {
-        while let Ok((reader, dir, hash, seen, removed, made, followed)) = codec::take_field(&mut records) {
+        while let Ok((reader, dir, hash, seen, removed, made, is_backup)) = codec::take_field(&mut records) {
             // Later records may never have come.
             let basis = Basis { seen, may_be_outdated: true };
+            let tie = if is_backup { Tie::Backup } else { Tie::Used };
             if replaces || self.get(reader, NameKey(dir, hash)).is_none() {
-                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed, followed });
+                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed, tie });
             }
         }
     }
@@ -363,6 +402,6 @@ fn put_record(
     NameKey(dir, hash): NameKey,
     sighting: Sighting,
 ) {
-    let Sighting { basis: Basis { seen, .. }, made, removed, followed } = sighting;
-    codec::put_field(records, &(reader, dir, hash, seen, removed, made, followed));
+    let Sighting { basis: Basis { seen, .. }, made, removed, tie } = sighting;
+    codec::put_field(records, &(reader, dir, hash, seen, removed, made, tie == Tie::Backup));
 }

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Name, NameRules};
+use hawser_model::{Kind, Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
 use crate::editors::{Address, Editor};
@@ -14,7 +14,7 @@ use crate::inquiry::Inquiry;
 use crate::process::Process;
 use crate::respelling::spelling;
 use crate::stand_ins::{with_stand_ins, without_stand_ins};
-use crate::{Caller, Errno, FileSystem, HandleId, Result};
+use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 
 /// Samba's `glusterfs_fuse` module asks a directory for this extended attribute, followed by a name,
 /// where it would otherwise read the whole directory for another spelling.
@@ -51,6 +51,17 @@ impl Documents {
 impl FileSystem {
     pub(crate) fn is_samba(&self, caller: Caller) -> bool {
         self.0.threads.process_of(caller.thread).is_some_and(Process::is_samba)
+    }
+
+    /// Samba looks a name up, asks about what it has found, and takes a link count of 0 to mean that there is no such name.
+    /// So for Samba a file that has been replaced keeps its link.
+    pub(crate) fn metadata_for(&self, caller: Caller, metadata: Metadata) -> Metadata {
+        let is_replaced = || {
+            let name = self.reached_by(&self.0.site.view(), metadata.ino);
+            name.is_some_and(|(at, _)| self.version_at(&at).is_some())
+        };
+        let keeps_link = || metadata.kind != Kind::Directory && self.is_samba(caller) && is_replaced();
+        Metadata { linked: metadata.linked || keeps_link(), ..metadata }
     }
 
     /// How `name` is spelt in `dir`. In a fleet that minds case, Samba has to search for itself.

@@ -291,7 +291,7 @@ impl fuser::Filesystem for Adapter {
         }
         self.directories.lock().heard_from(req.pid());
         let is_given_up = self.directories.lock().is_given_up(id);
-        let (fs, cache) = (self.fs.clone(), self.cache.clone());
+        let (fs, cache, caller) = (self.fs.clone(), self.cache.clone(), caller(req));
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
             // The kernel asks this before each step from a directory. It would find it empty, or go astray at `..`.
@@ -299,7 +299,7 @@ impl fuser::Filesystem for Adapter {
                 return Err(Errno::STALE);
             }
             cache.up_to_date(ino(id)).await;
-            Ok(metadata)
+            Ok(fs.metadata_for(caller, metadata))
         };
         self.run(req, Query, work, reply, attributes)
     }
