@@ -3,6 +3,6 @@ Status: fixed
 
 **How it showed.** Found by a tester of the clients. A program renamed two drawings and kept them open. Another site's later versions were then replaced and deleted, with no copy.
 **Cause.** A handle was known only by the name that it was opened with.
-**Fix.** It follows a rename of its file on this node (`Documents` in `fs/src/samba.rs`).
+**Fix.** It follows Samba's renames of its file (`Documents` in `fs/src/samba.rs`).
 **Test.** `tests/defects/saves/samba-rename-forgets-open-file.sh` showed it before, and holds now.
 **Cost.** Each rename looks through all of Samba's open files. One case is left: a handle that is renamed after the newer version has come, and is then deleted, deletes that version, which stays in the history.

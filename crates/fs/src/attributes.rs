@@ -1,6 +1,6 @@
 //! Sizes, modes, owners, times and extended attributes.
 
-use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Time};
+use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Seen, Time};
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
@@ -8,6 +8,8 @@ use crate::editors::Editor;
 use crate::error::Cause;
 use crate::file::{OpenFile, State};
 use crate::file_system::now;
+use crate::handles::DESCRIPTORS_KNOWN_WITHIN;
+use crate::inquiry::Inquiry;
 use crate::lost_locks::Program;
 use crate::process::Process;
 use crate::samba::REAL_NAME_XATTR;
@@ -125,15 +127,27 @@ impl FileSystem {
         let rows = self.0.site.fresh().await;
         let link = self.item(&rows, ino)?.0;
         let Body::Symlink(target) = link.body else { return Err(Errno::INVAL) };
-        if let Some((at, _)) = self.reached_by(&rows, ino) {
-            let name = self.address_in(&rows.tree(), caller, &at);
-            let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-            self.0.editors.lock().saw(editor, name, link.seen);
-        }
+        self.note_reading_of_link(caller, &rows, ino, link.seen).await;
         if let Some(path) = rows.tree().path(ino) {
             self.0.links.lock().note(caller.thread, path, &target);
         }
         Ok(target)
+    }
+
+    /// A program that has made a link under this name sees another by reading it. One that follows the link, or has read
+    /// a file there, has seen nothing new.
+    async fn note_reading_of_link(&self, caller: Caller, rows: &hawser_site::View, ino: Ino, seen: Seen) {
+        let Some((at, _)) = self.reached_by(rows, ino) else { return };
+        let name = self.address_in(&rows.tree(), caller, &at);
+        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+        let basis = self.0.editors.lock().basis(editor, name, Some(seen)).filter(|it| it.seen != seen);
+        let earlier = basis.and_then(|it| rows.tree().branch_of(it.seen));
+        if earlier.is_some_and(|it| matches!(it.head.body, Body::Symlink(_)))
+            && self.ask(Inquiry::IsReadingLink { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await
+                == Some(true)
+        {
+            self.0.editors.lock().saw(editor, name, seen);
+        }
     }
 
     /// A new size through a `handle` is staged, and one by name is saved at once. A new modification

@@ -91,7 +91,7 @@ impl FileSystem {
         }
     }
 
-    async fn ask(&self, inquiry: Inquiry, limit: Duration) -> Option<bool> {
+    pub(crate) async fn ask(&self, inquiry: Inquiry, limit: Duration) -> Option<bool> {
         let shared = self.0.clone();
         tokio::time::timeout(limit, hawser_site::blocking(move || shared.inquire(inquiry))).await.ok()?
     }

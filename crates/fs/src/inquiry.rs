@@ -10,7 +10,7 @@ use crate::appends::WriteCall;
 use crate::file_system::Shared;
 use crate::gate::Device;
 use crate::process::{
-    family_has_open, has_open, is_closing, is_output_or_mapped, mapped_for_writing, open_as,
+    family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, mapped_for_writing, open_as,
 };
 use crate::respelling::is_respelling;
 
@@ -24,6 +24,7 @@ pub(crate) enum Inquiry {
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
     IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
     IsClosing { thread: u32 },
+    IsReadingLink { thread: u32 },
     OpenAs { pid: u32, device: Device, path: Vec<u8> },
 }
 
@@ -40,6 +41,7 @@ impl Inquiry {
                 codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
             }
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
+            Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
             Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),
         }
     }

@@ -315,7 +315,9 @@ impl FileSystem {
             .map_err(stale_if_changed)?;
         if let Some(moved) = moved {
             let source = source.as_ref().unwrap_or(&moved);
-            self.0.documents.lock().renamed(source.ino, target_name);
+            if self.is_samba(caller) {
+                self.0.documents.lock().renamed(source.ino, target_name);
+            }
             let source = Moved {
                 seen: source.seen,
                 is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),

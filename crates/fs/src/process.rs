@@ -173,6 +173,16 @@ pub(crate) fn is_closing(thread: u32) -> Option<bool> {
     SystemCall::of(thread).map(|call| call.number == libc::SYS_close && call.arguments[0] as u32 > 2)
 }
 
+/// Whether `thread` has asked for a link's target. The kernel also asks for it in order to follow the link.
+pub(crate) fn is_reading_link(thread: u32) -> Option<bool> {
+    let number = SystemCall::of(thread)?.number;
+    #[cfg(target_arch = "x86_64")]
+    if number == libc::SYS_readlink {
+        return Some(true);
+    }
+    Some(number == libc::SYS_readlinkat)
+}
+
 /// A thread's supplementary groups, unless it is hidden.
 pub(crate) fn groups_of(thread: u32) -> Option<Vec<u32>> {
     let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;

@@ -35,7 +35,7 @@ impl Documents {
         self.0.extend((!others.is_empty()).then_some((client, others)));
     }
 
-    /// A handle follows a rename on this node, as Samba's own record of it does.
+    /// A handle follows Samba's own renames, and no others, as Samba's record of it does.
     pub fn renamed(&mut self, file: Ino, to: Address) {
         let open = self.0.values_mut().flat_map(HashMap::values_mut);
         open.filter(|(_, ino)| *ino == file).for_each(|(name, _)| *name = to);
@@ -93,22 +93,23 @@ impl FileSystem {
         let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
             return false;
         };
-        let mut open = self.open_by_path(client, at).await.unwrap_or_default();
+        let by_path = self.open_by_path(client, at).await.unwrap_or_default();
         let rows = self.0.site.fresh().await;
         let view = rows.tree();
         let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
         let name = self.address_in(&view, caller, at);
-        // It has become a copy, has been moved elsewhere, or has given way to another site's version.
-        let is_displaced =
-            |ino: &Ino| *ino != present.ino && (view.stat(*ino).is_ok() || !view.was_unlinked(*ino));
-        open.extend(self.0.documents.lock().other_versions((client, name), present.ino));
+        let mut open = self.0.documents.lock().other_versions((client, name), present.ino);
+        open.extend(by_path.iter().filter(|ino| **ino != present.ino));
+        let has_given_way =
+            |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
+        // Samba deletes only what it has open. So if that is not the present file, the delete is for another.
+        let has_present = by_path.contains(&present.ino);
+        let is_displaced = |ino: &Ino| has_given_way(ino) || !has_present && view.stat(*ino).is_ok();
+        let basis =
+            self.0.editors.lock().basis(Editor::new(Some(client), caller.uid), name, Some(present.seen));
+        let may_mean_present = has_present || by_path.is_empty();
         open.iter().any(is_displaced)
-            && self
-                .0
-                .editors
-                .lock()
-                .basis(Editor::new(Some(client), caller.uid), name, Some(present.seen))
-                .is_none_or(|basis| basis.seen != present.seen)
+            && !(may_mean_present && basis.is_some_and(|it| it.seen == present.seen))
     }
 
     /// The files that `client` has open by that name, according to the kernel. A handle that is only for attributes

@@ -9,7 +9,7 @@ use hawser_model::Name;
 use hawser_node::{Client, Deed, HistoryReport, Request, Response, RestoreReport};
 
 use crate::args::{Running, duration};
-use crate::ask::{ask, find_path, follow, unexpected};
+use crate::ask::{ask, find_past_path, follow, unexpected};
 use crate::escape::plain;
 use crate::print::{self, count, size};
 
@@ -45,7 +45,7 @@ pub(crate) struct Restore {
 }
 
 pub(crate) fn list(args: History) -> Result<()> {
-    let (data, path) = find_path(args.node, &args.path)?;
+    let (data, path) = find_past_path(args.node, &args.path)?;
     if let Some(id) = args.cat {
         return cat(&data, &path, &id);
     }
@@ -72,7 +72,7 @@ fn cat(data: &Path, path: &[Name], id: &str) -> Result<()> {
 }
 
 pub(crate) fn restore(args: Restore) -> Result<()> {
-    let (data, path) = find_path(args.node, &args.path)?;
+    let (data, path) = find_past_path(args.node, &args.path)?;
     let what = args
         .version
         .map_or(hawser_node::Restore::Deleted { since: args.since }, hawser_node::Restore::Version);

@@ -153,12 +153,24 @@ pub(super) fn contents(
 
     // SQLite would write an old log over its database's later commits.
     let coming: HashMap<_, _> =
-        contents.files.iter().map(|(name, it)| (key(name), it.branch.head.lamport)).collect();
+        contents.files.iter().map(|(name, it)| (key(name), it.branch.clone())).collect();
     let is_stale = |(name, log): &mut (Name, Remains)| {
-        Companion::of(name).is_some_and(|(_, database)| match view.lookup(dir.ino, &database) {
-            Ok(shown) => matches!(shown.body, Body::File(_)),
-            Err(_) => coming.get(&key(&database)).is_some_and(|saved| *saved > removed_at(log)),
-        })
+        let Some((_, database)) = Companion::of(name) else { return false };
+        let has_gone_on = |it: &Branch| it.head.depth > 0 && it.head.mtime > log.branch.head.mtime;
+        match view.lookup(dir.ino, &database) {
+            Err(_) => coming.get(&key(&database)).is_some_and(has_gone_on),
+            Ok(shown) if !matches!(shown.body, Body::File(_)) => false,
+            Ok(shown) => {
+                // It was there with the log, or has been restored already.
+                let stayed = view.branch_of(shown.seen).filter(|it| was_beside(log, it));
+                let deleted = sources.iter().flat_map(|dir| view.remains(*dir, Some(&database)));
+                let mut same = stayed
+                    .into_iter()
+                    .chain(deleted.map(|it| it.branch))
+                    .filter(|it| it.head.body == shown.body);
+                view.is_locked(shown.ino) || !same.any(|it| !has_gone_on(&it))
+            }
+        }
     };
     contents.left_out.extend(contents.files.extract_if(.., is_stale).map(|(name, _)| (name, STALE_LOG)));
 

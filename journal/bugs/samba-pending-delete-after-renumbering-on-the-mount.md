@@ -1,0 +1,8 @@
+# A pending delete through Samba removed a drawing that was renumbered on the same node
+Status: fixed
+
+**How it showed.** Found by a tester of the fixes. The wrong drawing went at the viewer's close.
+**Cause.** The fix of [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md) had handles follow any rename on the node, but Samba keeps the name that it opened. The build before that lost the drawing too.
+**Fix.** A client's handle follows only Samba's own renames (`rename_checked` in `fs/src/names.rs`).
+**Test.** `tests/defects/saves/samba-pending-delete-after-renumbering-on-the-mount.sh` showed it before, and holds now.
+**Cost.** None.
