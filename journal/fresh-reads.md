@@ -102,7 +102,7 @@ An access list lives as long as the attributes, and a lookup renews those withou
   [until that gave zeros too](bugs/truncation-on-own-node-reads-as-zeros.md).
 - **What is left is refreshed**: the size, and the pages of mappings and of `sendfile`. FUSE's own messages can grow a file but not shrink it, and they discard answers too.
   A lookup does all that is needed, and an answer that it displaces is older than its own. So the node looks the inode up on its own mount, by number, in a directory whose
-  name is secret and too long for a real one. If its user may not enter the root, it has the pages dropped by message.
+  name is secret and too long for a real one. If its user may not enter the root, its gate makes the lookup.
 
 A refresh is repeated until the kernel has taken its answer, and every other answer with that file's size waits for it. `sendfile` is
 [made to ask first](bugs/paused-node-sends-old-version.md), so only mappings still depend on what follows.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** Two of `pjdfstest`'s cases failed once [a site of one node had the gate](sendfile-during-truncation-gives-zeros.md). Sites of several nodes had lacked `ETXTBSY` before that.
 **Cause.** Linux 7.3 does not keep writers from a running program if a `fanotify` listener can stop reads of its file.
-**Fix.** The node knows an `open` by `exec`, and refuses that beside a writer, and a writer beside that (`check_not_busy` in `fs/src/handles.rs`). As in Linux, this holds on one machine only.
+**Fix.** The node knows an `open` by `exec`, and refuses that beside a writer, and a writer beside that (`check_not_busy` in `fs/src/handles.rs`). [Other nodes](running-program-is-overwritten-from-another-node.md) came later.
 **Test.** `tests/defects/saves/running-program-is-overwritten.sh` failed before, and passes now.
 **Cost.** The refusal takes a second, since the other handle's release may be on its way.
 **Review.** Run on a site of three nodes. Refused: `truncate`, `O_TRUNC`, an append, a write after a rename, and running a file that was being created or was mapped for writing. Allowed: six ways of replacing a running program

@@ -25,6 +25,7 @@ use crate::links::Links;
 use crate::listing::{DirHandle, ListingMemory};
 use crate::lost_locks::Program;
 use crate::mappings::lock_mappings;
+use crate::nameless::Nameless;
 use crate::open_files::OpenFiles;
 use crate::process::Threads;
 use crate::recent::Recent;
@@ -87,6 +88,7 @@ pub(crate) struct Shared {
     /// A system call looks a name up, and only then opens or examines the inode. If the inode is
     /// replaced in between, the call goes on with what it found, as it would on a local disk.
     found: Mutex<Recent<Ino, (Position, Item, At)>>,
+    pub nameless: Mutex<Nameless>,
     /// Brings the kernel up to date with an open file.
     pub refresh: OnceLock<Box<dyn Fn(Ino) + Send + Sync>>,
     /// Has the kernel write back what programs have stored in their mappings of a file. It blocks.
@@ -141,6 +143,7 @@ impl FileSystem {
             earlier_holders: Mutex::default(),
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),
+            nameless: Mutex::default(),
             links: Mutex::new(Links::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
@@ -188,6 +191,7 @@ impl FileSystem {
             return Ok((item, true));
         }
         let found = self.0.found.lock().get(&ino).map(|(_, item, _)| item.clone());
+        let found = found.or_else(|| self.0.nameless.lock().get(ino));
         found.or_else(|| self.opened_dir(ino)).map(|item| (item, false)).ok_or(Errno::STALE)
     }
 }

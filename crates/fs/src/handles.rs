@@ -22,6 +22,7 @@ use crate::inquiry::Inquiry;
 use crate::lost_locks::Program;
 use crate::process::Process;
 use crate::progress::{Change, SAVE_AFTER};
+use crate::running::Running;
 use crate::save::{Occasion, Turn};
 use crate::stage::{Piece, Stage};
 use crate::twins::TwinsOf;
@@ -34,7 +35,7 @@ pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
 pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 /// The kernel tells of a handle's end only after its program has gone on.
-const LAST_RELEASE_WITHIN: Duration = Duration::from_secs(1);
+pub(crate) const LAST_RELEASE_WITHIN: Duration = Duration::from_secs(1);
 
 /// One open of a file or directory, however many descriptors share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -112,7 +113,8 @@ pub(crate) struct Handle {
     pub id: HandleId,
     pub file: Arc<OpenFile>,
     pub uid: u32,
-    access: Access,
+    pub access: Access,
+    running: Mutex<Option<Running>>,
     pub process: Option<Process>,
     /// Who last wrote through it. It may have been handed on to any number of processes.
     writer: Mutex<Program>,
@@ -193,6 +195,10 @@ impl FileSystem {
         };
         let process = self.0.threads.process_of(caller.thread);
         self.check_not_busy(&file, access).await?;
+        let running = match access.execute && self.has_neighbours() {
+            true => Some(self.announce_running(ino, caller.uid).await),
+            false => None,
+        };
         if access.truncate || !file.state.lock().await.pages.is_current() {
             file.outwait_page_reads().await;
         }
@@ -252,30 +258,11 @@ impl FileSystem {
         // A read from the kernel's cache would go unnoticed.
         let unchanged = state.pages.is_current() && !way.unread;
         let handle = self.add_handle(caller, process, &file, &state, access, way);
+        *handle.running.lock() = running;
         if access.truncate {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
         Ok(handle.opened(&state, unchanged))
-    }
-
-    /// A file cannot be run and written at once. Linux does not see to that where the [gate](crate::gate) stops reads.
-    async fn check_not_busy(&self, file: &OpenFile, access: Access) -> Result<()> {
-        let was_run = file.was_run.fetch_or(access.execute, Ordering::Relaxed);
-        if !(access.execute || was_run && (access.write || access.truncate)) {
-            return Ok(());
-        }
-        let is_in_the_way = |other: &Handle| {
-            other.file.ino == file.ino
-                && if access.execute { other.access.write } else { other.access.execute }
-        };
-        let until = Instant::now() + LAST_RELEASE_WITHIN;
-        while !self.0.handles.those(is_in_the_way).is_empty() {
-            if Instant::now() > until {
-                return Err(Errno::TXTBSY);
-            }
-            tokio::time::sleep(LAST_RELEASE_WITHIN / 200).await;
-        }
-        Ok(())
     }
 
     pub(crate) fn add_handle(
@@ -307,6 +294,7 @@ impl FileSystem {
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),
             backoff: Mutex::default(),
+            running: Mutex::default(),
             wrote_back: false.into(),
             closed_since_lock: AtomicBool::new(false),
             dropping_pages: state.pages.changes.into(),

@@ -53,6 +53,9 @@ pub trait Cache: Send + Sync {
     /// waits for this, so it must not wait for any call.
     fn changed(&self, change: &Change);
 
+    /// Called just before [`Self::changed`], with the view that `applied` has replaced. It must not wait either.
+    fn replaced(&self, _before: &View, _applied: &Applied) {}
+
     /// Ends once it has dropped what [`Self::changed`] could only begin to. Other nodes' calls wait for this.
     fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async {})
@@ -126,6 +129,9 @@ impl Published {
         // Dropped outside the lock, since the last view of a replaced store removes its files.
         let previous = std::mem::replace(&mut *self.view.write(), view);
         if let (Some(cache), Some(change)) = (self.cache(), &change) {
+            if let Change::Applied(applied) = change {
+                cache.replaced(&previous, applied);
+            }
             cache.changed(change);
         }
         self.positions.send_replace(position);

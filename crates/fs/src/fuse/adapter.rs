@@ -198,6 +198,7 @@ fn done(reply: ReplyEmpty, (): ()) {
 
 /// Introduces an inode to the kernel. Here, and only here, the inode number is the node id.
 fn introduce(reply: ReplyEntry, cache: &KernelCache, by: Caller, place: Place, metadata: &Metadata) {
+    cache.note_lookup(metadata.ino);
     let directories = &cache.mover.directories;
     if metadata.kind != Kind::Directory {
         directories.lock().found_none(by.thread, place);
@@ -261,9 +262,12 @@ impl fuser::Filesystem for Adapter {
         let (cache, gate_is_up) = (self.cache.clone(), self.gate_is_up());
         if parent == BY_NUMBER {
             let number = str::from_utf8(&name).ok().and_then(|name| name.parse().ok());
+            let kernel = cache.clone();
             let work = async move { cache.answer_refresh(Ino(number.ok_or(Errno::NOENT)?)).await };
-            return self
-                .run(req, Query, work, reply, |reply, file| reply.entry(&TTL, &attr(&file), GENERATION));
+            return self.run(req, Query, work, reply, move |reply, file| {
+                kernel.note_lookup(file.ino);
+                reply.entry(&TTL, &attr(&file), GENERATION)
+            });
         }
         let (kernel, place) = (self.cache.clone(), (parent, name.clone()));
         let work = async move {
@@ -283,6 +287,7 @@ impl fuser::Filesystem for Adapter {
 
     fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
         self.directories.lock().forget(id, lookups);
+        self.fs.0.nameless.lock().forget(ino(id), lookups);
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -453,8 +458,10 @@ impl fuser::Filesystem for Adapter {
                 _ => fs.create(caller, ino(parent), &name, mode.bits(), access).await,
             }
         };
+        let cache = self.cache.clone();
         let answer = move |result: Result<Opened>| match result {
             Ok(opened) => {
+                cache.note_lookup(opened.metadata.ino);
                 let (handle, flags) = (FileHandle(opened.handle.0), convert::open_flags(&opened, access));
                 reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags)
             }

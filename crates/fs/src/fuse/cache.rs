@@ -20,8 +20,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use fuser::{INodeNo, Notifier};
-use hawser_model::{MAX_NAME_BYTES, Name};
-use hawser_site::{Cache, Change, Site};
+use hawser_model::{MAX_NAME_BYTES, Name, Time};
+use hawser_site::{Applied, Cache, Change, Site, View};
 use hawser_tree::{Companion, Event, Ino};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
@@ -33,7 +33,7 @@ use super::moves::Mover;
 use super::node_ids::Directories;
 use crate::file::OpenFile;
 use crate::file_system::now;
-use crate::{Errno, FileSystem, Metadata, Result};
+use crate::{Errno, FileSystem, Gate, Metadata, Result};
 
 /// Well within a lease. A refresh can wait for a page that is being read, and so for any number of things.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
@@ -71,6 +71,11 @@ impl KernelCache {
         Self { fs, runtime: Handle::current(), by_number, mover, notifier, refreshes }
     }
 
+    /// The kernel is about to be given an answer with this inode, which it counts.
+    pub fn note_lookup(&self, ino: Ino) {
+        self.fs.0.nameless.lock().note_lookup(ino);
+    }
+
     pub fn is_secret(&self, name: &[u8]) -> bool {
         self.by_number.file_name().is_some_and(|secret| secret.as_encoded_bytes() == name)
     }
@@ -84,7 +89,8 @@ impl KernelCache {
             || file.state.try_lock().is_ok_and(|state| !is_sqlites(&state.item.place.name));
         let ended = is_awaited.then(|| self.begin_refresh());
         let (site, notifier) = (self.fs.0.site.clone(), self.notifier.get().cloned());
-        let refresh = Refresh { site, by_number: self.by_number.clone(), notifier, file };
+        let gate = self.fs.0.inquiries_go_to.get().cloned();
+        let refresh = Refresh { site, gate, by_number: self.by_number.clone(), notifier, file };
         self.runtime.spawn(async move {
             let _ended = ended;
             refresh.run().await
@@ -152,6 +158,8 @@ impl KernelCache {
 /// One refresh of one file.
 struct Refresh {
     site: Site,
+    /// Set if this node has given up root.
+    gate: Option<Arc<Gate>>,
     by_number: PathBuf,
     notifier: Option<Notifier>,
     file: Arc<OpenFile>,
@@ -171,7 +179,7 @@ impl Refresh {
                 Ok(true) => return,
                 Ok(false) | Err(io::ErrorKind::WouldBlock) => {}
                 Err(io::ErrorKind::TimedOut) => break,
-                // The node's user is barred from the root. The answers that are waiting then bring the size.
+                // The node's user is barred from the root, and its gate is not root. The answers that are waiting then bring the size.
                 Err(_) => {
                     if self.file.has_pages.load(Relaxed) {
                         tokio::spawn(self.drop_pages());
@@ -192,16 +200,24 @@ impl Refresh {
         drop(state);
         if has_outgrown_pages {
             // The message discards the answers that are waiting, so it is sent only if a lookup can follow.
-            self.look_up(self.by_number.clone()).await?;
+            self.look_up(None, stamp).await?;
             self.file.state.lock().await.pages.ends_at = None;
             self.drop_pages().await;
         }
-        let found = self.look_up(self.by_number.join(self.file.ino.0.to_string())).await?;
-        Ok(stamp.parts() == (found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec))
+        self.look_up(Some(self.file.ino), stamp).await
     }
 
-    async fn look_up(&self, path: PathBuf) -> io::Result<Statx> {
-        let mut lookup = pin!(hawser_site::blocking(move || look_up(&path, |_| {})));
+    /// Looks up `file`, or else only the directory. Returns whether the kernel has that time for it.
+    async fn look_up(&self, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
+        let (by_number, gate) = (self.by_number.clone(), self.gate.clone());
+        let mut lookup = pin!(hawser_site::blocking(move || {
+            match (has_time(&by_number, file, stamp), gate, by_number.file_name()) {
+                (Err(error), Some(gate), Some(secret)) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    gate.has_time(secret.to_string_lossy().into(), file, stamp)
+                }
+                (found, ..) => found,
+            }
+        }));
         loop {
             match tokio::time::timeout(LONGEST_LOOKUP, &mut lookup).await {
                 Ok(found) => return found,
@@ -220,6 +236,20 @@ impl Refresh {
 }
 
 impl Cache for KernelCache {
+    fn replaced(&self, before: &View, applied: &Applied) {
+        let (nameless, rows) = (&self.fs.0.nameless, self.fs.0.site.view());
+        for (_, event) in &applied.events {
+            let (Event::Inode(ino) | Event::Unlinked(ino)) = *event else { continue };
+            let is_in_kernel = nameless.lock().is_in_kernel(ino);
+            if is_in_kernel
+                && rows.tree().stat(ino).is_err()
+                && let Ok(item) = before.tree().stat(ino)
+            {
+                nameless.lock().keep(ino, item);
+            }
+        }
+    }
+
     fn changed(&self, change: &Change) {
         let files = &self.fs.0.files;
         let Change::Applied(applied) = change else {
@@ -267,6 +297,13 @@ impl Cache for KernelCache {
             }
         }
     }
+}
+
+/// The lookup of a refresh.
+pub(crate) fn has_time(by_number: &Path, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
+    let path = file.map_or_else(|| by_number.to_owned(), |file| by_number.join(file.0.to_string()));
+    let time = look_up(&path, |_| {})?.stx_mtime;
+    Ok(stamp.parts() == (time.tv_sec, time.tv_nsec))
 }
 
 /// Looks up a path on this node's own mount, after saying by which thread.

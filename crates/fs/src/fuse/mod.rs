@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use self::adapter::Adapter;
 use self::cache::KernelCache;
+pub(crate) use self::cache::has_time;
 use self::calls::Calls;
 pub use self::early::EarlyMount;
 use crate::{Errno, FileSystem, Gate, editors_file, locate};

@@ -1,7 +1,7 @@
 //! The *gate*: a second process, which stays root and ends with the node.
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
-//! answers [inquiries](Inquiry) about the programs that use the mount.
+//! answers [inquiries](Inquiry) about the programs that use the mount, and makes the lookups that the tree's root may be closed to.
 
 mod copies;
 mod reads;
@@ -14,13 +14,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
-use hawser_model::codec;
+use hawser_model::{MAX_NAME_BYTES, Time, codec};
+use hawser_tree::Ino;
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::fuse::has_time;
 use crate::inquiry::Inquiry;
 
 /// The major and minor number of a mount.
@@ -36,6 +38,12 @@ enum Request {
         may_bypass: bool,
     },
     Inquire(Inquiry),
+    /// The reply is `Result<bool, i32>`, with an error number.
+    HasTime {
+        secret: String,
+        file: Option<Ino>,
+        stamp: Time,
+    },
 }
 
 /// Who waits for the reply to each request. `None` once the gate has ended.
@@ -88,6 +96,12 @@ impl Gate {
         self.ask(&Request::Inquire(inquiry))?
     }
 
+    /// Makes the lookup of a refresh, in the directory with that `secret` name. It blocks.
+    pub(crate) fn has_time(&self, secret: String, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
+        let reply = self.ask(&Request::HasTime { secret, file, stamp });
+        reply.unwrap_or(Err(libc::EACCES)).map_err(io::Error::from_raw_os_error)
+    }
+
     #[expect(unsafe_code, reason = "no crate offers this call safely")]
     pub(crate) fn has_thread(&self, thread: u32) -> bool {
         // SAFETY: signal 0 is not sent. The kernel only looks for that thread in that process.
@@ -118,7 +132,14 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
                     codec::encode(&guarding.map_err(|error| error.to_string()))
                 }
                 Ok(Request::Inquire(inquiry)) => inquiry.answer(),
-                Err(_) => Vec::new(),
+                // No real file has such a name.
+                Ok(Request::HasTime { secret, file, stamp })
+                    if secret.len() > MAX_NAME_BYTES && !secret.contains('/') =>
+                {
+                    let found = has_time(&mountpoint.join(secret), file, stamp);
+                    codec::encode(&found.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO)))
+                }
+                _ => Vec::new(),
             };
             // It fails only if the node has ended.
             let _ = send(&mut io::stdout().lock(), id, reply);

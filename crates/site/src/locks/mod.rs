@@ -42,6 +42,8 @@ pub enum Family {
     /// Taken by no program, and only ever shared: the node may have unsaved writes over bytes that not everybody may read.
     /// A node that is given up may still save those, so this lasts until it stops or starts.
     Overwrite,
+    /// Taken by no program, and only ever shared: the file is being run, so other nodes do not open it for writing.
+    Running,
 }
 
 /// Whom a lock keeps out.
@@ -213,6 +215,11 @@ impl Site {
     /// Whether `owner` has, or is taking, any lock of that family on `file`.
     pub fn is_locking(&self, file: Ino, family: Family, owner: u64) -> bool {
         self.0.holdings.0.lock().contains_key(&(file, family, owner))
+    }
+
+    /// Whether another node has a lock of that family on `file`, as far as this node knows.
+    pub fn is_locked_elsewhere(&self, file: Ino, family: Family) -> bool {
+        table::nodes_holding(&self.view(), file, family).iter().any(|node| *node != self.node())
     }
 
     /// Whether any program on this node has, or is taking, a lock on `file`.

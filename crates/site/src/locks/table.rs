@@ -85,6 +85,10 @@ fn entries(rows: &dyn Rows, file: Ino) -> Vec<Entry> {
     load(rows, Table::Host, Row::Locks.key().number(file.0)).unwrap_or_default()
 }
 
+pub(super) fn nodes_holding(rows: &dyn Rows, file: Ino, family: Family) -> Vec<NodeId> {
+    entries(rows, file).iter().filter(|it| it.holding.family == family).map(|it| it.holding.node).collect()
+}
+
 /// Returns whether any program holds a lock on the file.
 fn write(txn: &mut Txn, file: Ino, entries: &[Entry]) -> bool {
     match entries {
