@@ -58,6 +58,8 @@ pub enum AlarmKind {
     NoAuthority,
     /// The fleet has gone on with other nodes as this site.
     Superseded,
+    /// Two copies of another site are running.
+    SiteRunsTwice,
     /// This site has been taken out of the fleet.
     Retired,
     /// Another site shows another tree after the same commits.

@@ -5,9 +5,9 @@
 
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use hawser_model::{Founding, Genesis, NodeId, SiteId, Tenure, codec};
 use hawser_trust::Credentials;
@@ -23,6 +23,7 @@ const IDENTITY: &str = "identity";
 const CONTACTS: &str = "contacts";
 const DAMAGED: &str = "damaged";
 const NEIGHBOURS: &str = "neighbours";
+const PLACE: &str = "place";
 const SET_ASIDE: &str = "set-aside-";
 
 /// What a node is told when it is made. It changes at a reset, and when the node gets new keys or another address.
@@ -136,6 +137,22 @@ impl Home {
 
     pub(crate) fn set_damaged(&self, blobs: &[hawser_content::BlobId]) -> Result<(), Error> {
         self.write(DAMAGED, blobs)
+    }
+
+    /// Whether these files have been copied from elsewhere since [`Self::note_place`].
+    pub(crate) fn is_copy(&self) -> bool {
+        read(self.dir.join(PLACE)).ok().flatten().is_some_and(|noted| Some(noted) != self.place())
+    }
+
+    pub(crate) fn note_place(&self) -> Result<(), Error> {
+        let news = self.place().filter(|place| read(self.dir.join(PLACE)).ok().flatten() != Some(*place));
+        news.map_or(Ok(()), |place| self.write(PLACE, &place))
+    }
+
+    /// What no copy keeps: the inode number and the time of birth of the directory with the packs.
+    fn place(&self) -> Option<(u64, Option<SystemTime>)> {
+        let content = fs::metadata(self.dir.join(hawser_site::CONTENT_DIR)).ok()?;
+        Some((content.ino(), content.created().ok()))
     }
 
     /// Moves all but the node's identity into a new directory, and returns that.

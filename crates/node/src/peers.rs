@@ -84,6 +84,13 @@ impl Node {
                 };
                 kind.because(format!("nothing is traded with {}: {impasse}", member.name))
             }));
+            if contact.twins.contains(&member.id) {
+                report.alarms.push(AlarmKind::SiteRunsTwice.because(format!(
+                    "two copies of {} are running, such as a restored backup and the machine that it was taken from. \
+                     Have people stop working on one, run `hawser wait` on it, and then switch it off for good",
+                    member.name
+                )));
+            }
             let differing = contact.diverged.get(&member.id);
             report.peers.push(PeerReport {
                 site: member.name.to_string(),

@@ -192,6 +192,21 @@ impl Node {
         self.serving.load(Ordering::Acquire)
     }
 
+    /// Has the site look for files without bytes, if this node has been restored file by file.
+    async fn check_if_copied(&self, home: &Home) {
+        if home.is_copy() {
+            // Packs in the bucket would seem to be missing. It is left to the next start.
+            if self.site.content().bucket_state() == Some(hawser_content::BucketState::Down) {
+                return;
+            }
+            tracing::info!("this node's files are a copy, so the site checks that it has all that it shows");
+            self.site.note_start_from_copy().await;
+        }
+        if let Err(error) = tokio::task::block_in_place(|| home.note_place()) {
+            tracing::warn!(%error, "cannot record where this node's files are");
+        }
+    }
+
     /// Mounts, starts the background work, and returns only if the node cannot go on.
     async fn run(
         self: &Arc<Self>,
@@ -216,6 +231,7 @@ impl Node {
         let serve = async {
             self.site.ready().await;
             self.answer_neighbours(mounted.file_system());
+            self.check_if_copied(home).await;
             self.start_work(home, tasks);
             tracing::info!(mount = %mountpoint.display(), "serving");
             mounted.ended().await;

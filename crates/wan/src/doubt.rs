@@ -8,15 +8,21 @@ use hawser_replica::Command;
 use hawser_site::{BytesError, Site};
 use tokio::task::block_in_place;
 
+use crate::twins::Twins;
+
 const PAUSE: Duration = Duration::from_secs(1);
 /// Few enough that a local save never queues long behind one command.
 const MAX_BATCH: usize = 256;
 
 /// Never returns.
-pub(crate) async fn answer(site: &Site) {
+pub(crate) async fn answer(site: &Site, twins: &Twins) {
     loop {
         let began = Instant::now();
-        let doubted: Vec<_> = block_in_place(|| site.view().tree().doubted().take(MAX_BATCH).collect());
+        let (rows, unsure) = (site.view(), twins.possible(began));
+        let is_sure = |(seen, _): &(Seen, _)| !unsure.contains(&seen.version.origin.site);
+        let doubted: Vec<_> =
+            block_in_place(|| rows.tree().doubted().filter(is_sure).take(MAX_BATCH).collect());
+        drop(rows);
         // Thousands may wait for an absent vessel, and looking at them must stay a small part of the work.
         let pause = PAUSE.max(began.elapsed() * 20);
         if settle(site, &doubted).await < MAX_BATCH {

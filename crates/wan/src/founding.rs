@@ -5,7 +5,7 @@
 //! and never gives up on the later one's. Told of that life, it closes its links, takes no more changes,
 //! and [delivers](crate::delivery) what it has saved.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{FleetChange, Founding, SignedFounding, SiteId, codec};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::LinkError;
+use crate::twins::Twins;
 
 /// How long a link that is refused stays open, so that the other end hears why.
 const LINGER: Duration = Duration::from_secs(3);
@@ -25,6 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 struct Introduction {
     mine: Founding,
     yours: Option<SignedFounding>,
+    cold_start: u64,
 }
 
 /// What the other end of a link has said that it is, once that has been accepted.
@@ -51,10 +53,17 @@ impl Said {
 }
 
 /// The first message each way on the control lane.
-pub(crate) async fn introduce(site: &Site, peer: SiteId, lane: &mut Lane) -> Result<Founding, LinkError> {
+pub(crate) async fn introduce(
+    site: &Site,
+    twins: &Twins,
+    peer: SiteId,
+    lane: &mut Lane,
+) -> Result<Founding, LinkError> {
     let known = || site.view().tree().founding_of(peer);
-    lane.tx.send(codec::encode(&Introduction { mine: site.log().founding(), yours: known() }).into()).await?;
-    let Introduction { mine: theirs, yours } = codec::decode(&lane.rx.recv().await?)?;
+    let ours =
+        Introduction { mine: site.log().founding(), yours: known(), cold_start: site.view().cold_start() };
+    lane.tx.send(codec::encode(&ours).into()).await?;
+    let Introduction { mine: theirs, yours, cold_start } = codec::decode(&lane.rx.recv().await?)?;
     if let Some(later) = yours.filter(|yours| yours.founding > site.log().founding()) {
         record(site, later).await?;
     }
@@ -62,6 +71,7 @@ pub(crate) async fn introduce(site: &Site, peer: SiteId, lane: &mut Lane) -> Res
         tokio::time::sleep(LINGER).await;
         return Err(LinkError::Superseded);
     }
+    twins.note(Instant::now(), peer, cold_start);
     Ok(theirs)
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
 use hawser_net::{Link, Links, Net, Route};
@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::fetch::Fetcher;
 use crate::log::Trader;
 use crate::mark::Marks;
+use crate::twins::Twins;
 use crate::{Config, Contact, LinkError, Progress, doubt, founding, progress};
 
 /// Content that is worth relaying, and beside which a handshake with every site is little.
@@ -26,6 +27,7 @@ pub(crate) struct Gateway {
     trader: Arc<Trader>,
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
+    twins: Arc<Twins>,
     /// See [`Config::primary`].
     first_contact: Route,
     /// How many sealed authorities the log had brought when the exchange was given its key.
@@ -36,7 +38,7 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn open(site: Site, net: &Net, config: &Config) -> Self {
+    pub(crate) fn open(site: Site, net: &Net, config: &Config, twins: Arc<Twins>) -> Self {
         let (rows, key) = (site.view(), config.credentials.signing_key());
         let view = rows.tree();
         let authority = config.authority(&view);
@@ -48,6 +50,7 @@ impl Gateway {
             trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), key).into(),
+            twins,
             first_contact: config.first_contact(),
             authorities: view.sealed_authorities().len(),
             remembered: config.other_sites.clone(),
@@ -62,6 +65,7 @@ impl Gateway {
             on_demand: self.links.spared(),
             impasses: self.trader.impasses(),
             diverged: self.trader.diverged(),
+            twins: self.twins.known(Instant::now()),
             transferring: self.trader.is_transferring(),
             progress: self.progress.lock().clone(),
         }
@@ -82,7 +86,7 @@ impl Gateway {
                 self.watch_primary(),
                 self.watch_for_retirement(),
                 self.watch_uplink(),
-                doubt::answer(&self.site)
+                doubt::answer(&self.site, &self.twins)
             )
         };
         tokio::select! {
@@ -106,11 +110,11 @@ impl Gateway {
             let tasks = tasks.entry(peer).or_default();
             tasks.shutdown().await;
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
-            let name = self.name(peer);
+            let (name, twins) = (self.name(peer), self.twins.clone());
             let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
             tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move {
-                accepted.send_replace(Some(founding::introduce(&site, peer, &mut control).await?));
+                accepted.send_replace(Some(founding::introduce(&site, &twins, peer, &mut control).await?));
                 marks.link(peer, control).await
             }));
             tasks.spawn(async move {
@@ -156,6 +160,7 @@ impl Gateway {
         let mut before = Contact::default();
         loop {
             self.links.set_routes(&self.routes());
+            self.links.set_taking_turns(&self.twins.known(Instant::now()));
             let totals = self.site.view().tree().totals();
             self.links.set_busy(totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES);
             let now = self.contact();

@@ -16,6 +16,7 @@ mod mark;
 mod progress;
 mod recall;
 mod transfer;
+mod twins;
 mod uplink;
 mod wait;
 pub mod wire;
@@ -86,6 +87,7 @@ struct Inner {
     config: Config,
     gateway: Mutex<Weak<Gateway>>,
     delivery: Mutex<delivery::Attempt>,
+    twins: Arc<twins::Twins>,
 }
 
 /// How a site stands with the others.
@@ -99,6 +101,8 @@ pub struct Contact {
     pub impasses: BTreeMap<SiteId, hawser_replica::Impasse>,
     /// The sites that show another tree after the same commits, each with some paths that differ.
     pub diverged: BTreeMap<SiteId, Vec<String>>,
+    /// The sites of which two copies are running.
+    pub twins: Vec<SiteId>,
     /// The log cannot serve it, and it is catching up from another site's state.
     pub transferring: bool,
     /// What has still to cross its links, as of a second ago.
@@ -132,12 +136,19 @@ impl Wan {
     /// Does nothing until [`Self::run`].
     pub fn new(site: Site, net: Net, config: Config) -> Self {
         let delivery = Mutex::new(Err(delivery::UNDER_WAY.to_owned()));
-        Self(Arc::new(Inner { site, net, config, gateway: Mutex::default(), delivery }))
+        Self(Arc::new(Inner {
+            site,
+            net,
+            config,
+            gateway: Mutex::default(),
+            delivery,
+            twins: Arc::default(),
+        }))
     }
 
     /// Acts as the gateway whenever this node leads its site. Returns when the site has shut down.
     pub async fn run(&self) {
-        let Inner { site, net, config, gateway, .. } = &*self.0;
+        let Inner { site, net, config, gateway, twins, .. } = &*self.0;
         let wan = self.clone();
         net.serve(Service::Gateway, move |_, question| {
             let wan = wan.clone();
@@ -170,7 +181,7 @@ impl Wan {
                     "ALARM: the fleet has gone on without commits that this site held; they are tentative again"
                 );
             }
-            let ours = Arc::new(Gateway::open(site.clone(), net, config));
+            let ours = Arc::new(Gateway::open(site.clone(), net, config, twins.clone()));
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {
                 () = ours.run() => {}

@@ -26,6 +26,8 @@ const BEAT: Duration = Duration::from_millis(200);
 const SHARE_OUT_EVERY: Duration = Duration::from_secs(2);
 /// Two links opened within this of each other were dialled from both ends at once.
 const CROSSING: Duration = Duration::from_secs(4);
+/// See [`Links::set_taking_turns`].
+const TURN: Duration = Duration::from_secs(10);
 /// A link that ends sooner than this was probably closed for a reason that will recur.
 const SHORT_LIFE: Duration = Duration::from_secs(3);
 /// New links that their user has not yet taken. One more is closed, and dialled again.
@@ -81,6 +83,7 @@ pub(super) struct PeerState {
     pub(super) short_lives: u32,
     pub(super) gateway_address: Option<String>,
     pub(super) vital: bool,
+    takes_turns: bool,
 }
 
 struct Held {
@@ -104,6 +107,7 @@ impl Default for PeerState {
             short_lives: 0,
             gateway_address: None,
             vital: false,
+            takes_turns: false,
         }
     }
 }
@@ -196,6 +200,11 @@ impl Links {
         self.keeper.thrift.lock().is_busy = is_busy;
     }
 
+    /// Says of which sites two copies are running. Each then keeps the link for a while, or one would get nothing through.
+    pub fn set_taking_turns(&self, sites: &[SiteId]) {
+        self.keeper.peers.lock().iter_mut().for_each(|(site, peer)| peer.takes_turns = sites.contains(site));
+    }
+
     /// The sites that have a link which answers.
     pub fn connected(&self) -> Vec<SiteId> {
         let peers = self.keeper.peers.lock();
@@ -243,7 +252,9 @@ impl Keeper {
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
-            if old.dialler < dialler && old.since.elapsed() < CROSSING && peer.health() == Health::Well {
+            let age = old.since.elapsed();
+            let is_kept = old.dialler < dialler && age < CROSSING || peer.takes_turns && age < TURN;
+            if is_kept && peer.health() == Health::Well {
                 return Ok(());
             }
             old.closed.cancel();

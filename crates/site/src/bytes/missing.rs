@@ -1,7 +1,7 @@
 //! Finding out what went with a node.
 //!
 //! After a recovery, the rows may show a version whose bytes no node that is left has. So whenever the site
-//! has lost a node or a voter, its leader looks for such versions, and makes them incoming again. They are then
+//! has lost a node or a voter, or a node starts from a copy of its files, the leader looks for such versions, and makes them incoming again. They are then
 //! fetched and waited for like any other, or abandoned if no site has them.
 //!
 //! It does so at no other time, and only on the word of every node: bytes that are missing then may come back.
@@ -38,6 +38,12 @@ impl Site {
     /// Whether the site has lost a node or a voter, and has yet to find out whether any bytes went with it.
     pub fn may_have_lost_bytes(&self) -> bool {
         has_lost_any(&holders(&self.view()), &self.nodes_and_votes())
+    }
+
+    /// For a node whose files are a copy. If that was made while it ran, its rows may be later than its packs.
+    /// So what it was copied from counts as a node that has been lost.
+    pub async fn note_start_from_copy(&self) {
+        self.submit(Order::Holders(vec![(NodeId::default(), true)])).await;
     }
 
     fn nodes_and_votes(&self) -> Vec<(NodeId, bool)> {

@@ -1,0 +1,26 @@
+#!/bin/bash
+# Harm: wrong answer
+# Needs: one fault
+# Story: The primary's data directory is backed up file by file while it runs, in the order of rsync (`content` before `log` and `rows`), and a drawing is saved
+#   meanwhile. No document asks for a snapshot. Restored from that, the node starts without a word, calls the drawing `committed`, and `hawser wait` succeeds.
+#   But reading it gives EIO, for good, though its earlier version is whole there; and at skarv, which was away, `hawser wait` never returns. P14, P17, P29.
+# Cause: crates/site/src/bytes/missing.rs: a site looks for shown versions without bytes only when it has lost a node. A start does not notice
+#   that the rows are later than the packs.
+. "$(dirname "$0")/../lib.sh"
+
+sites bergen skarv
+B=$(mnt bergen-1) D=$(data bergen-1)
+head -c 500k /dev/urandom >"$T/first"; head -c 500k /dev/urandom >"$T/second"
+must cp "$T/first" "$B/hull.dwg"; settle; must lab cut skarv
+mkdir "$T/backup"
+control || must cp -a "$D/content" "$T/backup/"
+must cp "$T/second" "$B/hull.dwg"; sleep 4
+for part in "$D"/*; do [ -e "$T/backup/${part##*/}" ] || cp -a "$part" "$T/backup/"; done
+
+must lab kill bergen; rm -rf "$D"/*; must cp -a "$T/backup"/* "$D/"; must lab heal
+launch bergen-1
+within 20 on bergen-1 status || holds "it refuses to start from that"
+on bergen-1 wait --timeout 30
+is_whole() { cmp "$T/first" "$B/hull.dwg" || cmp "$T/second" "$B/hull.dwg"; }
+within 20 is_whole && on skarv-1 wait --timeout 20 && holds
+shows "$(on bergen-1 status "$B/hull.dwg" | head -n 1); $(cat "$B/hull.dwg" 2>&1 >/dev/null); at skarv: $(on skarv-1 wait --timeout 5 2>&1 | head -n 1)"
