@@ -33,12 +33,15 @@ must on bergen-2 resolve "$B2/ours" --keep copy
 must on bergen-2 resolve "$B2/theirs" --keep copy
 must on bergen-2 resolve "$B2/copy" --keep original
 must on bergen-2 resolve "$B2/redone" --redo
-must on bergen-2 restore "$B2/restored" --version "$(on bergen-2 history "$B2/restored" | awk '/^  /{id = $1} END {print id}')"
+kept=("skarv ours" "bergen theirs" "bergen copy")
+# This command may refuse, if it has heard of the writes.
+on bergen-2 restore "$B2/restored" --version "$(on bergen-2 history "$B2/restored" | awk '/^  /{id = $1} END {print id}')" 2>"$T/said" &&
+    kept+=("first restored") || must grep -q "is writing to it" "$T/said"
 must does cad "for file in files.values(): os.fsync(file); os.close(file)"
 settle
 for name in ours theirs copy redone restored; do grep -qx "work on $name" "$S"/* || lost+=" $name"; done
 [ -z "${lost:-}" ] || shows "confirmed saves are in no file:$lost"
-for kept in "skarv ours" "bergen theirs" "bergen copy" "first restored"; do
-    grep -qx "$kept" "$S"/* || shows "what the command kept is in no file: $kept"
+for text in "${kept[@]}"; do
+    grep -qx "$text" "$S"/* || shows "what the command kept is in no file: $text"
 done
 holds
