@@ -12,18 +12,19 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 
-## Open, and not reached (8)
+## Open, and not reached (9)
 
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
+- [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (419)
+## Fixed (420)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -194,6 +195,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merge-gives-locked-name-to-changed-file](merge-gives-locked-name-to-changed-file.md): A locked file lost its name to a file of a directory that merged with its own
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
+- [merged-file-is-locked-twice](merged-file-is-locked-twice.md): Two programs both got an exclusive lock on a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes

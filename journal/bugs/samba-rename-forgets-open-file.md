@@ -5,4 +5,4 @@ Status: fixed
 **Cause.** A handle was known only by the name that it was opened with.
 **Fix.** It follows Samba's renames of its file (`Documents` in `fs/src/samba.rs`).
 **Test.** `tests/defects/saves/samba-rename-forgets-open-file.sh` showed it before, and holds now.
-**Cost.** Each rename looks through all of Samba's open files. One case is left: a handle that is renamed after the newer version has come, and is then deleted, deletes that version, which stays in the history.
+**Cost.** Each rename looks through all of Samba's open files. [One case is left](samba-old-handle-renames-and-deletes-newer-version.md).

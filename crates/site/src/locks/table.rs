@@ -76,8 +76,8 @@ struct Entry {
     holding: Holding,
     /// The inode that it was taken on.
     file: Ino,
-    /// Another site had replaced that by then, so it counts for the new one too. Otherwise a program that
-    /// waited for a lock and one that came later could both have it.
+    /// Another site had replaced that by then, or it had merged with an equal file and taken its number. So it counts
+    /// for the new one too. Otherwise a program that waited for a lock and one that came later could both have it.
     successor: Option<Ino>,
 }
 
@@ -102,7 +102,12 @@ fn write(txn: &mut Txn, file: Ino, entries: &[Entry]) -> bool {
 fn successor(rows: &dyn Rows, file: Ino, place: Option<&Place>, wanted: &Holding) -> Option<Ino> {
     match entries(rows, file).iter().find(|held| held.file == file && held.holding.has_owner_of(wanted)) {
         Some(held) => held.successor,
-        None => hawser_tree::View::new(rows).successor_of(file, place?),
+        None => {
+            let view = hawser_tree::View::new(rows);
+            let merged = || view.stat(file).ok().map(|it| it.ino).filter(|ino| *ino != file);
+            let merged = (wanted.family <= Family::Flock).then(merged).flatten();
+            merged.or_else(|| view.successor_of(file, place?))
+        }
     }
 }
 
