@@ -24,4 +24,4 @@ A move waits for lookups that the kernel may not yet have acted on (`fs/src/fuse
 See also [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md).
 **Test.** `tests/defects/nodes/racing-moves-confuse-the-kernel.sh`, `rename-to-itself-kills-directory.sh`, the unit tests in `node_ids.rs`, `whoever_loses_the_race_to_create_a_file_follows_its_own_link_within_the_directory` in `crates/fs/tests/fs`, and the test of random calls, which is unchanged.
 **Cost.** A node remembers up to 65,536 answers. If a thread has just looked a directory up and then only computes, `..` follows a move up to 2 s late, and other nodes' calls are slower meanwhile.
-Threads outside the node's process namespace cannot be told apart. Their `rename` or `rmdir` gives up every directory that they have found under that name and that is still in that parent, so a program that stands in one gets `ESTALE`.
+Threads outside the node's process namespace cannot be told apart, which [has a cost of its own](hidden-programs-rename-strands-bystander.md).

@@ -142,7 +142,7 @@ impl Adapter {
                 Err(error) => reply.fail(error),
             }
             // The site may have done something else with them.
-            outcomes.iter().filter_map(|(found, _)| found.id).for_each(|id| cache.follow_move(ino(id)));
+            outcomes.iter().flat_map(|(found, _)| found.ids()).for_each(|id| cache.follow_move(ino(id)));
         })
     }
 
@@ -198,13 +198,14 @@ fn done(reply: ReplyEmpty, (): ()) {
 
 /// Introduces an inode to the kernel. Here, and only here, the inode number is the node id.
 fn introduce(reply: ReplyEntry, cache: &KernelCache, by: Caller, place: Place, metadata: &Metadata) {
-    cache.note_lookup(metadata.ino);
     let directories = &cache.mover.directories;
     if metadata.kind != Kind::Directory {
         directories.lock().found_none(by.thread, place);
+        cache.note_lookup(metadata.ino);
         return reply.entry(&TTL, &attr(metadata), GENERATION);
     }
     let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
+    cache.note_lookup(ino(id));
     reply.entry(&TTL, &FileAttr { ino: id, ..attr(metadata) }, GENERATION);
     directories.lock().sent(by.thread, id);
     // It may have moved since it was found.
@@ -295,12 +296,12 @@ impl fuser::Filesystem for Adapter {
             return reply.attr(&FOR_EVER, &by_number());
         }
         self.directories.lock().heard_from(req.pid());
-        let is_given_up = self.directories.lock().is_given_up(id);
+        let is_stale = self.directories.lock().is_stale(id);
         let (fs, cache, caller) = (self.fs.clone(), self.cache.clone(), caller(req));
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
-            // The kernel asks this before each step from a directory. It would find it empty, or go astray at `..`.
-            if is_given_up && metadata.linked {
+            // The kernel asks this before each step from a directory.
+            if is_stale && metadata.linked {
                 return Err(Errno::STALE);
             }
             cache.up_to_date(ino(id)).await;

@@ -133,11 +133,7 @@ impl KernelCache {
     /// Has the kernel move `dir` to where the site has it, if it has it under another parent.
     pub fn follow_move(&self, dir: Ino) {
         for id in self.mover.take_misplaced(dir) {
-            let (mover, ended) = (self.mover.clone(), self.begin_refresh());
-            self.runtime.spawn(async move {
-                let _ended = ended;
-                mover.run(id).await
-            });
+            self.runtime.spawn(self.mover.clone().run(id, self.begin_refresh()));
         }
     }
 

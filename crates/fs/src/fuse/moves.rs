@@ -19,8 +19,11 @@ use super::cache::look_up;
 use super::node_ids::{Directories, ino};
 use crate::process::is_idle;
 
-const TRIES_TO_MOVE: usize = 200;
-const BETWEEN_TRIES: Duration = Duration::from_millis(25);
+/// The kernel gets its locks only while no call is changing the old parent. After the quick tries the move is overdue.
+const QUICK_TRIES: usize = 200;
+const QUICK_PAUSE: Duration = Duration::from_millis(25);
+const SLOW_TRIES: usize = 100_000;
+const SLOW_PAUSE: Duration = Duration::from_millis(250);
 
 /// How long a thread that has been answered may wait for a processor. One that is hidden is taken to get one soon.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
@@ -48,16 +51,21 @@ impl Mover {
         // Directories that have merged go by one number.
         let number = |id| rows.tree().stat(ino(id)).ok().map(|dir| dir.ino);
         rows.tree().locate(ino(id)).is_some_and(|at| Some(at.dir) != number(parent))
-            && number(id) == Some(ino(id))
             && self.directories.lock().begin_move(id, parent)
     }
 
-    pub async fn run(self, id: INodeNo) {
-        let mut ids = vec![id];
+    /// Drops `awaited` once the move is made or overdue.
+    pub async fn run(self, id: INodeNo, awaited: impl Send) {
+        let (mut ids, mut awaited) = (vec![id], Some(awaited));
         while let Some(id) = ids.pop() {
             let position = self.site.view().position();
-            let is_at_rest = self.keep_trying(id).await;
-            self.directories.lock().end_move(id, is_at_rest);
+            let mut has_moved = self.keep_trying(id, QUICK_TRIES, QUICK_PAUSE).await;
+            if has_moved.is_none() {
+                self.directories.lock().note_overdue(id);
+                drop(awaited.take());
+                has_moved = self.keep_trying(id, SLOW_TRIES, SLOW_PAUSE).await;
+            }
+            self.directories.lock().end_move(id, has_moved == Some(true));
             // It may have moved again.
             if self.site.view().position() != position {
                 ids.extend(self.take_misplaced(ino(id)));
@@ -65,22 +73,23 @@ impl Mover {
         }
     }
 
-    /// Returns whether the kernel has moved it.
-    async fn keep_trying(&self, id: INodeNo) -> bool {
-        for _ in 0..TRIES_TO_MOVE {
+    async fn keep_trying(&self, id: INodeNo, tries: usize, pause: Duration) -> Option<bool> {
+        for _ in 0..tries {
             let mover = self.clone();
             match hawser_site::blocking(move || mover.try_once(id)).await {
-                Some(has_moved) => return has_moved,
-                None => tokio::time::sleep(BETWEEN_TRIES).await,
+                None => tokio::time::sleep(pause).await,
+                has_moved => return has_moved,
             }
         }
-        false
+        None
     }
 
-    /// `None` if another try may do better.
+    /// Whether the kernel has moved it, or `None` if another try may do better.
     fn try_once(&self, id: INodeNo) -> Option<bool> {
-        let path = self.site.view().tree().path(ino(id));
-        let Some(path) = path.filter(|_| self.directories.lock().is_to_be_moved(id)) else {
+        let rows = self.site.view();
+        let path = rows.tree().stat(ino(id)).ok().zip(rows.tree().path(ino(id)));
+        drop(rows);
+        let Some((dir, path)) = path.filter(|_| self.directories.lock().is_to_be_moved(id)) else {
             return Some(false);
         };
         // A lookup that found it in the old parent would move it back, or fail with `ESTALE`.
@@ -91,7 +100,7 @@ impl Mover {
         let path = PathBuf::from_iter(path.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
         let mover = OnceLock::new();
         let found = look_up(&self.mountpoint.join(path), |thread| {
-            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id)
+            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino)
         });
         if self.directories.lock().remove_mover(*mover.get()?, found.is_ok()) {
             return Some(true);

@@ -58,8 +58,17 @@ pub(super) struct Directories {
     under_way: Recent<u32, (INodeNo, Option<Instant>)>,
     /// The target of each call that has been answered `ESTALE`, and how often its thread has looked that up since.
     refused: Recent<(u32, Place), usize>,
-    /// This node's threads that are having the kernel move an id, each with the parent in which its last lookup found that.
-    movers: HashMap<u32, (INodeNo, Option<INodeNo>)>,
+    /// By the thread of this node's that makes it.
+    movers: HashMap<u32, Move>,
+}
+
+/// One try to have the kernel move an id.
+struct Move {
+    id: INodeNo,
+    /// What lookups find for it, which is another number if it has merged.
+    dir: Ino,
+    /// Where the last lookup has found it.
+    parent: Option<INodeNo>,
 }
 
 struct Known {
@@ -69,6 +78,8 @@ struct Known {
     state: State,
     /// The site may have moved it already, and the kernel is about to.
     is_being_renamed: bool,
+    /// A hidden thread's call may have moved or removed it. It serves those who have it, but is not given out again.
+    is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,8 +87,8 @@ enum State {
     /// The kernel has it under this parent, if anywhere.
     Under(INodeNo),
     /// The node is having the kernel move it, and no other lookup gets it.
-    Moving,
-    /// The kernel takes it for removed, or cannot be made to move it. That is for good.
+    Moving { is_overdue: bool },
+    /// The kernel takes it for removed, or the node may not look where it has gone. That is for good.
     GivenUp,
 }
 
@@ -88,6 +99,12 @@ pub(super) struct Answer {
     pub id: Option<INodeNo>,
     /// Hidden threads cannot be told apart, so it may have been any of these instead.
     earlier: Vec<INodeNo>,
+}
+
+impl Answer {
+    pub fn ids(&self) -> impl Iterator<Item = INodeNo> {
+        self.id.into_iter().chain(self.earlier.iter().copied())
+    }
 }
 
 impl Directories {
@@ -104,9 +121,10 @@ impl Directories {
 
     /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one. [`Self::sent`] must follow.
     pub fn found(&mut self, thread: u32, place: Place, dir: Ino) -> (INodeNo, bool) {
-        let moving = self.movers.get(&thread).map(|(id, _)| *id).filter(|id| ino(*id) == dir);
-        let (ids, state) = (self.ids.entry(dir).or_default(), State::Under(place.0));
-        let here = || ids.iter().find(|known| known.state == state).map(|known| known.id);
+        let moving = self.movers.get(&thread).filter(|it| it.dir == dir).map(|it| it.id);
+        let (ids, state) = (self.ids.entry(moving.map_or(dir, ino)).or_default(), State::Under(place.0));
+        let here =
+            || ids.iter().find(|known| known.state == state && !known.is_in_doubt).map(|known| known.id);
         let mut all = (0..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
         let unused = || all.find(|id| ids.iter().all(|known| known.id != *id));
         let id = moving.or_else(here).or_else(unused).unwrap_or(INodeNo(dir.0));
@@ -114,7 +132,7 @@ impl Directories {
         let is_new = known.is_none();
         match known {
             Some(known) => known.lookups += 1,
-            None => ids.push(Known { id, lookups: 1, state, is_being_renamed: false }),
+            None => ids.push(Known { id, lookups: 1, state, is_being_renamed: false, is_in_doubt: false }),
         }
         self.note_answer(thread, place, Some(id));
         (id, is_new)
@@ -127,7 +145,7 @@ impl Directories {
 
     fn note_answer(&mut self, thread: u32, place: Place, id: Option<INodeNo>) {
         let mut is_moving_it = false;
-        if let Some((moving, parent)) = self.movers.get_mut(&thread) {
+        if let Some(Move { id: moving, parent, .. }) = self.movers.get_mut(&thread) {
             is_moving_it = id == Some(*moving);
             *parent = is_moving_it.then_some(place.0);
         }
@@ -177,9 +195,11 @@ impl Directories {
     /// The kernel is about to be told how that call went.
     pub fn end_change(&mut self, answer: &Answer, outcome: Outcome) {
         if outcome != Outcome::Unchanged {
-            answer.earlier.iter().for_each(|id| self.give_up(*id));
+            for id in &answer.earlier {
+                self.known(*id).into_iter().for_each(|known| known.is_in_doubt = true);
+            }
             // The kernel may undo a move that the node has just had it make.
-            self.movers.retain(|_, (id, _)| Some(*id) != answer.id);
+            self.movers.retain(|_, it| Some(it.id) != answer.id);
         }
         let Some(known) = answer.id.and_then(|id| self.known(id)) else { return };
         known.is_being_renamed = false;
@@ -217,7 +237,7 @@ impl Directories {
     pub fn begin_move(&mut self, id: INodeNo, parent: INodeNo) -> bool {
         let is_at_rest = self.parents(ino(id)).contains(&(id, parent));
         if let Some(known) = self.known(id).filter(|_| is_at_rest) {
-            known.state = State::Moving;
+            known.state = State::Moving { is_overdue: false };
             known.lookups += 1;
         }
         is_at_rest
@@ -225,18 +245,24 @@ impl Directories {
 
     /// False once the kernel has forgotten or removed it.
     pub fn is_to_be_moved(&mut self, id: INodeNo) -> bool {
-        self.known(id).is_some_and(|known| known.state == State::Moving && known.lookups > 1)
+        self.known(id).is_some_and(|known| matches!(known.state, State::Moving { .. }) && known.lookups > 1)
     }
 
-    /// From now on, `thread` finds the directory under this id.
-    pub fn add_mover(&mut self, thread: u32, id: INodeNo) {
-        self.movers.insert(thread, (id, None));
+    pub fn note_overdue(&mut self, id: INodeNo) {
+        if let Some(Known { state: State::Moving { is_overdue }, .. }) = self.known(id) {
+            *is_overdue = true;
+        }
+    }
+
+    /// From now on, `thread` finds `dir` under this id.
+    pub fn add_mover(&mut self, thread: u32, id: INodeNo, dir: Ino) {
+        self.movers.insert(thread, Move { id, dir, parent: None });
     }
 
     /// Returns whether the id is at rest again, as it is if the thread's call `succeeded` and ended at it.
     pub fn remove_mover(&mut self, thread: u32, succeeded: bool) -> bool {
-        let Some((id, Some(parent))) = self.movers.remove(&thread) else { return false };
-        let known = self.known(id).filter(|known| succeeded && known.state == State::Moving);
+        let Some(Move { id, parent: Some(parent), .. }) = self.movers.remove(&thread) else { return false };
+        let known = self.known(id).filter(|known| succeeded && matches!(known.state, State::Moving { .. }));
         known.map(|known| known.state = State::Under(parent)).is_some()
     }
 
@@ -247,8 +273,9 @@ impl Directories {
         self.forget(id, 1);
     }
 
-    pub fn is_given_up(&self, id: INodeNo) -> bool {
-        self.state(id) == Some(State::GivenUp)
+    /// Whether whoever stands in it would find it empty, or go astray at `..`.
+    pub fn is_stale(&self, id: INodeNo) -> bool {
+        matches!(self.state(id), Some(State::GivenUp | State::Moving { is_overdue: true }))
     }
 
     pub fn forget(&mut self, id: INodeNo, lookups: u64) {
@@ -342,7 +369,7 @@ mod tests {
             assert!(directories.begin_move(FIRST, INodeNo(1)));
             assert_eq!(directories.under_way(FIRST).len(), 1);
             assert_ne!(directories.found(2, place(1, "a"), DIR).0, FIRST);
-            directories.add_mover(7, FIRST);
+            directories.add_mover(7, FIRST, DIR);
             assert_eq!(directories.found(7, place(2, "b"), DIR).0, FIRST);
             change(&mut directories, 1, place(1, "a"), between);
             assert!(directories.under_way(FIRST).is_empty());
@@ -357,7 +384,7 @@ mod tests {
         let mut directories = Directories::new();
         directories.found(1, place(1, "a"), DIR);
         directories.begin_move(FIRST, INodeNo(1));
-        directories.add_mover(7, FIRST);
+        directories.add_mover(7, FIRST, DIR);
         directories.found(7, place(2, "b"), DIR);
         directories.found(7, place(2, "b"), Ino(10));
         assert!(!directories.remove_mover(7, true) && directories.is_to_be_moved(FIRST));
