@@ -119,7 +119,7 @@ pub(crate) struct Unsaved {
     pub by_real_name: bool,
     /// The handles that wrote, each with the process to credit with having seen the result.
     pub writers: HashMap<HandleId, Option<Editor>>,
-    /// See [`hawser_tree::Save::overwrites`].
+    /// They change or cut some of the saved bytes.
     pub overwrites: bool,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,

@@ -83,12 +83,15 @@ struct Writer {
     overwritten_to: Option<u64>,
     /// It had written over all of the file between its last two closes. So those are saves, and not pauses in one.
     saves_by_closing: bool,
+    /// The handle that has emptied the file since this one's last write.
+    wiped_out_by: Option<HandleId>,
 }
 
 impl Writer {
     fn new(began: Instant) -> Self {
-        let (change, began_afresh, refused, closing, overwritten_to, saves_by_closing) = Default::default();
-        Self { began, change, began_afresh, refused, closing, overwritten_to, saves_by_closing }
+        let (change, began_afresh, refused, closing, overwritten_to, saves_by_closing, wiped_out_by) =
+            Default::default();
+        Self { began, change, began_afresh, refused, closing, overwritten_to, saves_by_closing, wiped_out_by }
     }
 }
 
@@ -101,20 +104,23 @@ pub(crate) struct Progress {
     first_closed_at: Option<Instant>,
     /// Some close has turned out not to be the last, as with the children of `script > file`. Nor need the next be.
     pub outlives_closes: bool,
+    /// See [`Writing::includes_save`].
+    pub includes_save: bool,
     /// What the site was last told of the content that it holds.
     pub told: Writing,
 }
 
 impl Progress {
     pub fn new() -> Self {
-        let (writers, kept_since, closed_at, first_closed_at, outlives_closes, told) = Default::default();
-        Self { writers, kept_since, closed_at, first_closed_at, outlives_closes, told }
+        let (writers, kept_since, closed_at, first_closed_at, outlives_closes, includes_save, told) =
+            Default::default();
+        Self { writers, kept_since, closed_at, first_closed_at, outlives_closes, includes_save, told }
     }
 
     pub fn note(&mut self, writer: HandleId, change: Change, is_by_opener: bool) {
         let now = Instant::now();
         let writer = self.writers.entry(writer).or_insert(Writer::new(now));
-        writer.change = change.max(writer.change);
+        (writer.change, writer.wiped_out_by) = (change.max(writer.change), None);
         writer.closing = match writer.closing {
             Closing::Unknown | Closing::Awaited if is_by_opener => Closing::Awaited,
             Closing::Unknown | Closing::Awaited => Closing::Unknown,
@@ -147,7 +153,9 @@ impl Progress {
 
     /// `writer` has emptied or created the file.
     pub fn note_fresh_start(&mut self, writer: HandleId) {
-        self.writers.values_mut().for_each(|writer| writer.refused = None);
+        for (id, other) in &mut self.writers {
+            (other.refused, other.wiped_out_by) = (None, (*id != writer).then_some(writer));
+        }
         self.writers.entry(writer).and_modify(|writer| writer.began_afresh = true);
     }
 
@@ -244,6 +252,12 @@ impl Progress {
             _ => false,
         };
         self.writers.iter().map(|(id, writer)| (*id, writer.closing)).filter(|it| is_due(it.1)).collect()
+    }
+
+    /// `writer` has let go of what it has saved. Forgets and returns those whose writes it has left nothing of.
+    pub fn note_finished(&mut self, writer: HandleId) -> Vec<HandleId> {
+        self.includes_save |= self.has_changed(writer);
+        self.writers.extract_if(|_, other| other.wiped_out_by == Some(writer)).map(|(id, _)| id).collect()
     }
 
     /// Returns whether it had written.

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use hawser_content::{Purpose, Saved, Store};
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
-use hawser_tree::{Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Save, Writing};
+use hawser_tree::{
+    Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Overwrites, Save, Writing,
+};
 use tokio::sync::MutexGuard;
 
 use crate::database::Role;
@@ -270,6 +272,13 @@ impl FileSystem {
             _ if unsaved.writers.keys().any(can_read) => Manner::Update,
             _ => Manner::Patch,
         };
+        let overwrites = match unsaved.overwrites {
+            true if manner == Manner::Rewrite && unsaved.stage.replaces_all() && state.database.is_none() => {
+                Overwrites::All
+            }
+            true => Overwrites::Part,
+            false => Overwrites::Nothing,
+        };
         let writers = || unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
         let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
         if let Some(editor) = blind.as_ref().and_then(|it| it.editor()).filter(|_| content.size == 0) {
@@ -282,7 +291,7 @@ impl FileSystem {
             // Also if the inode is not shown: another node's save may have brought it back since.
             built_on: Some(state.base()),
             manner,
-            overwrites: unsaved.overwrites,
+            overwrites,
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
             refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
@@ -421,7 +430,14 @@ impl FileSystem {
         _: &Turn<'_>,
         is_broken_off: bool,
     ) {
+        if !is_broken_off && state.holders.contains(&handle.id) && state.database.is_none() {
+            // An empty file that no close has saved is only the beginning of another descriptor's output.
+            let is_whole = state.base().size > 0 || !state.progress.told.is_unasked;
+            let wiped_out = if is_whole { state.progress.note_finished(handle.id) } else { Vec::new() };
+            state.holders.retain(|holder| !wiped_out.contains(holder));
+        }
         let was_last = state.holders == [handle.id];
+        state.progress.includes_save &= !was_last;
         state.holders.retain(|holder| *holder != handle.id);
         let is_finished = state.progress.forget(handle.id)
             && state.progress.change() != Change::Grown
@@ -479,5 +495,6 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
         _ => Fate::Sealed,
     };
     let is_finished = is_asked && fate == Fate::Sealed && state.progress.is_closed_by_all();
-    Writing { is_unasked: !is_asked, is_finished, fate }
+    let includes_save = state.progress.includes_save && fate == Fate::SetAside;
+    Writing { is_unasked: !is_asked, includes_save, is_finished, fate }
 }

@@ -151,8 +151,8 @@ pub struct Save {
     pub built_on: Option<Content>,
     /// How they were made from those.
     pub manner: Manner,
-    /// It changes or cuts some of the bytes that it was made from, and does not only add to them.
-    pub overwrites: bool,
+    /// How much of those it changes or cuts.
+    pub overwrites: Overwrites,
     /// The file's present version stays, as a conflict copy: a change that came before it is only now being saved.
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
@@ -187,7 +187,7 @@ impl Save {
             mtime,
             built_on: None,
             manner: Manner::Rewrite,
-            overwrites: false,
+            overwrites: Overwrites::Nothing,
             keeps_present: false,
             basis: None,
             refills: None,
@@ -200,6 +200,17 @@ impl Save {
             claim: false,
         }
     }
+}
+
+/// See [`Save::overwrites`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Overwrites {
+    /// It only adds to them.
+    Nothing,
+    /// Some may be left.
+    Part,
+    /// It has emptied the file, so no earlier write is left.
+    All,
 }
 
 /// How a save's bytes came about.
@@ -231,6 +242,8 @@ pub struct LastSaves {
 pub struct Writing {
     /// The node made it durable of its own accord, so nobody is to wait for it as for a save.
     pub is_unasked: bool,
+    /// It is waited for all the same, since a program that has let go of the file has saved a part of it.
+    pub includes_save: bool,
     /// Its programs have said that it is whole, though descriptors of theirs may be left.
     pub is_finished: bool,
     /// What becomes of it if its node dies.

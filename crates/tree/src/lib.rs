@@ -43,8 +43,8 @@ mod view;
 
 pub use ascent::Ascent;
 pub use call::{
-    At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Remover, RenameMode,
-    Save, UNFINISHED_XATTR, Writing,
+    At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Overwrites, Remover,
+    RenameMode, Save, UNFINISHED_XATTR, Writing,
 };
 pub use choice::{Forgotten, Forsaken};
 pub use companion::Companion;

@@ -75,6 +75,8 @@ pub(crate) struct Hold {
     /// As its latest save said.
     pub writing: Writing,
     pub last_close: LastClose,
+    /// The nodes whose latest saves have said that they are half-way through a rewrite.
+    pub rewriters: Vec<NodeId>,
 }
 
 /// Where the bytes are that a program last saved by a close, after which the file stayed open. They may be a whole version or
@@ -113,12 +115,21 @@ impl Sketch {
 impl Hold {
     /// The hold of one node, with nothing public.
     pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
-        let (public, public_attrs, writing, last_close) = Default::default();
-        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing, last_close }
+        let (public, public_attrs, writing, last_close, rewriters) = Default::default();
+        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing, last_close, rewriters }
     }
 
-    /// Notes what the latest save says.
-    pub fn after_save(self, writing: Writing) -> Self {
+    /// Notes what the latest save says. It speaks only for its own `node`'s programs.
+    pub fn after_save(mut self, node: NodeId, mut writing: Writing) -> Self {
+        self.rewriters.retain(|other| *other != node && self.holders.iter().any(|(by, _)| by == other));
+        let joins_rewrite = !self.rewriters.is_empty() && !writing.is_unasked;
+        self.rewriters.extend((writing.fate == Fate::SetAside).then_some(node));
+        if !self.rewriters.is_empty() && matches!(writing.fate, Fate::Sealed | Fate::Unfinished) {
+            writing.fate = Fate::SetAside;
+        }
+        writing.includes_save |=
+            writing.fate == Fate::SetAside && (joins_rewrite || self.writing.includes_save);
+        writing.is_finished &= self.holders.iter().all(|(by, _)| *by == node);
         let last_close = if writing.is_unasked { self.last_close } else { LastClose::Present };
         Self { saved: true, writing, last_close, ..self }
     }
@@ -137,7 +148,7 @@ impl Hold {
 
     /// Whether it keeps a program's save from other sites.
     pub fn is_awaited(&self) -> bool {
-        self.saved && !self.writing.is_unasked
+        self.saved && (!self.writing.is_unasked || self.writing.includes_save)
     }
 
     pub fn is_by(&self, node: NodeId) -> bool {

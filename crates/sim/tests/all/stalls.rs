@@ -197,7 +197,7 @@ fn that_is_never_half_of_a_rewrite() {
     desk.create("new");
     desk.rename("new", "plan", true);
     let (held_by, writing) =
-        (Some(node), Writing { is_unasked: true, is_finished: false, fate: Fate::SetAside });
+        (Some(node), Writing { is_unasked: true, fate: Fate::SetAside, ..Writing::default() });
     let save = Save::new(desk.item("plan").ino, content("half"), Time(0));
     desk.call(Call::Save(Save { held_by, writing, ..save }));
     desk.call(Call::Unlink(at("plan"), None));

@@ -12,7 +12,7 @@ use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
-    Save, View, Writing,
+    Overwrites, Save, View,
 };
 
 /// The most bytes of extended attributes that a call may give one file.
@@ -81,7 +81,7 @@ impl Edit<'_, '_> {
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
         if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)
-            && save.overwrites
+            && save.overwrites != Overwrites::Nothing
             && save.writing.is_unasked
             && save.writing.fate == Fate::SetAside
         {
@@ -333,16 +333,14 @@ fn saved(inode: Inode, save: &Save) -> Inode {
         // A save that another node has finished must not become a part of this one, which may be broken off.
         let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
         let mut hold = earlier.unwrap_or(Hold { public, ..Hold::new(node, save.ino, true) });
-        hold.holders.retain(|&holder| holder != (node, save.ino));
+        // Nobody need wait for nodes that have no byte left in the file.
+        hold.holders.retain(
+            |&(by, ino)| if by == node { ino != save.ino } else { save.overwrites != Overwrites::All },
+        );
         hold.holders.push((node, save.ino));
         let public = save.public.map(|content| (Body::File(content), save.mtime)).or(hold.public);
         let public_attrs = hold.public_attrs.take().filter(|_| save.public.is_none());
-        // It speaks only for its own node's programs.
-        let writing = Writing {
-            is_finished: save.writing.is_finished && hold.holders.iter().all(|(by, _)| *by == node),
-            ..save.writing
-        };
-        Hold { public, public_attrs, ..hold }.after_save(writing)
+        Hold { public, public_attrs, ..hold }.after_save(node, save.writing)
     });
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
@@ -368,7 +366,7 @@ fn with_own_changes(mut attrs: Attrs, save: &Save) -> Attrs {
 
 /// The inode that `save` makes of a file that is not shown.
 fn brought_back(ino: Ino, attrs: Attrs, save: &Save) -> Inode {
-    let hold = save.held_by.map(|node| Hold::new(node, ino, true).after_save(save.writing));
+    let hold = save.held_by.map(|node| Hold::new(node, ino, true).after_save(node, save.writing));
     Inode { ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold }
 }
 
