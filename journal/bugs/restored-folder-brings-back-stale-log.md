@@ -3,6 +3,6 @@ Status: fixed
 
 **How it showed.** Found by a tester of the fixes. One of 21 rows was left.
 **Cause.** The first fix of [restore-brings-back-stale-database-log](restore-brings-back-stale-database-log.md) asked whether the database was saved after the log went. SQLite writes the database first.
-**Fix.** A log is left out if its database was changed in the tree and has a later modification time than the log, is locked, or is another file than the one that the log was beside (`contents` in `node/src/restore/choice.rs`).
+**Fix.** A log is left out if its database was changed in the tree after the log was last saved, is locked, or is another file than the one that the log was beside (`contents` in `node/src/restore/choice.rs`).
 **Test.** `tests/defects/history/restored-folder-brings-back-stale-log.sh` showed it before, and holds now.
-**Cost.** It goes by clocks.
+**Cost.** At first it went by modification times, which [was wrong](restore-puts-old-log-beside-replaced-database.md).

@@ -1,8 +1,8 @@
-# A delete through Samba did nothing while the name's earlier holder was open
-Status: fixed
+# A delete through Samba does nothing while the name's earlier holder is open
+Status: tried and failed
 
-**How it showed.** Found by a tester of the fixes. It succeeded, and the file stayed.
-**Cause.** The fix of [samba-pending-delete-removes-renumbered-file](samba-pending-delete-removes-renumbered-file.md) took every such delete for the old handle's.
-**Fix.** Samba deletes only what it has open. So the node goes by whether the client has the present file open, where `/proc` tells (`deletes_earlier_version` in `fs/src/samba.rs`).
-**Test.** `tests/defects/saves/samba-delete-of-renumbered-name-does-nothing.sh` showed it before, and holds now.
+**How it showed.** Found by a tester of the fixes. It succeeds, and the file stays.
+**Cause.** The fix of [samba-pending-delete-removes-renumbered-file](samba-pending-delete-removes-renumbered-file.md) takes such a delete for the old handle's. That fix is kept, since its bug lost a file.
+**Fix.** The delete was let through if the client had the present file open too. That [lost files](samba-pending-delete-takes-open-renumbered-file.md), and was undone. Samba does not say which of two handles it is closing.
+**Test.** `tests/defects/saves/samba-delete-of-renumbered-name-does-nothing.sh`, which is expected to fail.
 **Cost.** None.

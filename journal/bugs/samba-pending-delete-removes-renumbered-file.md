@@ -5,4 +5,4 @@ Status: fixed
 **Cause.** The open file counted as displaced only if it was gone or was a copy.
 **Fix.** It also does if another node or site has moved it (`deletes_earlier_version` in `fs/src/samba.rs`).
 **Test.** `tests/defects/saves/samba-pending-delete-removes-renumbered-file.sh` showed it before, and holds now.
-**Cost.** At first [a delete that was meant did nothing](samba-delete-of-renumbered-name-does-nothing.md).
+**Cost.** [A delete that is meant may do nothing](samba-delete-of-renumbered-name-does-nothing.md).

@@ -100,14 +100,12 @@ impl FileSystem {
         let name = self.address_in(&view, caller, at);
         let mut open = self.0.documents.lock().other_versions((client, name), present.ino);
         open.extend(by_path.iter().filter(|ino| **ino != present.ino));
-        let has_given_way =
-            |ino: &Ino| view.stat(*ino).map_or_else(|_| !view.was_unlinked(*ino), |it| it.is_copy);
-        // Samba deletes only what it has open. So if that is not the present file, the delete is for another.
-        let has_present = by_path.contains(&present.ino);
-        let is_displaced = |ino: &Ino| has_given_way(ino) || !has_present && view.stat(*ino).is_ok();
+        // It has become a copy, has been moved elsewhere, or has given way to another site's version.
+        let is_displaced = |ino: &Ino| view.stat(*ino).is_ok() || !view.was_unlinked(*ino);
         let basis =
             self.0.editors.lock().basis(Editor::new(Some(client), caller.uid), name, Some(present.seen));
-        let may_mean_present = has_present || by_path.is_empty();
+        // Samba deletes only what it has open.
+        let may_mean_present = by_path.contains(&present.ino) || by_path.is_empty();
         open.iter().any(is_displaced)
             && !(may_mean_present && basis.is_some_and(|it| it.seen == present.seen))
     }

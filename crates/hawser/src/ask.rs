@@ -123,25 +123,29 @@ pub(crate) fn find(node: Running) -> Result<PathBuf> {
 ///
 /// No symbolic link in the tree is followed. A path that goes through one is refused, since it would be taken for another.
 pub(crate) fn find_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
-    let (data, names) = find_past_path(node, path)?;
-    // `Path` overlooks a final `/` or `/.`, which goes through what is before it.
-    let ends_in_name = !matches!(path.as_os_str().as_bytes(), [.., b'/'] | [.., b'/', b'.']);
-    require_no_link(&data, &names[..names.len().saturating_sub(usize::from(ends_in_name))])?;
-    Ok((data, names))
+    find_without_links(node, path, false)
 }
 
 /// Like [`find_path`], for the history. There a link's name may stand for a deleted directory.
 pub(crate) fn find_past_path(node: Running, path: &Path) -> Result<(PathBuf, Vec<Name>)> {
+    find_without_links(node, path, true)
+}
+
+fn find_without_links(node: Running, path: &Path, is_in_history: bool) -> Result<(PathBuf, Vec<Name>)> {
+    let require_no_link = |data: &Path, dir: &[Name], is_in_history| match dir {
+        [] => Ok(()),
+        _ => ask(data, Request::RequireNoLink { path: dir.to_vec(), is_in_history }).map(drop),
+    };
     let by_data = node.data.as_deref().filter(|_| !matches!(hawser_fs::locate(path), Ok(Some(_))));
     let left_dirs = path.ancestors().filter(|it| it.ends_with("..")).filter_map(Path::parent);
     for (data, dir) in left_dirs.filter_map(|dir| take_literally(by_data, dir).ok()) {
-        require_no_link(&data, &dir)?;
+        require_no_link(&data, &dir, false)?;
     }
-    take_literally(node.data.as_deref(), path)
-}
-
-fn require_no_link(data: &Path, dir: &[Name]) -> Result<()> {
-    if dir.is_empty() { Ok(()) } else { ask(data, Request::RequireNoLink(dir.to_vec())).map(drop) }
+    let (data, names) = take_literally(node.data.as_deref(), path)?;
+    // `Path` overlooks a final `/` or `/.`, which goes through what is before it.
+    let ends_in_name = !matches!(path.as_os_str().as_bytes(), [.., b'/'] | [.., b'/', b'.']);
+    require_no_link(&data, &names[..names.len().saturating_sub(usize::from(ends_in_name))], is_in_history)?;
+    Ok((data, names))
 }
 
 /// Like [`find_path`], as if the tree had no symbolic links.

@@ -51,13 +51,21 @@ impl Caller {
         Ok(item.ino)
     }
 
-    /// The part of `path` up to its first symbolic link, if this caller can reach one.
-    pub(crate) fn first_link<'a>(&self, view: &View, path: &'a [Name]) -> Option<&'a [Name]> {
+    /// The part of `path` up to its first symbolic link, if this caller can reach one. In the history, a
+    /// link's name may stand for a deleted directory.
+    pub(crate) fn first_link<'a>(
+        &self,
+        view: &View,
+        path: &'a [Name],
+        is_in_history: bool,
+    ) -> Option<&'a [Name]> {
         let mut item = view.stat(Ino::ROOT).ok()?;
         for (depth, name) in path.iter().enumerate() {
             item = view.lookup(item.ino, name).ok().filter(|_| self.may_search(&item.attrs))?;
             if matches!(item.body, hawser_model::Body::Symlink(_)) {
-                return Some(&path[..=depth]);
+                let mut deleted = view.remains(item.place.parent, Some(name));
+                let was_directory = is_in_history && deleted.any(|it| it.branch.head.body.is_directory());
+                return (!was_directory).then_some(&path[..=depth]);
             }
         }
         None

@@ -37,9 +37,9 @@ pub(super) async fn answer(
         Request::Retention => serving()?.retention().await.map(Response::Retention),
         Request::Nodes => Ok(Response::Nodes(opened()?.node_reports())),
         Request::Path(path) => serving()?.path_report(caller, &path).await.map(Response::Path),
-        Request::RequireNoLink(path) => {
+        Request::RequireNoLink { path, is_in_history } => {
             let rows = serving().ok().map(|node| node.site.view());
-            match tokio::task::block_in_place(|| caller.first_link(&rows?.tree(), &path)) {
+            match tokio::task::block_in_place(|| caller.first_link(&rows?.tree(), &path, is_in_history)) {
                 Some(link) => Err(format!(
                     "{} is a symbolic link\nhint: give the path that it leads to, as `realpath` prints it",
                     crate::status::spell(link)

@@ -42,7 +42,12 @@ pub enum Request {
     /// Answered with [`Response::Path`].
     Path(Vec<Name>),
     /// Refused if the path is a symbolic link, or leads through one. Otherwise answered at once with [`Response::Done`].
-    RequireNoLink(Vec<Name>),
+    RequireNoLink {
+        /// A directory, as far as the caller knows.
+        path: Vec<Name>,
+        /// A link passes if its name is also a deleted directory's.
+        is_in_history: bool,
+    },
     /// The conflicts at or under a path. Answered with [`Response::Conflicts`].
     Conflicts(Vec<Name>),
     /// Answered with any number of [`Response::Waiting`], then [`Response::Done`].

@@ -24,7 +24,7 @@ const NAMES_BESIDE: i64 = 100;
 
 const IN_USE: &str = "its name is in use by something else; see `hawser history`";
 
-const STALE_LOG: &str = "it is named like a database's log, and that file has gone on without it; restore it by name only if it is no such log";
+const STALE_LOG: &str = "it is named like a database's log, and that file has been saved since; an old log would damage it, so restore this by name only if the two belong together";
 
 /// What was deleted before it stays deleted.
 pub(super) enum Line {
@@ -156,7 +156,7 @@ pub(super) fn contents(
         contents.files.iter().map(|(name, it)| (key(name), it.branch.clone())).collect();
     let is_stale = |(name, log): &mut (Name, Remains)| {
         let Some((_, database)) = Companion::of(name) else { return false };
-        let has_gone_on = |it: &Branch| it.head.depth > 0 && it.head.mtime > log.branch.head.mtime;
+        let has_gone_on = |it: &Branch| it.head.depth > 0 && it.head.lamport > log.branch.head.lamport;
         match view.lookup(dir.ino, &database) {
             Err(_) => coming.get(&key(&database)).is_some_and(has_gone_on),
             Ok(shown) if !matches!(shown.body, Body::File(_)) => false,
