@@ -5,4 +5,4 @@ Status: fixed
 **Cause.** A log was taken for a file like any other.
 **Fix.** A file that is named like a database's companion is left out, and reported, if that database has been changed in the tree or is locked (`is_stale_log` in `import/src/packer.rs`).
 **Test.** `tests/defects/history/import-again-undoes-database-commits.sh` showed it before, and holds now.
-**Cost.** A file that only happens to have such a name must then be copied by hand. A log still comes in beside another database of that name which has never been changed in the tree.
+**Cost.** A file that only happens to have such a name must then be copied by hand. [More was needed](import-brings-log-of-another-database.md).

@@ -1,6 +1,8 @@
 //! Gathers what a source holds into batches, storing file bytes on the way.
 
+use std::collections::HashSet;
 use std::fmt::Display;
+use std::hash::BuildHasher;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
@@ -28,6 +30,10 @@ const READ_BYTES: usize = 1 << 20;
 pub(crate) const MAX_PATH_BYTES: usize = 4096;
 /// Of one thing's attributes and link. The tree has tighter bounds, but a command must reach it to be refused.
 const MAX_DESCRIPTION_BYTES: usize = 256 << 10;
+
+const MAX_DIFFERING: usize = 1 << 20;
+
+const STALE_LOG: &str = "it is named like the log of a database, and the tree has another version of that";
 
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -69,6 +75,8 @@ pub(crate) struct Packer {
     originals: Option<Originals>,
     /// The destination, if it was there before the import, and so stays as it is.
     destination: Option<Attrs>,
+    /// The hashed paths of files that the tree has with other bytes than the source.
+    differing: HashSet<u64>,
 }
 
 impl Packer {
@@ -84,6 +92,7 @@ impl Packer {
             looked_up: None,
             originals: None,
             destination: None,
+            differing: HashSet::new(),
         };
         if !packer.is_placeholder(&packer.to)
             && let Some(Item { attrs, .. }) = packer.find(&packer.to)
@@ -120,12 +129,6 @@ impl Packer {
             self.batch.unchanged += 1;
             return self.count();
         }
-        if self.is_stale_log(found.path) {
-            return self.problem(
-                found.path,
-                "it is named like the log of a database that has been used in the tree",
-            );
-        }
         match open().map_err(Error::Source).and_then(|reader| self.store(reader)) {
             Ok(saved) if saved.content.size == size => {
                 let (body, is_new) = (Body::File(saved.content), self.make_way(found.path)?);
@@ -140,16 +143,17 @@ impl Packer {
     }
 
     /// SQLite would write an old log over its database's later commits.
-    fn is_stale_log(&mut self, path: &Path) -> bool {
-        let Ok(mut path) = self.names(path) else { return false };
+    fn is_stale_log(&mut self, path: &[Name]) -> bool {
+        let mut path = path.to_vec();
         let Some((_, name)) = path.pop().and_then(|name| Companion::of(&name)) else { return false };
         path.push(name);
-        self.in_tree(&path).is_some_and(|database| {
-            let (rows, is_first_version) =
-                (self.site.view(), database.seen.object.0 == database.seen.version);
-            matches!(database.body, Body::File(_))
-                && (!is_first_version || rows.tree().is_locked(database.ino))
-        })
+        self.differing.contains(&self.differing.hasher().hash_one(&path))
+            || self.in_tree(&path).is_some_and(|database| {
+                let (rows, is_first_version) =
+                    (self.site.view(), database.seen.object.0 == database.seen.version);
+                matches!(database.body, Body::File(_))
+                    && (!is_first_version || rows.tree().is_locked(database.ino))
+            })
     }
 
     /// Adds a copy of something that came earlier in the source, since the tree has no hard links.
@@ -227,7 +231,15 @@ impl Packer {
             Ok(names) => names,
             Err(reason) => return self.problem(found.path, reason),
         };
-        if body.is_directory() {
+        if let Body::File(_) = body {
+            match self.in_tree(&directory) {
+                None if self.is_stale_log(&directory) => return self.problem(found.path, STALE_LOG),
+                Some(there) if there.body != body && self.differing.len() < MAX_DIFFERING => {
+                    self.differing.insert(self.differing.hasher().hash_one(&directory));
+                }
+                _ => {}
+            }
+        } else if body.is_directory() {
             self.close_if_exposed(&directory, &found.attrs)?;
         }
         // The source's top stands for the directory that is imported into.

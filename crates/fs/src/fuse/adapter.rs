@@ -238,6 +238,8 @@ impl fuser::Filesystem for Adapter {
         let too_old =
             |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
         config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
+        // The kernel would send all parts of a long append at once, and they would be staged in any order.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let can_bypass = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         self.fs.0.can_bypass.store(can_bypass, Ordering::Relaxed);
         if !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
