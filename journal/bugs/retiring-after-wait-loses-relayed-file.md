@@ -7,4 +7,4 @@ Status: fixed
 `retire` also counts other sites' files that have not arrived.
 **Test.** `tests/defects/fleet/retiring-after-wait-loses-relayed-file.sh` and `wait-skips-relayed-file-of-absent-site.sh` beside it failed before and pass now.
 **Cost.** A new question between sites, so the format numbers are raised. While the primary lacks files of sites that were not named, the wait sends their ids
-to each named site, at a round trip for every 4,096. If such a version lies under a newer one of an absent site, the wait lasts until that arrives or is given up.
+to each named site, at a round trip for every 4,096.

@@ -75,7 +75,7 @@ impl Node {
             )),
             Err(error) => Err(format!(
                 "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
-                 hint: run this again. To give them up, stop its nodes first"
+                 hint: run this again once `hawser status` shows it as connected. Until then, running it gives them up"
             )),
         }
     }

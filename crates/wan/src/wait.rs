@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use hawser_model::{Member, ObjectId, Seen, SiteId, SiteName};
+use hawser_content::Purpose;
+use hawser_model::{Content, Member, ObjectId, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -18,6 +19,7 @@ use crate::Wan;
 use crate::mark::Topic;
 
 const VERSIONS_PER_QUESTION: usize = 4096;
+const FETCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// How far the saves must have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,10 +225,16 @@ impl Wan {
         if site.id == rows.tree().primary() {
             return Vec::new();
         }
-        let mut unstored: Vec<Seen> = block_in_place(|| {
+        let (mut unstored, mut earlier) = (Vec::new(), BTreeMap::new());
+        block_in_place(|| {
             let view = rows.tree();
-            let versions = view.unstored().flat_map(|newest| view.superseded(newest.object).chain([newest]));
-            versions.filter(|it| !authors.contains(&it.version.origin.site) && !view.is_stored(*it)).collect()
+            for newest in view.unstored() {
+                // The primary asks only for the newest, which may be at sea. So only a wait there can bring an earlier one.
+                let older = if view.is_primary() { view.earlier_versions(newest) } else { Vec::new() };
+                unstored.extend([newest].into_iter().chain(older.iter().map(|(seen, _)| *seen)));
+                earlier.extend(older);
+            }
+            unstored.retain(|it| !authors.contains(&it.version.origin.site) && !view.is_stored(*it));
         });
         if site.id == rows.tree().site() {
             block_in_place(|| unstored.retain(|seen| rows.tree().has_landed(*seen)));
@@ -241,7 +249,27 @@ impl Wan {
                 () = self.retirement_of(site.id) => break,
             }
         }
+        for (seen, content) in landed.iter().filter_map(|seen| Some((*seen, *earlier.get(seen)?))) {
+            let is_safe = || {
+                let rows = self.0.site.view();
+                rows.tree().has_landed(seen) || rows.tree().is_stored(seen)
+            };
+            while !block_in_place(is_safe) && self.land_earlier(seen, content, progress).await.is_none() {
+                tokio::time::sleep(FETCH_AGAIN_AFTER).await;
+            }
+        }
         landed
+    }
+
+    async fn land_earlier(
+        &self,
+        seen: Seen,
+        content: Content,
+        progress: &watch::Sender<Waiting>,
+    ) -> Option<()> {
+        let _pin = self.recall(content, progress).await.ok()?;
+        self.0.site.secure_all(&[content], Purpose::Incoming).await.ok()?;
+        self.0.site.land(&[seen]).await.ok()
     }
 
     /// Only the bytes of `sites`, and what they have `relayed`: those of other sites may be out of reach for weeks.
