@@ -115,8 +115,8 @@ impl Adapter {
 
     /// What a `rename` or `rmdir` must fit. At its second try it goes ahead even if the directory to be `removed` has moved away
     /// again, which then costs that directory its id.
-    fn found(&self, caller: Caller, checked: Vec<Ino>, target: &Place, removed: Option<INodeNo>) -> Found {
-        let is_last_try = self.directories.lock().is_second_try(caller.thread, target.clone());
+    fn found(&self, caller: Caller, checked: Vec<Ino>, removed: Option<INodeNo>) -> Found {
+        let is_last_try = self.directories.lock().is_second_try(caller.thread);
         Found { checked, removed: removed.filter(|_| !is_last_try).map(ino) }
     }
 
@@ -297,13 +297,15 @@ impl fuser::Filesystem for Adapter {
         if id == BY_NUMBER {
             return reply.attr(&FOR_EVER, &by_number());
         }
-        self.directories.lock().heard_from(req.pid());
-        let is_stale = self.directories.lock().is_stale(id);
+        let (directories, thread) = (self.directories.clone(), req.pid());
+        directories.lock().heard_from(thread);
+        let is_stale = directories.lock().is_stale(id);
         let (fs, cache, caller) = (self.fs.clone(), self.cache.clone(), caller(req));
         let work = async move {
             let metadata = fs.metadata(ino(id)).await?;
             // The kernel asks this before each step from a directory.
             if is_stale && metadata.linked {
+                directories.lock().note_refusal(thread, (id, Vec::new()));
                 return Err(Errno::STALE);
             }
             cache.up_to_date(ino(id)).await;
@@ -395,7 +397,7 @@ impl fuser::Filesystem for Adapter {
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let target = (parent, name.clone());
         let removed = self.directories.lock().begin_change(caller.thread, &target);
-        let found = self.found(caller, Vec::new(), &target, removed.id);
+        let found = self.found(caller, Vec::new(), removed.id);
         let work = async move { fs.remove_dir_checked(caller, ino(parent), &name, Some(found)).await };
         self.change_names(req, work, target, [(removed, Outcome::Removed)], reply)
     }
@@ -425,7 +427,7 @@ impl fuser::Filesystem for Adapter {
         let is_exchange = mode == RenameMode::Exchange;
         let checked = [moved.id, displaced.id.filter(|_| is_exchange)];
         let checked = checked.into_iter().flatten().map(ino).collect();
-        let found = self.found(caller, checked, &to, displaced.id.filter(|_| !is_exchange));
+        let found = self.found(caller, checked, displaced.id.filter(|_| !is_exchange));
         let target = to.clone();
         let outcome = if is_exchange { Outcome::MovedTo(from.0) } else { Outcome::Removed };
         let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];

@@ -56,8 +56,8 @@ pub(super) struct Directories {
     /// The id that each thread has just been given, until a further request shows that the kernel has acted on it.
     /// With it is the time at which the answer was sent, once it has been.
     under_way: Recent<u32, (INodeNo, Option<Instant>)>,
-    /// The target of each call that has been answered `ESTALE`, and how often its thread has looked that up since.
-    refused: Recent<(u32, Place), usize>,
+    /// Threads that have been answered `ESTALE`, each with its call's target and how often it has looked that up since.
+    refused: Recent<u32, (Place, usize)>,
     /// By the thread of this node's that makes it.
     movers: HashMap<u32, Move>,
 }
@@ -154,8 +154,10 @@ impl Directories {
             None => self.under_way.remove(&thread),
         };
         let (state, key) = (State::Under(place.0), (thread, place));
-        if let Some(lookups) = self.refused.remove(&key).filter(|lookups| *lookups < LOOKUPS_PER_TRY) {
-            self.refused.insert(key.clone(), lookups + 1);
+        if self.refused.get(&thread).is_some_and(|(target, _)| *target == key.1)
+            && let Some((target, lookups @ ..LOOKUPS_PER_TRY)) = self.refused.remove(&thread)
+        {
+            self.refused.insert(thread, (target, lookups + 1));
         }
         let last = self.answers.remove(&key).filter(|_| thread == HIDDEN_THREAD).unwrap_or_default();
         let earlier = last.earlier.into_iter().chain(last.id);
@@ -212,11 +214,12 @@ impl Directories {
 
     /// The kernel will make the call again, but only once. That need not come as far as a request.
     pub fn note_refusal(&mut self, thread: u32, target: Place) {
-        self.refused.insert((thread, target), 0);
+        self.refused.insert(thread, (target, 0));
     }
 
-    pub fn is_second_try(&mut self, thread: u32, target: Place) -> bool {
-        self.refused.remove(&(thread, target)).is_some()
+    /// Whatever its target is now: the same path may lead to another directory.
+    pub fn is_second_try(&mut self, thread: u32) -> bool {
+        self.refused.remove(&thread).is_some()
     }
 
     /// The directories that the kernel has.
@@ -376,6 +379,16 @@ mod tests {
             let is_back = between == Outcome::Unchanged;
             assert_eq!(directories.remove_mover(7, true), is_back);
             assert_eq!(directories.found(2, place(2, "b"), DIR).0 == FIRST, is_back);
+        }
+    }
+
+    #[test]
+    fn a_second_try_may_have_another_target_and_is_over_after_more_lookups_than_one_try_makes() {
+        for (parent, lookups, is_second) in [(1, 4, true), (2, 9, true), (1, 5, false)] {
+            let mut directories = Directories::new();
+            directories.note_refusal(1, place(1, "a"));
+            (0..lookups).for_each(|_| directories.found_none(1, place(parent, "a")));
+            assert_eq!([directories.is_second_try(1), directories.is_second_try(1)], [is_second, false]);
         }
     }
 
