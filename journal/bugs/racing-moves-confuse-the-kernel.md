@@ -16,12 +16,14 @@ Status: fixed
 - A `rename` of a directory to its own name looks that up twice, and kills the second if it finds two.
 
 `ESTALE` had [other causes](calls-fail-with-estale.md) too, which a log of the node's answers showed. `O_CREAT` met a symbolic link that had just taken the name (64 times in 46 runs, and twice running in one run),
-and `chmod` a file that another site had just replaced or deleted (8 times). The node now follows the caller's own link if it stays in the directory, lets root's change go to the new version, and says `ENOENT` of a name that is vacant.
+and `chmod` a file that another site had just replaced or deleted (8 times). The node now follows the caller's own link if it stays in the directory, and says `ENOENT` of a name that is vacant.
 
 **What was tried first.** [One such race](rename-kills-directory-that-has-moved.md) was reproduced and mended, which did not lower the rate. Nor did giving new ids to the directories that the node was just having the kernel move, so that was undone.
 **Fix.** The kernel looks a call's names up in the calling thread, under its locks, so the node goes by that thread's answers. An id is under one parent, and given out only there; or it is being moved, and given to nobody else; or it is given up for good.
 A move waits for lookups that the kernel may not yet have acted on (`fs/src/fuse/moves.rs`). Counting 50 ms from before the answer was sent did not do: a `mkdir` met `ESTALE` in 1 of 55 runs, probably for that reason.
 See also [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md).
 **Test.** `tests/defects/nodes/racing-moves-confuse-the-kernel.sh`, `rename-to-itself-kills-directory.sh`, the unit tests in `node_ids.rs`, `whoever_loses_the_race_to_create_a_file_follows_its_own_link_within_the_directory` in `crates/fs/tests/fs`, and the test of random calls, which is unchanged.
+After the fix the test of random calls passed 92 of 92 runs, at loads of 50 to 350. The script met `ESTALE` once more, probably as a second try was known only by its target's parent. It is now known by its thread, and the script held 12 times of 12.
+A call that loses two races running can still fail with `ESTALE`, as [the semantics](../../docs/semantics.md) say.
 **Cost.** A node remembers up to 65,536 answers. If a thread has just looked a directory up and then only computes, `..` follows a move up to 2 s late, and other nodes' calls are slower meanwhile.
 Threads outside the node's process namespace cannot be told apart, which [has a cost of its own](hidden-programs-rename-strands-bystander.md).

@@ -249,7 +249,7 @@ impl FileSystem {
             (Err(CallError::NotFound), None) if self.opened_dir(ino).is_some() => {}
             // Another site replaced it since the lookup. The kernel would try again, but only once.
             (Err(CallError::NotFound), None) => {
-                let next = self.next_version_with_same_access(by.uid, ino)?;
+                let next = self.next_version_with_same_access(ino)?;
                 return Box::pin(self.set_attrs(by, next, changes, atime)).await;
             }
             (Err(error), _) => return Err(error.errno()),
@@ -258,12 +258,12 @@ impl FileSystem {
     }
 
     /// What has replaced an inode that was looked up, if the kernel's check of a caller's rights holds for that too.
-    fn next_version_with_same_access(&self, uid: u32, ino: Ino) -> Result<Ino> {
+    fn next_version_with_same_access(&self, ino: Ino) -> Result<Ino> {
         let rows = self.0.site.view();
         let ((old, _), (at, _)) = (self.item(&rows, ino)?, self.reached_by(&rows, ino).ok_or(Errno::STALE)?);
         let new = rows.tree().lookup(at.dir, &at.name).map_err(Cause::errno)?;
         self.remember(rows.position(), &new, at);
-        let is_alike = new.body.kind() == old.body.kind() && (uid == 0 || new.attrs.same_access(&old.attrs));
+        let is_alike = new.body.kind() == old.body.kind() && new.attrs.same_access(&old.attrs);
         (is_alike && new.ino != ino).then_some(new.ino).ok_or(Errno::STALE)
     }
 

@@ -165,7 +165,10 @@ async fn a_change_of_attributes_follows_a_file_that_was_replaced_since_its_looku
     replace_there(0o600).await;
     assert_eq!(mark(latest).await, Err(hawser_fs::Errno::STALE), "the kernel must check this one");
     let root = hawser_fs::Caller { uid: 0, ..USER };
-    assert_eq!(a.set_xattr(root, latest, b"user.mark".into(), Some(b"y".into()), None).await, Ok(()));
+    assert_eq!(
+        a.set_xattr(root, latest, b"user.mark".into(), Some(b"y".into()), None).await,
+        Err(hawser_fs::Errno::STALE)
+    );
 
     trade([&shore, &vessel]).await;
     let last = a.stat("f").await.ino;
