@@ -43,7 +43,7 @@ impl FileSystem {
     pub fn who_has_read(&self, WhoHasRead { uid, name, present, maker_of }: WhoHasRead) -> Vec<Witness> {
         let mut readers = self.0.editors.lock().readers(name);
         readers.retain(|process| {
-            maker_of.is_none_or(|file| self.0.editors.lock().maker_of(file) == Some(*process))
+            maker_of.is_none_or(|file| self.0.editors.lock().is_maker(*process, file) == Some(true))
         });
         let editors = readers.into_iter().filter(|process| process.user() == Some(uid));
         editors.filter_map(|it| self.witness(Editor::new(Some(it), uid)?, name, present, true)).collect()
@@ -90,19 +90,21 @@ impl FileSystem {
             return Some(own);
         }
         let (ancestors, others) = self.other_readers(own, to);
-        let maker = self.maker_at(file);
-        let stranger = others.into_iter().find(|it| it.uid() == own.uid() && Some(it.process()) == maker);
+        let stranger =
+            others.into_iter().find(|it| it.uid() == own.uid() && self.is_maker_at(*it, file) == Some(true));
         ancestors.into_iter().find(|it| self.has_made(*it, file, from)).or(stranger).or(Some(own))
     }
 
-    /// Whether `editor` has created the file that is now `at` a `name`. Only its first name is remembered across a restart.
+    /// Whether `editor` has made the file that is now `at` a `name`. Only its first name is remembered across a restart.
     pub(crate) fn has_made(&self, editor: Editor, at: &At, name: Address) -> bool {
-        self.maker_at(at) == Some(editor.process()) || self.0.editors.lock().has_made(editor, name)
+        // Samba may have made it for the same program in an earlier connection.
+        let known = self.is_maker_at(editor, at).filter(|is_maker| *is_maker || !editor.process().is_samba());
+        known.unwrap_or_else(|| self.0.editors.lock().has_made(editor, name))
     }
 
-    fn maker_at(&self, at: &At) -> Option<Process> {
+    fn is_maker_at(&self, editor: Editor, at: &At) -> Option<bool> {
         let file = self.item_at(at)?;
-        self.0.editors.lock().maker_of(file.ino)
+        self.0.editors.lock().is_maker(editor.process(), file.ino)
     }
 
     /// What the maker of the file at `from` has read at `to`, if it is on another node and that may matter.
@@ -115,7 +117,7 @@ impl FileSystem {
         let (file, target, rows) = (self.item_at(from)?, self.item_at(to), self.0.site.view());
         let may_matter = self.has_neighbours()
             && !file.body.is_directory()
-            && self.0.editors.lock().maker_of(file.ino).is_none()
+            && !self.0.editors.lock().was_filled_here(file.ino)
             && !rows.tree().may_hold_foreign_work(&file)
             && target
                 .as_ref()

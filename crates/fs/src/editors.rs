@@ -140,7 +140,8 @@ pub(crate) struct Moved {
 pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
-    makers: Recent<Ino, Process>,
+    /// For each file, who has created it and who has filled it while it was empty. With `mktemp` those differ.
+    makers: Recent<Ino, [Option<Process>; 2]>,
     /// The new name of a file that a process has [renamed](Tie::Renamed), by its old one, and the version that was moved.
     moves: Recent<(Process, NameKey), (Address, Seen)>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
@@ -194,9 +195,20 @@ impl Editors {
         self.sighting(Some(editor), name).is_some_and(|it| it.made && it.removed.is_none())
     }
 
-    /// The process of this node that has created `file`, whatever names that has had since.
-    pub fn maker_of(&self, file: Ino) -> Option<Process> {
-        self.makers.get(&file).copied()
+    /// Whether `process` has created `file` or written it from empty, whatever names that has had since. `None` if this node knows no maker.
+    pub fn is_maker(&self, process: Process, file: Ino) -> Option<bool> {
+        Some(self.makers.get(&file)?.contains(&Some(process)))
+    }
+
+    /// Whether a process of this node is known to have put the bytes into `file`.
+    pub fn was_filled_here(&self, file: Ino) -> bool {
+        self.makers.get(&file).is_some_and(|[_, writer]| writer.is_some())
+    }
+
+    /// `editor` has saved the first bytes of `file`.
+    pub fn gave_first_bytes(&mut self, editor: Editor, file: Ino) {
+        let creator = self.makers.get(&file).and_then(|[creator, _]| *creator);
+        self.makers.insert(file, [creator, Some(editor.process)]);
     }
 
     /// The process read or saved `seen`.
@@ -208,7 +220,7 @@ impl Editors {
     pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {
         self.note(editor, name, Sighting { made: true, ..Sighting::new(file.seen, Tie::Used) });
         self.filled(editor, name);
-        editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, editor.process));
+        editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, [Some(editor.process), None]));
     }
 
     /// Moving one's own file into place is a save. Moving the original aside is not a save of the

@@ -591,6 +591,9 @@ impl FileSystem {
         let appends = matches!(edit, Edit::Append(_));
         if !appends {
             unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
+        }
+        // An append to an empty file writes all of it.
+        if !appends || changed.start == 0 {
             handle.knows_content.store(true, Ordering::Relaxed);
         }
         let empties = matches!(edit, Edit::Truncate(0));

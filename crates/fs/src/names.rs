@@ -202,6 +202,9 @@ impl FileSystem {
         let name = self.address(caller, &at);
         let editor = Editor::new(process, caller.uid);
         let basis = self.0.editors.lock().basis(editor, name, None);
+        // A link is not made from any file that its program has read.
+        let basis =
+            basis.map(|it| Basis { may_be_outdated: it.may_be_outdated || body.kind() != Kind::File, ..it });
         let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
@@ -297,8 +300,9 @@ impl FileSystem {
         let editor = self.renaming_editor(caller, &from, [source_name, target_name]);
         let target = self.version_at(&to);
         let basis = self.0.editors.lock().basis(editor, target_name, target);
+        let is_regular = self.item_at(&from).is_some_and(|item| item.body.kind() == Kind::File);
         let basis = match editor.zip(basis) {
-            Some((editor, basis)) if self.has_made(editor, &from, source_name) => Some(basis),
+            Some((editor, basis)) if is_regular && self.has_made(editor, &from, source_name) => Some(basis),
             Some((_, basis)) => Some(Basis { may_be_outdated: true, ..basis }),
             None => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
         };

@@ -142,7 +142,10 @@ impl Progress {
     /// The process that opened `writer` is closing one of its descriptors, and the file has `size` bytes.
     pub fn note_openers_close(&mut self, writer: HandleId, size: u64) {
         let Some(writer) = self.writers.get_mut(&writer) else { return };
-        let is_all_new = writer.overwritten_to.replace(0).is_some_and(|to| to >= size.max(1));
+        // An empty file has nothing to write over, and its first part must not pass for all of it.
+        let count_again = (size > 0).then_some(0);
+        let is_all_new =
+            std::mem::replace(&mut writer.overwritten_to, count_again).is_some_and(|to| to >= size.max(1));
         if is_all_new {
             writer.closing = Closing::Awaited;
         }

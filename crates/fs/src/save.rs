@@ -377,8 +377,12 @@ impl FileSystem {
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
+        let was_empty = state.base().size == 0;
         let Unsaved { writers, by_real_name, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
+        for editor in writers.values().flatten().filter(|_| was_empty && state.base().size > 0) {
+            self.0.editors.lock().gave_first_bytes(*editor, state.item.ino);
+        }
         // The site had dropped it with this node, and a rename will find it under its new number.
         if state.item.ino != number {
             self.0.writers.lock().closed(state.item.ino, site.stopwatch());
