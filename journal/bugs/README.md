@@ -33,6 +33,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
 ## Fixed (436)
+## Fixed (424)
+## Fixed (404)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -203,6 +205,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
 - [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md): A lone node served without its last saves if the last file of its log was gone
 - [many-copies-stall-site](many-copies-stall-site.md): One user's conflict copies of a file stalled everybody's saves
+- [many-merged-directories-stop-the-link](many-merged-directories-stop-the-link.md): Many directories that merge under one name stop a site from taking in the log
 - [many-names-forget-stale-editor](many-names-forget-stale-editor.md): An editor that had read many other files overwrote a version that it had not seen
 - [mapped-store-wipes-later-save](mapped-store-wipes-later-save.md): A store into a mapping wiped another node's later save
 - [mapping-undoes-another-nodes-writes](mapping-undoes-another-nodes-writes.md): A mapping undid what another node had saved in the same page
@@ -213,6 +216,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
 - [merged-file-is-locked-twice](merged-file-is-locked-twice.md): Two programs both got an exclusive lock on a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
+- [merged-files-fsync-stays-at-home](merged-files-fsync-stays-at-home.md): Two programs' holds on a merged file are taken for one
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes

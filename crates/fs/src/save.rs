@@ -465,7 +465,11 @@ impl FileSystem {
         let (uid, ino, holders) = (state.item.attrs.uid, state.item.ino, std::mem::take(&mut state.holders));
         drop(state);
         if !holders.is_empty() {
-            self.end_hold(uid, ino).await;
+            // Other programs here may hold it under the numbers of equal files that it has merged with.
+            let numbers = self.0.site.view().tree().numbers_of(ino);
+            for ino in numbers.into_iter().filter(|other| *other != ino).chain([ino]) {
+                self.end_hold(uid, ino).await;
+            }
         }
     }
 

@@ -200,8 +200,11 @@ impl World {
         let Some((mut opened, path)) = self.process(site, user).open.clone() else { return Ok(()) };
         // A file that has merged with an equal one is shown under that one's number.
         let merged = self.view(site).stat(opened.ino).map_or(opened.ino, |item| item.ino);
+        let mut former = None;
         if !self.is_open_for_another(site, user, opened.ino) {
-            self.sites[site].disk.holds.renumber(node_of(user), opened.ino, merged);
+            let holds = &mut self.sites[site].disk.holds;
+            former = Some(opened.ino).filter(|ino| *ino != merged && holds.has(*ino));
+            holds.renumber(node_of(user), opened.ino, merged);
         }
         opened.ino = merged;
         let loaded = self.process(site, user).loaded.get(&path).copied();
@@ -220,6 +223,10 @@ impl World {
         if let Some(item) = self.call(site, user, Call::Save(save))? {
             self.process(site, user).saved(&path, &item);
             self.process(site, user).open = Some((item, path));
+        }
+        // Each number has a hold of its own, and the file is now held under the new one.
+        if let Some(ino) = former {
+            self.call(site, user, Call::Release { ino, node: node_of(user) })?;
         }
         Ok(())
     }

@@ -25,10 +25,12 @@ impl Tree<'_> {
     /// `changed` has the files that are in no draft, with their faces before the command changed them.
     pub(crate) fn defer_for_drafts(&mut self, mut changed: BTreeMap<ObjectId, Vec<Face>>) {
         if self.header.totals.timed_drafts > 0 {
-            changed.retain(|id, was| {
-                let draft = self.view().draft_in_the_way(*id, was);
-                draft.inspect(|draft| self.join(*draft, *id, was)).is_none()
-            });
+            let view = self.view();
+            let waiting =
+                changed.iter().filter_map(|(id, was)| Some((*id, view.draft_in_the_way(*id, was)?)));
+            for (id, draft) in Vec::from_iter(waiting) {
+                self.join(draft, id, &changed.remove(&id).expect("it is one of them"));
+            }
         }
         // A file that joins may in turn hide bytes that came to it from a third.
         while self.header.totals.hiding > 0 && !changed.is_empty() {

@@ -73,11 +73,6 @@ impl Edit<'_, '_> {
             Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid),
         }
         let slots = self.slots_of(file);
-        // The node holds merged files under this number from now on, also if the save parts them.
-        for slot in slots.iter().filter(|_| slots.len() > 1) {
-            let holders = self.slot(*slot).hold.iter_mut().flat_map(|hold| &mut hold.holders);
-            holders.filter(|(node, _)| Some(*node) == save.held_by).for_each(|(_, ino)| *ino = save.ino);
-        }
         let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
         inode.attrs = with_own_changes(inode.attrs, save);
         if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)

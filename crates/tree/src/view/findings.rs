@@ -1,6 +1,7 @@
 //! The search for open conflicts: clashes of names, which are derived, and the notes on objects.
 
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use hawser_model::{Name, ObjectId, Place};
 
@@ -27,12 +28,15 @@ struct Search<'v> {
     view: &'v View<'v>,
     /// Conflicts come in crowds, and finding a directory can take a walk from the root.
     directories: HashMap<ObjectId, Directory>,
+    /// What wants each place that has had a record. Every member of a merged directory may have one.
+    things: HashMap<(Ino, Vec<u8>), Rc<Vec<Thing>>>,
     found: Vec<Finding>,
 }
 
 impl View<'_> {
     pub(super) fn findings(&self) -> Vec<Finding> {
-        let mut search = Search { view: self, directories: HashMap::new(), found: Vec::new() };
+        let mut search =
+            Search { view: self, directories: HashMap::new(), things: HashMap::new(), found: Vec::new() };
         search.clashes();
         for (id, _) in self.scan_after(Table::Noted, None) {
             self.record(id).faces(id).into_iter().filter(Face::is_noted).for_each(|face| search.notes(face));
@@ -99,16 +103,19 @@ impl Search<'_> {
             return;
         }
         let dir = self.directory(face.place.parent);
-        let thing = self.view.thing_in(&dir, face.clone());
+        let place = self.things.entry((dir.ino, self.view.key(&face.place.name).into_owned()));
+        let things = place.or_insert_with_key(|(_, key)| self.view.things(&dir, key).into()).clone();
+        let thing = things.iter().find(|thing| thing.faces.iter().any(|other| other.ino == face.ino));
+        let thing = thing.expect("a face is among those that want its place");
         if let Some(original) = &face.pinned_from {
-            self.copy(&dir, &thing, original, face.author);
+            self.copy(&dir, thing, original, face.author);
         }
         // Nobody has removed it: it begins that way.
         if face.seen.object.is_shown_on_demand() {
             face.removed_by = None;
             face.notes.retain(|note| note.kind != NoteKind::DeleteMetContents);
         }
-        let kept = face.removed_by.map(|by| finding(&dir, &thing, ConflictKind::DirectoryKept, by));
+        let kept = face.removed_by.map(|by| finding(&dir, thing, ConflictKind::DirectoryKept, by));
         self.found.extend(kept);
         for note in face.notes {
             let kind = ConflictKind::from(&note.kind);
@@ -119,7 +126,7 @@ impl Search<'_> {
                 NoteKind::LostFile(_) => continue,
                 _ => None,
             };
-            self.found.push(Finding { wanted, ..finding(&dir, &thing, kind, note.by) });
+            self.found.push(Finding { wanted, ..finding(&dir, thing, kind, note.by) });
         }
     }
 

@@ -7,7 +7,7 @@ mod names;
 mod past;
 mod progress;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 
 use hawser_model::{Attrs, Body, Genesis, Kind, Member, Name, ObjectId, Origin, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,7 @@ pub struct View<'a> {
     pub(crate) rows: &'a dyn Rows,
     pub(crate) header: Header,
     genesis: OnceCell<Genesis>,
+    merged: RefCell<names::Merged>,
 }
 
 /// A shown file, directory or link.
@@ -93,7 +94,7 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn with_header(rows: &'a dyn Rows, header: Header) -> Self {
-        Self { rows, header, genesis: OnceCell::new() }
+        Self { rows, header, genesis: OnceCell::new(), merged: RefCell::default() }
     }
 
     /// What a name in a directory stands for.
@@ -180,6 +181,11 @@ impl<'a> View<'a> {
     /// There are several if equal files or directories have merged.
     pub fn members_of(&self, ino: Ino) -> Result<Vec<(Seen, Place)>, CallError> {
         Ok(self.thing(ino)?.faces.into_iter().map(|face| (face.seen, face.place)).collect())
+    }
+
+    /// The numbers of all that shows as this inode.
+    pub fn numbers_of(&self, ino: Ino) -> Vec<Ino> {
+        self.thing(ino).into_iter().flat_map(|thing| thing.faces).map(|face| face.ino).collect()
     }
 
     /// The numbers under which an object is shown. It has several if it has forked.

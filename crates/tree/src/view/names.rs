@@ -6,7 +6,8 @@
 //! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use hawser_model::{Attrs, Name, ObjectId};
 
@@ -14,8 +15,27 @@ use super::View;
 use crate::conflict_name::{self, Label, Original};
 use crate::face::Face;
 use crate::index::{Tenant, name_key};
-use crate::storage::{Key, Table, load};
+use crate::storage::{Key, Table, decode_row, load};
 use crate::{Ascent, CallError, Ino};
+
+/// A directory with more members than this is read whole, once as many names have been looked up in it.
+const MANY: usize = 32;
+
+/// What a view has found out about merged directories. Thousands can merge under one name, and
+/// each would otherwise have all the others read again.
+#[derive(Clone, Default)]
+pub(super) struct Merged {
+    /// For each member.
+    directories: HashMap<ObjectId, Arc<Directory>>,
+    /// For each list of many members.
+    listings: HashMap<Vec<ObjectId>, Listing>,
+}
+
+#[derive(Clone, Default)]
+struct Listing {
+    lookups: usize,
+    tenants: Option<HashMap<Vec<u8>, Vec<Tenant>>>,
+}
 
 /// What one name stands for.
 #[derive(Clone, Debug)]
@@ -88,8 +108,28 @@ impl View<'_> {
     }
 
     pub(crate) fn tenants(&self, parents: &[ObjectId], key: &[u8]) -> Vec<Tenant> {
+        if parents.len() > MANY {
+            let mut merged = self.merged.borrow_mut();
+            let listing = merged.listings.entry(parents.to_vec()).or_default();
+            listing.lookups += 1;
+            if listing.lookups > MANY {
+                let all = listing.tenants.get_or_insert_with(|| self.all_tenants(parents));
+                return all.get(key).cloned().unwrap_or_default();
+            }
+        }
         let row = |parent: &ObjectId| load::<Vec<Tenant>>(self.rows, Table::Names, name_key(*parent, key));
         parents.iter().filter_map(row).flatten().collect()
+    }
+
+    fn all_tenants(&self, parents: &[ObjectId]) -> HashMap<Vec<u8>, Vec<Tenant>> {
+        let mut all = HashMap::<_, Vec<Tenant>>::new();
+        for prefix in parents.iter().map(|parent| Key::of(*parent)) {
+            for (key, row) in self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()) {
+                let tenants = all.entry(Key::split_object(&key).1.to_vec()).or_default();
+                tenants.extend(decode_row::<Vec<Tenant>>(Table::Names, &row));
+            }
+        }
+        all
     }
 
     pub(super) fn face(&self, object: ObjectId, ino: Ino) -> Face {
@@ -206,6 +246,18 @@ impl View<'_> {
             below.push(std::mem::replace(&mut top, parent));
         }
         let top = Thing::alone(top).as_directory();
-        Some(below.into_iter().rev().fold(top, |dir, face| self.thing_in(&dir, face).as_directory()))
+        Some(below.into_iter().rev().fold(top, |dir, face| self.directory_in(&dir, face)))
+    }
+
+    fn directory_in(&self, parent: &Directory, face: Face) -> Directory {
+        if let Some(known) = self.merged.borrow().directories.get(&face.seen.object) {
+            return Directory::clone(known);
+        }
+        let dir = self.thing_in(parent, face).as_directory();
+        if dir.is_merged() {
+            let known = Arc::new(dir.clone());
+            self.merged.borrow_mut().directories.extend(dir.members.iter().map(|id| (*id, known.clone())));
+        }
+        dir
     }
 }
