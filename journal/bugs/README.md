@@ -35,6 +35,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (436)
 ## Fixed (424)
 ## Fixed (404)
+## Fixed (405)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -270,6 +271,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [parted-file-stays-held](parted-file-stays-held.md): A file stayed held after its program had closed it
 - [parted-twin-keeps-unfinished-state](parted-twin-keeps-unfinished-state.md): A merged file that parts while it is being written leaves an unfinished state in the other file
+- [parted-twin-leaves-its-directory-for-good](parted-twin-leaves-its-directory-for-good.md): A merged file that is written in a private directory leaves its own for good
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [patched-header-publishes-half-a-save](patched-header-publishes-half-a-save.md): Half a save was published if its program had closed a duplicate while the file was still empty
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused

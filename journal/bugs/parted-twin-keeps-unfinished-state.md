@@ -5,5 +5,5 @@ Status: fixed
 **Cause.** A save to merged files goes to each, under one hold. A directory's move parts them without touching either, and later saves reach only the one that has the handle's number.
 **Fix.** The other file stays beside the one that is being written until their draft is sealed, so every save reaches both (`tree/src/local/twins.rs`). The draft masks that part of the directory's move, as it does any change to its files.
 **Test.** `tests/defects/simulated/parted-twin-keeps-unfinished-state.sh` failed before, and passes.
-**Cost.** At the writer's site the other file is missing from its own directory until the writer lets go. If the writer's directory is private, the save's guard keeps the other file there for good, with a record, as it does a file that another site has moved out.
+**Cost.** At the writer's site the other file is missing from its own directory until the writer lets go. If the writer's directory has become more private than that, the save's guard keeps the other file there for good, with a record, as it does a file that another site has moved out.
 While any directories are merged, a command that changes a directory reads all drafts.

@@ -183,7 +183,8 @@ impl Tree<'_> {
                 }
                 if before.seen != seen {
                     emit(before.seen, write);
-                    let guard = view.guard_for_save(before.seen, &place, !before.attrs.same_access(&attrs));
+                    let guarded = view.place_of_twin(before, &place).unwrap_or(place.clone());
+                    let guard = view.guard_for_save(before.seen, &guarded, !before.attrs.same_access(&attrs));
                     guard.into_iter().for_each(|guard| emit(seen, guard));
                     // What the former owner has changed meanwhile is not for this version.
                     if before.attrs.uid != attrs.uid {

@@ -3,11 +3,11 @@
 //! A save to merged files goes to each, under one hold, but later saves reach only what shows as the handle's file. One
 //! that had parted from it would be released half-written. So it stays beside that file until their draft is sealed.
 
-use hawser_model::ObjectId;
+use hawser_model::{ObjectId, Place};
 
 use crate::face::Face;
 use crate::sketch::{Before, Slot};
-use crate::{Tree, View};
+use crate::{Branch, Tree, View};
 
 impl Tree<'_> {
     /// For the end of a command.
@@ -46,5 +46,16 @@ impl Tree<'_> {
         let own = merged.iter().find(|face| face.ino == now.ino)?;
         let has_parted = !view.directory_of(written.place.parent)?.members.contains(&now.place.parent);
         (has_parted && has_stayed(written) && has_stayed(own)).then_some(written.place.parent)
+    }
+}
+
+impl View<'_> {
+    /// Where the log has a file that was `before` at `place` only to stay beside another, if it is no less private there.
+    /// Its save must be guarded there, or the guard would bring it to the other's directory for good.
+    pub(super) fn place_of_twin(&self, before: &Face, place: &Place) -> Option<Place> {
+        let Branch { place: own, arrival, .. } = self.branch_of(before.seen)?;
+        let has_stayed = (arrival.lamport, arrival.origin) == (before.arrival.lamport, before.arrival.origin);
+        let is_twin = has_stayed && before.place == *place && own.parent != place.parent;
+        (is_twin && self.barriers(place.parent).is_subset(&self.barriers(own.parent))).then_some(own)
     }
 }
