@@ -36,6 +36,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (424)
 ## Fixed (404)
 ## Fixed (405)
+## Fixed (407)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -85,6 +86,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [clock-jump-destroys-history](clock-jump-destroys-history.md): A clock that jumped ahead at the primary destroyed the history everywhere
 - [clock-jump-stops-reclaiming](clock-jump-stops-reclaiming.md): A clock that was briefly ahead stopped the fleet from dropping history
 - [closed-files-lock-passes-to-next-open](closed-files-lock-passes-to-next-open.md): A closed file's lock passed to the next open
+- [colleagues-slow-save-hides-unseen-version](colleagues-slow-save-hides-unseen-version.md): A colleague's file that is moved to a name hides another site's version from a stale editor
 - [commands-misread-symbolic-links](commands-misread-symbolic-links.md): Commands took a path through a symbolic link for another path
 - [commit-between-renames-shows-version-twice](commit-between-renames-shows-version-twice.md): A commit between the steps of a save showed one version twice
 - [committed-on-a-damaged-copy](committed-on-a-damaged-copy.md): A file was `committed` on a copy that had rotted
@@ -267,6 +269,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
 - [original-returns-beside-restored-backup](original-returns-beside-restored-backup.md): Saves were given up when a machine started again beside its restored backup
 - [overwrite-through-duplicate-undoes-its-saves](overwrite-through-duplicate-undoes-its-saves.md): A program that overwrote a file again and again through duplicates of one descriptor lost its saves in a crash
+- [own-move-makes-needless-copy](own-move-makes-needless-copy.md): A program that moves another site's file to a name, and then saves there, makes a copy
 - [own-save-hidden-by-fork-or-draft](own-save-hidden-by-fork-or-draft.md): A site's own save was out of sight for a while, in three more ways
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [parted-file-stays-held](parted-file-stays-held.md): A file stayed held after its program had closed it

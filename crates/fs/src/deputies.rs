@@ -154,6 +154,31 @@ impl FileSystem {
         bystanders
     }
 
+    /// Those who give up their own file by choice if `mover` puts `source` under `name`, where `present` is: itself and the
+    /// processes that started it, if they have missed nothing there. Their next save meets no version that came unasked.
+    pub(crate) fn replacers(
+        &self,
+        mover: Editor,
+        source: &Item,
+        name: Address,
+        present: Option<Seen>,
+    ) -> Vec<Editor> {
+        let rows = self.0.site.view();
+        let view = rows.tree();
+        if source.is_copy || !view.may_hold_foreign_work(source) {
+            return Vec::new();
+        }
+        let mut editors = self.other_readers(mover, name).0;
+        editors.push(mover);
+        editors.retain(|editor| {
+            let Some(basis) = self.0.editors.lock().basis(Some(*editor), name, present) else { return false };
+            basis.seen.object != source.seen.object
+                && present.is_none_or(|present| present == basis.seen)
+                && view.removals_after(basis.seen).is_empty()
+        });
+        editors
+    }
+
     fn witness(
         &self,
         editor: Editor,

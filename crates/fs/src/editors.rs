@@ -268,6 +268,15 @@ impl Editors {
         }
     }
 
+    /// The process has had `moved` put under `name`, in place of the version that it knew there.
+    pub fn replaced(&mut self, editor: Editor, name: Address, moved: Seen) {
+        self.note(
+            Some(editor),
+            name,
+            Sighting { basis: moved.into(), made: false, removed: None, followed: false },
+        );
+    }
+
     /// The process has renamed `removed` away from `name`.
     fn removed(&mut self, editor: Option<Editor>, name: Address, removed: Seen) {
         if let Some(sighting) = self.sighting(editor, name) {

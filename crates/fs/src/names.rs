@@ -313,6 +313,10 @@ impl FileSystem {
         }
         let just_closed = self.has_just_closed(caller, &from);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let replacers = match (editor, &source) {
+            (Some(editor), Ok(source)) => self.replacers(editor, source, target_name, target),
+            _ => Vec::new(),
+        };
         let moved = self
             .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
             .await?
@@ -326,7 +330,9 @@ impl FileSystem {
                 seen: source.seen,
                 is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),
             };
-            self.0.editors.lock().renamed(editor, [source_name, target_name], source, moved.seen);
+            let mut editors = self.0.editors.lock();
+            editors.renamed(editor, [source_name, target_name], source, moved.seen);
+            replacers.into_iter().for_each(|it| editors.replaced(it, target_name, moved.seen));
         }
         Ok(())
     }

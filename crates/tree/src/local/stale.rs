@@ -5,15 +5,41 @@ use hawser_model::{Body, Name, Passage, Place, Seen};
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::face::Face;
-use crate::object::{OldVersion, Stamp};
+use crate::object::{OldVersion, Stamp, Version};
 use crate::record::Adopted;
 use crate::view::{Directory, Thing};
-use crate::{Item, Manner, View};
+use crate::{Item, Manner, Remains, View};
 
 impl View<'_> {
     /// Whether another site saved `file`, or a version that it may have been made from here.
     pub fn may_hold_foreign_work(&self, file: &Item) -> bool {
         file.author != self.site() || self.record(file.seen.object).adopted.is_some()
+    }
+
+    /// Whether another site has saved on top of `basis`, or on a file that has had `place` after that one, and has gone too.
+    fn has_foreign_work_since(&self, basis: Seen, place: &Place) -> bool {
+        let Some(object) = self.object(basis.object) else { return false };
+        let Some(read) = self.find(&object, basis) else { return false };
+        let is_foreign = |version: &Version| version.by.site != self.site();
+        let is_missed = |it: OldVersion| {
+            is_foreign(&it.version)
+                && it.version.body != read.version.body
+                && object.descends(it.position(), read.position())
+        };
+        let branch = &object.branches[read.branch];
+        let left_at = branch.removal().map_or(branch.arrival.lamport, |removal| removal.lamport);
+        let was_saved_there = |Remains { seen, branch, .. }: Remains| {
+            let is_later = |version: &Version| {
+                is_foreign(version) && version.lamport > left_at && version.lamport >= branch.arrival.lamport
+            };
+            let adopted = || self.old_version(self.record(seen.object).adopted?.seen);
+            is_later(&branch.head) || adopted().is_some_and(|old| is_later(&old.version))
+        };
+        let has_successor = object.has_forked() || branch.head.id != basis.version;
+        let older = self.superseded(basis.object).filter_map(|seen| self.find(&object, seen));
+        has_successor
+            && (0..object.branches.len()).map(|index| object.head(index)).chain(older).any(is_missed)
+            || self.remains(place.parent, Some(&place.name)).any(was_saved_there)
     }
 }
 
@@ -122,11 +148,15 @@ impl Edit<'_, '_> {
         let is_unread = |Adopted { seen, serial }| {
             basis != seen && (basis.version.origin.site != site || basis.version.serial <= serial)
         };
+        // A file that has been put in the place of the caller's may have been made from anything that was there.
+        let may_carry_on = file.iter().all(|face| face.seen.object != basis.object)
+            && view.has_foreign_work_since(basis, &file[0].place);
         // Another site's version is no less so for having merged with an equal one from here.
         let foreign = file.iter().any(|face @ &Face { author, seen, .. }| {
             author.site != site
                 || basis != seen && view.has_returned(seen)
-                || view.record(seen.object).adopted.is_some_and(is_unread) && !self.is_half_rewritten(face)
+                || (view.record(seen.object).adopted.is_some_and(is_unread) || may_carry_on)
+                    && !self.is_half_rewritten(face)
         });
         (foreign || is_sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
     }

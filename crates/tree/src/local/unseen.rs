@@ -69,7 +69,8 @@ impl View<'_> {
         self.rows.scan(Table::Meta, ROW, ROW).next().is_some()
     }
 
-    pub(super) fn removals_after(&self, read: Seen) -> Vec<Removal> {
+    /// Those by programs that had `read` this version.
+    pub fn removals_after(&self, read: Seen) -> Vec<Removal> {
         load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
     }
 

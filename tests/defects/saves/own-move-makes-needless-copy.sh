@@ -1,0 +1,19 @@
+#!/bin/bash
+# Harm: wrong answer
+# Needs: ordinary use
+# Story: Long after bergen saved `template`, a shell at skarv writes `report`, runs `mv template report`, and writes `report` again. Nothing is concurrent, and
+#   bergen is idle. Yet a conflict copy appears, with a record that skarv and "another site" each used the name. Breaks P20.
+# Cause: the shell's basis for the name (crates/fs/src/editors.rs) is still its own first file, which its own site has since removed. tree/src/local/stale.rs,
+#   `is_unseen`, takes any file whose last author is another site for a version that came unseen, though this site's own rename put it under the name.
+. "$(dirname "$0")/../lib.sh"
+
+sites bergen skarv
+B=$(mnt bergen-1) S=$(mnt skarv-1)
+if control; then must save "$S/template" template; else must save "$B/template" template; fi
+settle
+echo draft >"$S/report"
+must mv "$S/template" "$S/report"
+echo final >"$S/report"
+settle
+[ "$(ls "$S")" = report ] || shows "$(ls "$S" | xargs)"
+holds
