@@ -37,6 +37,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 ## Fixed (404)
 ## Fixed (405)
 ## Fixed (407)
+## Fixed (408)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -175,6 +176,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
 - [import-widens-access-list](import-widens-access-list.md): `import` gave a file the wider of its mode and its access list
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
+- [incremental-backup-misses-conflict-copy](incremental-backup-misses-conflict-copy.md): A file that becomes a conflict copy keeps its change time
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-maps-old-version](killed-node-maps-old-version.md): A mapping of an open file showed an old version for good once its node had died

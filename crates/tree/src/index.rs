@@ -301,6 +301,21 @@ impl Touched {
         places.flat_map(|(&parent, names)| names.keys().map(move |name| Place { parent, name: name.clone() }))
     }
 
+    /// The places, by the keys of their names, where a conflict name may have come, gone or changed.
+    pub fn places_with_rivals(&self, view: &View, any_merged: bool) -> Vec<(ObjectId, Vec<u8>)> {
+        let mut places = Vec::new();
+        for (&parent, names) in &self.places {
+            for (name, change) in names {
+                let key = view.key(name).into_owned();
+                // A real name of this form makes a copy of another place take its second choice.
+                let dir = conflict_name::parse(&key).and_then(|_| view.directory_of(parent));
+                places.extend(dir.and_then(|dir| Some((parent, view.original_of(&dir, &key)?))));
+                places.extend((change.contested || any_merged).then_some((parent, key)));
+            }
+        }
+        places
+    }
+
     pub fn has_changed_directories(&self) -> bool {
         self.places.values().flat_map(BTreeMap::values).any(|change| !change.directories.is_empty())
     }

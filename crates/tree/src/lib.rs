@@ -31,6 +31,7 @@ mod object;
 mod office;
 mod part;
 mod record;
+mod renamed;
 mod rescue;
 mod resolution;
 mod retention;

@@ -100,8 +100,12 @@ impl<'a> Tree<'a> {
             changed.retain(|id, _| self.view().object(*id).is_some());
         }
         self.defer_for_drafts(changed);
-        self.keep_held_files_merged();
-        self.keep_locked_names();
+        // These compare with the tree before the command.
+        if Self::exists(self.txn.below()) {
+            self.keep_held_files_merged();
+            self.keep_locked_names();
+            self.date_renamed_things();
+        }
         std::mem::take(&mut self.touched.awaited).write(&mut self.txn);
         let (events, conflicts_changed) = std::mem::take(&mut self.touched).into_events(&self.view());
         self.header.totals.conflict_changes += u64::from(conflicts_changed);

@@ -1,0 +1,8 @@
+# A file that becomes a conflict copy keeps its change time
+Status: fixed
+
+**How it showed.** A tester of clients took an incremental backup with `tar --newer` after a link had returned. It left out a file that had become a copy.
+**Cause.** A name is derived from all that want its place, and only what had been changed itself got a new change time.
+**Fix.** At the end of a command the names at the contested places that it has touched are compared with what they were, also within directories that have merged or parted (`tree/src/renamed.rs`).
+**Test.** `tests/defects/wrong-answers/incremental-backup-misses-conflict-copy.sh` and `tests/defects/wrong-answers/derived-rename-keeps-change-time.sh` failed before, and pass.
+**Cost.** The other forks of such a file get the new time too. A command in which directories merge or part reads their names.
