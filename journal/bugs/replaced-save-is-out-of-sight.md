@@ -1,8 +1,10 @@
 # A site shows neither its own save nor what has replaced it, until that arrives
-Status: open
+Status: tried and failed
 
 **How it showed.** In kept histories of the simulator with a few steps changed at random, and in no new seed. `OwnSaves` is broken in seven, of which five have a restore.
-**Cause.** A file stands in for an incoming backup only in the command that brings that backup (`freeze_files_backed_up`). In the first history the backup came earlier, and the delete took effect when the order changed. In the last, both names that it could have are taken. The others have been read, and not traced.
-**Fix.** None has been tried. Nothing leads from a delete to the backup that was made with it, short of reading all that is incoming.
+**Cause.** A file stood in for an incoming backup only in the command that brought that backup, under a free name, and if its version was known and on the same line as before. A restored site deleted a file that it had moved, if the mode differed. And a draft was dropped while another that was in doubt hid its successor.
+In the seventh history a stale editor has saved on top of the site's version. That save lands first and takes its place, while another successor is still on its way.
+**Fix.** Six are fixed, and are among the kept histories (`freeze_files_backed_up` in `tree/src/frozen.rs`, `catch_up` in `local/overtaken.rs`, `may_drop` in `local/doubt.rs`). A backup that came earlier is looked for only among 256 incoming files, so a site with a longer backlog may still show neither.
+Those changes leave the seventh failing, and nothing else was built for it. The site does show a version that was made from its own, which the check does not know.
 **Test.** `tests/defects/simulated/replaced-save-is-out-of-sight.sh`, which is expected to fail.
-**Cost.** None.
+**Cost.** A restored site's moved file may become a copy beside one whose mode has been changed.

@@ -38,6 +38,9 @@ const FROZEN_ROW: &[u8] = b"f";
 /// Apart from the others, since a whole tree may have these, and no command can go through them.
 const FORGOTTEN_ROW: &[u8] = b"o";
 
+/// How many incoming files one command looks through for a backup that it has not brought itself.
+const MOST_SEARCHED: usize = 256;
+
 /// What frozen objects wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Cause {
@@ -198,19 +201,23 @@ impl Tree<'_> {
     }
 
     /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
-    /// They take the backup's name if it is free, since the program's next save wants theirs.
+    /// They take the backup's name if it is free, since the program's next save wants theirs. A conflict copy may stay one.
     fn freeze_files_backed_up(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
         let view = self.view();
         let mut gone = HashMap::new();
         for (id, was) in changed.iter().filter(|(_, was)| !was.is_empty()) {
             let is = view.record(*id).faces(*id);
-            for old in was.iter().filter(|old| is.iter().all(|face| face.line != old.line)) {
+            for old in was.iter().filter(|old| !view.has_successor(old, &is)) {
                 let deleted = view.deleted_after(old.seen).into_iter().filter(|(_, body)| *body != old.body);
                 gone.extend(deleted.map(|(by, body)| ((by.lamport, by.by.site, body), old.clone())));
             }
         }
         let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
-        for backup in BTreeSet::from_iter(wanting) {
+        // The backup has come earlier if the delete takes effect only in a new order.
+        let earlier =
+            (!gone.is_empty()).then(|| view.scan_after(Table::Incoming, None)).into_iter().flatten();
+        let earlier = earlier.take(MOST_SEARCHED);
+        for backup in BTreeSet::from_iter(wanting.chain(earlier.map(|(id, _)| id))) {
             let record = self.view().record(backup);
             let made = self.view().old_version(Seen { object: backup, version: backup.0 });
             for Branch { head, place, .. } in record.incoming() {
@@ -223,7 +230,9 @@ impl Tree<'_> {
                 // What was saved in one directory may have been private there, and is never shown in another.
                 let mut places =
                     [place, &old.place].into_iter().filter(|place| place.parent == old.place.parent);
+                let was_copy = || View::new(self.txn.below()).thing(old.ino).is_ok_and(|it| !it.holds_place);
                 let free = places.find(|place| self.view().is_free(place)).cloned();
+                let free = free.or_else(|| was_copy().then(|| old.place.clone()));
                 if let Some(place) = free.filter(|_| record.faces(backup).is_empty())
                     && changed.remove(&old.seen.object).is_some()
                 {
@@ -355,14 +364,28 @@ impl View<'_> {
         at == end
     }
 
+    /// Whether one of `faces` is `old`, or was made from it. Its line cannot tell, since a new order may have put it on a fork.
+    fn has_successor(&self, old: &Face, faces: &[Face]) -> bool {
+        if faces.is_empty() || faces.iter().any(|face| face.seen == old.seen) {
+            return !faces.is_empty();
+        }
+        let Some(object) = self.object(old.seen.object) else { return true };
+        let position = |face: &Face| Some(self.find(&object, face.seen)?.position());
+        faces.iter().any(|face| match position(face).zip(position(old)) {
+            Some((later, earlier)) => object.descends(later, earlier),
+            None => face.line == old.line,
+        })
+    }
+
     /// The deletes of versions that were made from `seen`, each with the bytes that its author saw.
+    /// If `seen` has been forgotten, any version may have been.
     fn deleted_after(&self, seen: Seen) -> Vec<(Dismissal, Body)> {
         let Some(object) = self.object(seen.object) else { return Vec::new() };
-        let Some(found) = self.find(&object, seen) else { return Vec::new() };
+        let found = self.find(&object, seen).map(|found| found.position());
         let deleted = |(index, branch): (usize, &Branch)| {
             let delete = branch.dismissed.filter(|it| !it.absorbed)?;
             let position = Position { branch: index, depth: delete.depth };
-            if !object.descends(position, found.position()) || position == found.position() {
+            if found.is_some_and(|found| !object.descends(position, found) || position == found) {
                 return None;
             } else if delete.depth == branch.head.depth {
                 return Some((delete, branch.head.body.clone()));

@@ -5,10 +5,11 @@
 #   or the site has been restored, and it shows neither.
 . "$(dirname "$0")/../lib.sh"
 
-replays a-backup-arrives-before-its-delete-takes-effect \
+# Only the first of these still fails.
+replays a-restored-sites-copy-has-been-saved-over \
+    a-backup-arrives-before-its-delete-takes-effect \
     a-restored-sites-save-has-become-a-fork \
     a-restored-site-moves-a-backup-whose-mode-has-changed \
     a-forgotten-version-has-become-a-backup \
     a-dropped-draft-is-incoming-behind-a-pin \
-    a-restored-sites-copy-has-been-saved-over \
     a-backup-has-no-free-name

@@ -116,7 +116,7 @@ impl View<'_> {
         can_catch_up
             || !is_held_up && self.repeats().iter().any(|it| self.can_settle(it, hindsight))
             || !needed.is_empty()
-            || !is_held_up && spare.iter().any(|(_, draft)| self.may_drop(draft))
+            || !is_held_up && spare.iter().any(|(_, draft)| self.may_drop(draft, &spare))
     }
 
     /// The drafts in doubt that can be spared, and those that are to be sealed now.
@@ -167,12 +167,11 @@ impl View<'_> {
     }
 
     /// Nothing is swapped under a lock, a file must not go back to how it was before the draft, and the version
-    /// that has a draft's bytes now may be behind a newer draft.
-    fn may_drop(&self, draft: &Draft) -> bool {
+    /// that has a draft's bytes now may be behind another draft, which is not among the `spare` ones.
+    fn may_drop(&self, draft: &Draft, spare: &[(DraftId, Draft)]) -> bool {
         let hidden = self.hidden_bodies();
-        let is_hidden = |face: Face| {
-            hidden.get(&face.body).and_then(|id| self.draft(*id)).is_some_and(|other| !other.is_in_doubt)
-        };
+        let is_hidden =
+            |face: Face| hidden.get(&face.body).is_some_and(|other| spare.iter().all(|(id, _)| id != other));
         !self.has_open_files(draft)
             && !draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_hidden)
             && draft
@@ -207,9 +206,9 @@ impl Tree<'_> {
     pub fn review_drafts(&mut self, hindsight: &Hindsight, has_heard: bool, journal: &mut dyn Journal) {
         let (spare, needed) = self.view().sort_drafts(hindsight, has_heard);
         if !spare.is_empty() && !self.awaits_own_files() {
-            for (id, draft) in spare {
-                if self.view().may_drop(&draft) {
-                    self.drop_draft(id);
+            for (id, draft) in &spare {
+                if self.view().may_drop(draft, &spare) {
+                    self.drop_draft(*id);
                 }
             }
         }

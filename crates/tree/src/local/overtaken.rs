@@ -113,10 +113,11 @@ impl Tree<'_> {
         let has_twin_at = |to: &Place| {
             let mut faces =
                 view.tenants_at(to).into_iter().flat_map(|it| view.record(it.object).faces(it.object));
-            faces.any(|face| face.place == *to && face.merges_with(&old))
+            faces.any(|face| face.place == *to && face.body == old.body)
         };
         match &newer[..] {
-            // A delete would leave other sites without the bytes until the renamed file lands. Equal files merge.
+            // A delete would leave other sites without the bytes until the renamed file lands. Equal files merge,
+            // unless one has been given other permissions.
             [] if !is_refilled && moved_to.as_ref().is_some_and(has_twin_at) => {
                 let to = moved_to.expect("just tested");
                 let passage = match place.parent == to.parent {
