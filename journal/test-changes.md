@@ -100,3 +100,4 @@ Read at db4aeda, by somebody who had written none of them.
 | The simulator knows that a change may wait for a copy that is still a draft (514569a) | **Less strict, after a failing run, and accepted because the check was wrong.** It said that nothing had changed, where another site's change was waiting for that copy's lock. It passes a refusal, which destroys nothing, and still demands that the resolution succeeds once all has come through. |
 | `commands-drop-saves-of-open-files.sh` lets `restore` refuse a file that has unsaved writes | After a run that could not be tried: another fix had made `restore` refuse. It passes only that refusal, and still demands every save. **Not yet judged by anybody else.** |
 | The simulator's users release a merged file's former number when they save under another | **Yet to be judged by somebody else.** No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this. |
+| The simulator's users release a merged file's former number when they save under another | **Yet to be judged by somebody else.** No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this, and the copy on which all drafts are sealed makes it too. |

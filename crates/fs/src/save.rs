@@ -122,7 +122,7 @@ impl FileSystem {
                 state.progress.begin_again();
                 let (uid, ino) = (state.item.attrs.uid, state.item.ino);
                 drop(state);
-                self.end_hold(uid, ino).await;
+                self.end_all_holds(uid, ino).await;
             }
             return Ok(Attempt::Done);
         };
@@ -465,11 +465,7 @@ impl FileSystem {
         let (uid, ino, holders) = (state.item.attrs.uid, state.item.ino, std::mem::take(&mut state.holders));
         drop(state);
         if !holders.is_empty() {
-            // Other programs here may hold it under the numbers of equal files that it has merged with.
-            let numbers = self.0.site.view().tree().numbers_of(ino);
-            for ino in numbers.into_iter().filter(|other| *other != ino).chain([ino]) {
-                self.end_hold(uid, ino).await;
-            }
+            self.end_all_holds(uid, ino).await;
         }
     }
 
@@ -477,6 +473,14 @@ impl FileSystem {
     pub(crate) async fn call_whole(&self, file: &OpenFile, turn: &Turn<'_>) {
         file.state.lock().await.progress.begin_again();
         self.let_other_sites_see(file, turn).await;
+    }
+
+    /// Other programs here may hold a file under the numbers of equal ones that it has merged with.
+    async fn end_all_holds(&self, uid: u32, ino: Ino) {
+        let numbers = self.0.site.view().tree().numbers_of(ino);
+        for ino in numbers.into_iter().filter(|other| *other != ino).chain([ino]) {
+            self.end_hold(uid, ino).await;
+        }
     }
 
     pub(crate) async fn end_hold(&self, uid: u32, ino: Ino) {

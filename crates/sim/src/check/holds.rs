@@ -17,6 +17,8 @@ pub struct Holds {
     open: BTreeMap<Ino, (BTreeSet<NodeId>, State)>,
     /// States that are held now, or that were written over while they were.
     secret: HashSet<State>,
+    /// Numbers that nodes have given up for others, and have yet to release.
+    former: Vec<(Ino, NodeId)>,
 }
 
 impl Holds {
@@ -44,6 +46,7 @@ impl Holds {
         let (held, state) = (nodes.remove(&node), state.clone());
         self.open.retain(|_, (nodes, _)| !nodes.is_empty());
         if held {
+            self.former.extend((old != new).then_some((old, node)));
             self.open.entry(new).or_insert((BTreeSet::new(), state)).0.insert(node);
         }
     }
@@ -55,13 +58,13 @@ impl Holds {
 
     /// The calls that would end every hold.
     pub fn releases(&self) -> impl Iterator<Item = Call> {
-        self.open
-            .iter()
-            .flat_map(|(&ino, (nodes, _))| nodes.iter().map(move |&node| Call::Release { ino, node }))
+        let open = self.open.iter().flat_map(|(&ino, (nodes, _))| nodes.iter().map(move |&node| (ino, node)));
+        self.former.iter().copied().chain(open).map(|(ino, node)| Call::Release { ino, node })
     }
 
     /// Ends the holds that `ended` picks.
     pub fn let_go(&mut self, ended: impl Fn(Ino, NodeId) -> bool) {
+        self.former.retain(|(ino, node)| !ended(*ino, *node));
         self.open.retain(|ino, (nodes, state)| {
             nodes.retain(|node| !ended(*ino, *node));
             if nodes.is_empty() {
