@@ -155,12 +155,13 @@ impl FileSystem {
     }
 
     /// Those who give up their own file by choice if `mover` puts `source` under `name`, where `present` is: itself and the
-    /// processes that started it, if they have missed nothing there. Their next save meets no version that came unasked.
+    /// processes that started it, if they have missed nothing there, nor where it comes `from`.
+    /// Their next save meets no version that came unasked.
     pub(crate) fn replacers(
         &self,
         mover: Editor,
         source: &Item,
-        name: Address,
+        [from, name]: [Address; 2],
         present: Option<Seen>,
     ) -> Vec<Editor> {
         let rows = self.0.site.view();
@@ -172,7 +173,9 @@ impl FileSystem {
         editors.push(mover);
         editors.retain(|editor| {
             let Some(basis) = self.0.editors.lock().basis(Some(*editor), name, present) else { return false };
+            let read = self.0.editors.lock().basis(Some(*editor), from, Some(source.seen));
             basis.seen.object != source.seen.object
+                && read.is_none_or(|read| read.seen == source.seen)
                 && present.is_none_or(|present| present == basis.seen)
                 && view.removals_after(basis.seen).is_empty()
         });

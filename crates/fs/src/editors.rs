@@ -270,11 +270,7 @@ impl Editors {
 
     /// The process has had `moved` put under `name`, in place of the version that it knew there.
     pub fn replaced(&mut self, editor: Editor, name: Address, moved: Seen) {
-        self.note(
-            Some(editor),
-            name,
-            Sighting { basis: moved.into(), made: false, removed: None, followed: false },
-        );
+        self.note(Some(editor), name, Sighting::new(moved, Tie::Used));
     }
 
     /// The process has renamed `removed` away from `name`.

@@ -314,7 +314,7 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let source = self.0.site.view().tree().lookup(from.dir, &from.name);
         let replacers = match (editor, &source) {
-            (Some(editor), Ok(source)) => self.replacers(editor, source, target_name, target),
+            (Some(editor), Ok(source)) => self.replacers(editor, source, [source_name, target_name], target),
             _ => Vec::new(),
         };
         let moved = self
