@@ -23,7 +23,7 @@ and `chmod` a file that another site had just replaced or deleted (8 times). The
 A move waits for lookups that the kernel may not yet have acted on (`fs/src/fuse/moves.rs`). Counting 50 ms from before the answer was sent did not do: a `mkdir` met `ESTALE` in 1 of 55 runs, probably for that reason.
 See also [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md).
 **Test.** `tests/defects/nodes/racing-moves-confuse-the-kernel.sh`, `rename-to-itself-kills-directory.sh`, the unit tests in `node_ids.rs`, `whoever_loses_the_race_to_create_a_file_follows_its_own_link_within_the_directory` in `crates/fs/tests/fs`, and the test of random calls, which is unchanged.
-After the fix the test of random calls passed 92 of 92 runs, at loads of 50 to 350. The script met `ESTALE` once more, probably as a second try was known only by its target's parent. It is now known by its thread, and the script held 12 times of 12.
+After the fix the test of random calls passed 95 of 95 runs, on six builds, at loads of 38 to 360. The script met `ESTALE` once more, probably as a second try was known only by its target's parent. It is now known by its thread, and the script held 12 times of 12.
 A call that loses two races running can still fail with `ESTALE`, as [the semantics](../../docs/semantics.md) say.
 **Cost.** A node remembers up to 65,536 answers. If a thread has just looked a directory up and then only computes, `..` follows a move up to 2 s late, and other nodes' calls are slower meanwhile.
 Threads outside the node's process namespace cannot be told apart, which [has a cost of its own](hidden-programs-rename-strands-bystander.md).
