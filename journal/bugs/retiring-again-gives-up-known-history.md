@@ -1,7 +1,8 @@
 # Retiring a site again after its link broke gives up its history
-Status: open
+Status: fixed
 
 **How it showed.** `site retire` refused because the link broke. Run again at once, it retired the site without the deleted drawing that it had been fetching. Found by a tester of the fixes.
 **Cause.** Ten seconds without an answer count as the site's being lost, and nothing remembers that it had answered.
-**Not tried.** The primary could record that, and refuse until an administrator gives the history up in so many words. Only the command's hint has been corrected.
-**Test.** `tests/defects/fleet/retiring-again-gives-up-known-history.sh` is expected to fail.
+**Fix.** The node remembers that it has refused, and goes on refusing until the history has been fetched (`take_history_of` in `node/src/fleet.rs`).
+**Test.** `tests/defects/fleet/retiring-again-gives-up-known-history.sh` showed it before, and holds now.
+**Cost.** To give that history up, restart the node. Another node of the primary does not know of the refusal.

@@ -61,6 +61,7 @@ impl Node {
     }
 
     /// A site that is away can be retired all the same, since it may be lost. That is then remarked on.
+    /// Not so one that has answered an earlier try.
     async fn take_history_of(
         &self,
         site: SiteId,
@@ -69,14 +70,17 @@ impl Node {
         let name = name_of(&self.site.view().tree(), site);
         match self.wan.fetch_history_of(site, progress).await {
             Ok(()) => Ok(String::new()),
-            Err(HistoryError::Away) => Ok(format!(
+            Err(HistoryError::Away) if !self.owing_history.lock().contains(&site) => Ok(format!(
                 "This site lacks some old versions or deleted files, and {name} did not answer. Any that only it has \
                  can now be had only there, with `hawser history --cat`."
             )),
-            Err(error) => Err(format!(
-                "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
-                 hint: run this again once `hawser status` shows it as connected. Until then, running it gives them up"
-            )),
+            Err(error) => {
+                self.owing_history.lock().insert(site);
+                Err(format!(
+                    "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
+                 hint: run this again once `hawser status` shows it as connected. To give them up, restart this node first"
+                ))
+            }
         }
     }
 
