@@ -34,7 +34,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stopping-before-retiring-loses-history](stopping-before-retiring-loses-history.md): A site that is switched off before it is retired takes its history with it
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (443)
+## Fixed (444)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -126,6 +126,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [editor-that-renamed-earlier-misses-replacement](editor-that-renamed-earlier-misses-replacement.md): An editor that had renamed its file replaced what another site moved over it, and left no copy
 - [editor-that-renames-its-file-leaves-no-copy](editor-that-renames-its-file-leaves-no-copy.md): A stale editor that renamed its file replaced another site's version, and left no copy
 - [editor-that-renames-patched-version-loses-it](editor-that-renames-patched-version-loses-it.md): A stale editor that renamed a file away and back replaced another site's work, if a colleague had patched that
+- [editor-that-renumbers-leaves-no-copy](editor-that-renumbers-leaves-no-copy.md): A stale editor that renumbered its sheets replaced another site's version, and left no copy
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
 - [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md): A stale editor that gave up a slow save, and saved later, left no copy
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal

@@ -124,7 +124,7 @@ enum Tie {
     Used,
     /// It has renamed its document to that, and the basis is what it had read under the old name.
     Renamed,
-    /// It has then filled the old name again, so this is a backup. The basis is the version that it moved, and says
+    /// It has then saved under the old name again, so this is a backup. The basis is the version that it moved, and says
     /// nothing of any other file under this name.
     Backup,
 }
@@ -135,6 +135,8 @@ pub(crate) struct Moved {
     pub seen: Seen,
     /// Another site saved it, or what it was made from.
     pub is_foreign: bool,
+    /// The user who renames it saved it, at this site.
+    pub is_own: bool,
 }
 
 pub(crate) struct Editors {
@@ -219,7 +221,7 @@ impl Editors {
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {
         self.note(editor, name, Sighting { made: true, ..Sighting::new(file.seen, Tie::Used) });
-        self.filled(editor, name);
+        self.filled(editor, name, !file.body.is_directory());
         editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, [Some(editor.process), None]));
     }
 
@@ -234,7 +236,7 @@ impl Editors {
         let has_read = at_from.is_some_and(|it| it.tie != Tie::Backup && it.basis.seen == source.seen);
         let is_known = has_read || !comes_back && !source.is_foreign;
         self.removed(editor, from, source.seen);
-        self.filled(editor, to);
+        self.filled(editor, to, source.is_own);
         match (at_from, at_to) {
             _ if is_known && (at_from.is_some_and(|it| it.made) || at_to.is_some()) => {
                 self.note(editor, to, Sighting::new(seen, Tie::Used))
@@ -242,26 +244,53 @@ impl Editors {
             (Some(Sighting { tie: Tie::Backup, .. }), None) => {
                 self.note(editor, to, Sighting::new(seen, Tie::Backup))
             }
-            (Some(Sighting { basis, .. }), None) => {
-                self.note(
-                    editor,
-                    to,
-                    Sighting::new(if has_read { seen.into() } else { basis }, Tie::Renamed),
-                );
-                for key in editor.iter().flat_map(|it| from.keys().map(|key| (it.process, key))) {
-                    self.moves.insert(key, (to, seen));
-                }
-            }
+            (Some(known), None) => self.follow(editor, [from, to], known.basis, source.seen, seen),
             _ => {}
         }
     }
 
-    /// The process has put a file under `name`. So the one that it has renamed from there is a backup, and the site
-    /// has made a copy of that if it was unseen. Another site's edit may still follow it, and be removed with it.
-    fn filled(&mut self, editor: Option<Editor>, name: Address) {
+    /// The same for an exchange, which has also taken the file at `to` to `from`. That one's versions before and after are `other`.
+    pub fn exchanged(
+        &mut self,
+        editor: Option<Editor>,
+        [from, to]: [Address; 2],
+        source: Moved,
+        seen: Seen,
+        other: [Seen; 2],
+    ) {
+        let known = [from, to].map(|name| self.sighting(editor, name).filter(|it| it.tie != Tie::Backup));
+        self.renamed(editor, [from, to], source, seen);
+        if let [None, Some(known)] = known {
+            self.follow(editor, [to, from], known.basis, other[0], other[1]);
+            self.filled(editor, to, source.is_own);
+        }
+    }
+
+    /// What the process has read follows the file that it has renamed, which was the version `before`.
+    fn follow(
+        &mut self,
+        editor: Option<Editor>,
+        [from, to]: [Address; 2],
+        read: Basis,
+        before: Seen,
+        seen: Seen,
+    ) {
+        let basis = if read.seen == before { seen.into() } else { read };
+        self.note(editor, to, Sighting::new(basis, Tie::Renamed));
+        for key in editor.iter().flat_map(|it| from.keys().map(|key| (it.process, key))) {
+            self.moves.insert(key, (to, seen));
+        }
+    }
+
+    /// The process has put something under `name`. If that is a save, the file that it has renamed from there is a backup, and the
+    /// site has made a copy of that if it was unseen. Another site's edit may still follow it, and be removed with it.
+    /// So it was if the process has taken it back. But after a renumbering there is no copy, and the file is still its document.
+    fn filled(&mut self, editor: Option<Editor>, name: Address, is_save: bool) {
         for key in editor.iter().flat_map(|it| name.keys().map(|key| (it.process, key))) {
             if let Some((backup, moved)) = self.moves.remove(&key)
-                && self.sighting(editor, backup).is_some_and(|it| it.tie == Tie::Renamed)
+                && self
+                    .sighting(editor, backup)
+                    .is_some_and(|it| it.tie == Tie::Renamed && (is_save || it.removed.is_some()))
             {
                 self.note(editor, backup, Sighting::new(moved, Tie::Backup));
             }

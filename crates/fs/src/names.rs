@@ -317,6 +317,8 @@ impl FileSystem {
             (Some(editor), Ok(source)) => self.replacers(editor, source, [source_name, target_name], target),
             _ => Vec::new(),
         };
+        let is_own = source.as_ref().is_ok_and(|it| self.0.site.view().tree().is_work_of(caller.uid, it.ino));
+        let swapped = (mode == RenameMode::Exchange).then(|| (self.version_at(&to), from.clone()));
         let moved = self
             .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
             .await?
@@ -329,9 +331,15 @@ impl FileSystem {
             let source = Moved {
                 seen: source.seen,
                 is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),
+                is_own,
             };
+            let names = [source_name, target_name];
+            let other = swapped.and_then(|(before, at)| before.zip(self.version_at(&at)));
             let mut editors = self.0.editors.lock();
-            editors.renamed(editor, [source_name, target_name], source, moved.seen);
+            match other {
+                Some(other) => editors.exchanged(editor, names, source, moved.seen, other.into()),
+                None => editors.renamed(editor, names, source, moved.seen),
+            }
             replacers.into_iter().for_each(|it| editors.replaced(it, target_name, moved.seen));
         }
         Ok(())

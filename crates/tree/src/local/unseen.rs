@@ -69,6 +69,16 @@ impl View<'_> {
         self.rows.scan(Table::Meta, ROW, ROW).next().is_some()
     }
 
+    /// Whether `uid` has saved the file `ino` at this site. If so, moving it to a name is a save there, and no renumbering.
+    pub fn is_work_of(&self, uid: u32, ino: Ino) -> bool {
+        self.thing(ino).is_ok_and(|file| self.is_own(uid, &file))
+    }
+
+    fn is_own(&self, uid: u32, file: &Thing) -> bool {
+        let author = file.leader().author;
+        !file.is_directory() && (author.site, author.uid) == (self.site(), uid)
+    }
+
     /// Those by programs that had `read` this version.
     pub fn removals_after(&self, read: Seen) -> Vec<Removal> {
         load(self.rows, Table::Meta, key_of(read)).unwrap_or_default()
@@ -165,10 +175,9 @@ impl Tree<'_> {
                     break;
                 };
                 let Some(unseen) = view.record(removal.record).unseen else { continue };
-                let (face, author) = (&unseen.face, file.leader().author);
+                let face = &unseen.face;
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
-                let is_save = (author.site, author.uid) == (view.site(), uid)
-                    || !is_backup && view.thing(face.ino).is_err();
+                let is_save = view.is_own(uid, &file) || !is_backup && view.thing(face.ino).is_err();
                 // Whoever removed it has saved a successor, and so was not working for the bystander. An empty file is nobody's work.
                 let is_replaced = || {
                     let head = view.branch_of(face.seen).map(|it| it.head);
