@@ -63,7 +63,7 @@ pub fn is_final(path: &std::path::Path) -> bool {
     path.extension().is_some_and(|extension| extension == "pack")
 }
 
-/// Whether a path within a store only takes up room, so that a copy needs none of it.
+/// Whether a path within a store only takes up room, or is its node's note of where the store is, so that a copy needs none of it.
 pub fn is_padding(path: &std::path::Path) -> bool {
-    path.starts_with("ballast")
+    path.starts_with("ballast") || path.starts_with("place")
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version that this program writes, and the newest that it reads.
-pub const VERSION: u8 = 40;
+pub const VERSION: u8 = 41;
 
 /// Why some bytes are not the record that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

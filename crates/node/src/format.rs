@@ -10,7 +10,7 @@ use std::path::Path;
 use crate::error::{Error, at};
 
 /// Raise it with any change to what is stored: rows, the site log and its commands, packs, staged writes, the identity.
-pub(crate) const CURRENT: u32 = 54;
+pub(crate) const CURRENT: u32 = 55;
 
 pub(crate) const FILE: &str = "format";
 const PREFIX: &str = "hawser data format ";

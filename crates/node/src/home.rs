@@ -23,7 +23,8 @@ const IDENTITY: &str = "identity";
 const CONTACTS: &str = "contacts";
 const DAMAGED: &str = "damaged";
 const NEIGHBOURS: &str = "neighbours";
-const PLACE: &str = "place";
+/// It is kept with the packs, so that a directory whose volume is not mounted does not pass for a copy.
+const PLACE: &str = "content/place";
 const SET_ASIDE: &str = "set-aside-";
 
 /// What a node is told when it is made. It changes at a reset, and when the node gets new keys or another address.
