@@ -1,8 +1,8 @@
-# A restore left out a log that had been copied in just before its database
-Status: fixed
+# A restore leaves out a log that was copied in just before its database
+Status: tried and failed
 
-**How it showed.** Found by a tester of the fixes. The commits in it were missing.
-**Cause.** The fix of [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md) compared modification times, which programs set.
-**Fix.** It goes by the order of the two saves in the log (`contents` in `node/src/restore/choice.rs`).
-**Test.** `tests/defects/history/restore-leaves-out-log-that-was-copied-first.sh` showed it before, and holds now.
-**Cost.** Hawser cannot know whether a database that was saved after its log has taken that in. So if the log was copied some seconds earlier, it is still left out, and the restore says so and how to get it.
+**How it showed.** Found by a tester of the fixes. The commits in it were missing until it was restored by name.
+**Cause.** Hawser cannot tell whether a database that was saved after its log has taken that in. The fix of [restore-brings-back-stale-database-log](restore-brings-back-stale-database-log.md) assumes so, and is kept because its bug destroyed commits in silence.
+**Fix.** Going by modification times [damaged databases](restore-puts-old-log-beside-replaced-database.md). Going by the log's order helps only if the two saves are sealed together. The restore fails, names the log, and says how to get it.
+**Test.** `tests/defects/history/restore-leaves-out-log-that-was-copied-first.sh`, which is expected to fail. It mostly holds now, by the timing of its two copies.
+**Cost.** None.

@@ -157,7 +157,9 @@ impl Progress {
     /// `writer` has emptied or created the file.
     pub fn note_fresh_start(&mut self, writer: HandleId) {
         for (id, other) in &mut self.writers {
-            (other.refused, other.wiped_out_by) = (None, (*id != writer).then_some(writer));
+            // One that has emptied the file itself is not idle. It may be the output that `>/dev/stderr` has opened again.
+            let is_wiped_out = *id != writer && !other.began_afresh;
+            (other.refused, other.wiped_out_by) = (None, is_wiped_out.then_some(writer));
         }
         self.writers.entry(writer).and_modify(|writer| writer.began_afresh = true);
     }
