@@ -373,3 +373,16 @@ After the last fix, by another reader, four at a time at a load of about 175. **
 | | 1304 | rarer | *Folder* |
 | | 1307 | sick | Held |
 | | 1308 | backups | No verdict: it was stopped after four and a half minutes, for lack of time |
+
+## At 56a9070
+
+By a new tester, one run at a time, with nothing left out, at a load of 17 to 145. **Of 11 seeds, 9 held.**
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| 56a9070 | 1401, 1403 to 1408 | wider, backups, sick, editors, services, upkeep, usual | Held |
+| | 1402 | rarer | *Folder* |
+| e76647d | 1409, 1410 | wider, editors | Held |
+| | 1411 | rarer | *Folder* |
+
+That tester's own checker found [two bugs](testers.md) that the audit does not look for.

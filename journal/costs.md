@@ -96,3 +96,5 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - The gate [traces a thread for a moment](bugs/cut-off-node-copies-to-old-end.md) if its `copy_file_range` has met a file's old end, and the service allows `ptrace` for that.
 - When a node stops or dies, a program that has a file open and mapped [gets `SIGBUS`](bugs/killed-node-maps-old-version.md) where it went on with the pages that it had.
 - `ETXTBSY` [takes a second](bugs/running-program-is-overwritten.md).
+
+The fixes for [what new testers found](testers.md) were not timed. Each one's file says what it adds. They raised the data format to 55, and the version of records to 41.

@@ -98,6 +98,8 @@ Read at db4aeda, by somebody who had written none of them.
 | `replays` takes the whole name of a history (1c46663) | Accepted. The same histories are replayed. |
 | The checker knows that a stop sets half a patch aside (1615510) | **One outcome is added, after a failing run, and accepted because the check was wrong.** `docs/semantics.md` gave it before, for any rewrite. It needs a write that lost its mount, and passes only as a copy that is not empty. The nearest guilty histories have a test. |
 | The simulator knows that a change may wait for a copy that is still a draft (514569a) | **Less strict, after a failing run, and accepted because the check was wrong.** It said that nothing had changed, where another site's change was waiting for that copy's lock. It passes a refusal, which destroys nothing, and still demands that the resolution succeeds once all has come through. |
-| `commands-drop-saves-of-open-files.sh` lets `restore` refuse a file that has unsaved writes | After a run that could not be tried: another fix had made `restore` refuse. It passes only that refusal, and still demands every save. **Not yet judged by anybody else.** |
-| The simulator's users release a merged file's former number when they save under another | **Yet to be judged by somebody else.** No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this. |
+| `commands-drop-saves-of-open-files.sh` lets `restore` refuse a file that has unsaved writes (1fb20ab) | After a run that could not be tried: another fix had made `restore` refuse. Judged right, but not quite as strict. As that reader asked, it now requires the refusal, and that the restore works after the close. |
+| `busy-node-strands-program-in-moved-directory.sh` waits for its writers, and then for `..` (e1ea79d) | Judged looser than its finder's, with 30 s for about 3. It now allows 5 s, as that reader asked. |
+| `removed-pipe-goes-stale.sh` gives its set-up 600 s; `failed-index-rebuild-deletes-all-packs.sh` waits for any table; `restore-since-undoes-database-commits.sh` lets the restore report a log that it left out; Samba's scripts share a client | Each was judged as strict as its finder's. |
+| The unit test of `node_ids.rs` (4034cf1) | Accepted. It loses only assertions on fields that are gone. |
 | The simulator's users release a merged file's former number when they save under another | **Yet to be judged by somebody else.** No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this, and the copy on which all drafts are sealed makes it too. |

@@ -40,7 +40,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 
-## Fixed (445)
+## Fixed (446)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -224,6 +224,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
 - [merged-file-is-locked-twice](merged-file-is-locked-twice.md): Two programs both got an exclusive lock on a merged file
+- [merged-file-is-published-by-second-writer](merged-file-is-published-by-second-writer.md): A second writer's close published half of a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
 - [merged-files-fsync-stays-at-home](merged-files-fsync-stays-at-home.md): Two programs' holds on a merged file are taken for one
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen

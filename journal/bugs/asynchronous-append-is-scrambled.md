@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The mount no longer asks for `FUSE_ASYNC_DIO`, so the parts come one after another (`init` in `fs/src/fuse/adapter.rs`).
 **Test.** `tests/defects/saves/asynchronous-append-is-scrambled.sh` showed it before, and holds now.
 **Cost.** Asynchronous calls that bypass the kernel's cache now block their caller. Not measured.
+**Review.** By a tester, of the fix as it then was: Held for io_uring appends of 1 to 10 MiB with odd lengths and O_DSYNC, on a lone node.

@@ -8,3 +8,4 @@ It is not made at every start, where bytes that are missing may come back, as wh
 `content` directory is not noticed, and the documents say to use an empty one.
 **Test.** `tests/defects/recovery/backup-of-running-node-commits-missing-bytes.sh` failed before and passes now.
 **Cost.** A small file, `place`. After such a restore, `hawser wait` lasts until the tree has been read through once.
+**Review.** By a tester, of the fix as it then was: The fix has a regression: a start without the `content` volume is taken for a copy and gives up the files (unmounted-volume-gives-up-every-file). Moved and restored data directories of one and three nodes held. Its test is new, fails on the old build and passes now; e0d7408 changes no existing test.

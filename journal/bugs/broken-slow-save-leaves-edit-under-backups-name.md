@@ -8,3 +8,4 @@ Status: fixed
 It gets its copy if that program does put a file there, or if the old name is in use when the edit is replaced or deleted unread.
 **Test.** `tests/defects/audited/broken-slow-save-leaves-edit-under-backups-name.sh` failed before, and passes.
 **Cost.** If the document has been deleted or renamed since that save, a concurrent edit now has a copy under the old name too.
+**Review.** By a tester, of the fix as it then was: Ran its test and six variants (name deleted, renamed, a directory, a link, folder removed, backup made private). Each gave one copy with the right mode, which stayed deleted. It held.

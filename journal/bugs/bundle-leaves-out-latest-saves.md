@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It waits for them, and names the files that are still open for writing, or whose sealing meets a bug. It exits with 0 then, since a site may always have some file open.
 **Test.** `tests/defects/fleet/bundle-leaves-out-latest-saves.sh` and `bundle-is-silent-on-open-file.sh` beside it failed before and pass now.
 **Cost.** An export begins a few seconds later at a busy site.
+**Review.** By a tester, of the fix as it then was: Exported with open, synced, renamed and reopened files and live databases. Every save was carried or its file was named.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A lock whose owner last locked through another handle, which has been closed since, waits for that handle's release (`outwait_namesake` in `fs/src/locks.rs`).
 **Test.** `tests/defects/locks/closed-files-lock-passes-to-next-open.sh` showed it before, and holds now.
 **Cost.** A process that locks through two descriptors waits 0.5 s if a child has closed the first in between. A release that the kernel holds back for longer than that would still be missed.
+**Review.** By a tester, of the fix as it then was: Ran about 1,100 rounds of lock, close, reopen and lock in four threads, with writes and duplicates, watched from a second node. No lock was stuck or lost.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** They compare by the fleet's rules for names (`node/src/conflicts.rs`).
 **Test.** `tests/defects/wrong-answers/conflicts-misses-other-spelling.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read the change and ran its test, which holds. No variants were tried.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The old claim comes back only at the place that it was made for (`set_aside_rewrite`, `tree/src/local/hold.rs`). The version that the save had displaced then has its name back at once.
 **Test.** `tests/defects/simulated/crash-swaps-file-and-copy.sh` failed before, and passes.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read, and killed a node in nine kinds of stale save beside conflict copies. The whole version got the name and nothing was lost; the older build gave the same results, so this shows only that nothing regressed there.

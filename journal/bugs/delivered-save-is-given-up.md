@@ -8,3 +8,4 @@ The primary returned, lacked it too, and the save was deleted everywhere. Found 
 new version, which survives a giving-up that had not seen it. It does so too if the save was given up while its bytes were being delivered.
 **Test.** `tests/defects/recovery/delivered-save-is-given-up.sh` failed in two runs of three before, since site ids are random, and passes now.
 **Cost.** A new command in the site log. Such a file has one more version in its history, by the receiving site. These files land one command each.
+**Review.** By a tester, of the fix as it then was: The fix has a regression, undoing a later delete or edit (delivered-save-undoes-later-delete), and a retraction still loses its race once the supplier is retired (relayed-save-is-given-up-behind-cut).

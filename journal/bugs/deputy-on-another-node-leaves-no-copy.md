@@ -9,3 +9,4 @@ A file's maker is remembered by its inode number. A save to an empty file says w
 **Test.** `tests/defects/saves/deputy-on-another-node-leaves-no-copy.sh` and `distant-deputies-leave-no-copy.sh` failed before, and pass.
 **Cost.** Such a delete or rename takes a round trip to each neighbour, and waits up to 2 s for one that has just fallen silent. It then goes ahead, and that node's programs get no copy: no call may depend on a minority.
 A node remembers the makers of its last 65,536 new files, and after a restart only by their first names. The data format and the version of records were raised.
+**Review.** By a tester, of the fix as it then was: Ran 27 ways of saving, three rounds each, on both builds; the fixed ways keep the unseen version. One regression (refilled-file-is-copied-every-time) and one gap (script-with-mktemp-leaves-no-copy). With a neighbour cut or just paused, four deletes took 1.6 to 2.6 s, against 0.3 to 0.6 s.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A file that is under a lock keeps its ranks if any of its forks has a rival (`must_keep_rank`, `tree/src/frozen.rs`).
 **Test.** `tests/defects/simulated/dismissing-renames-locked-copy.sh` failed before, and passes.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read, and ran resolve, chmod, append and delete with the copy or the original locked while a third fork arrived. No names were swapped; the older build gave the same results, so this shows only that nothing regressed there.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It moves the others too: its own lookup of the merged directory is answered with the id in question.
 **Test.** `tests/defects/nodes/dot-dot-stays-behind-in-merged-directory.sh` failed before, and passes now.
 **Cost.** None known.
+**Review.** By a tester, of the fix as it then was: Programs that had entered before and after the merge both followed two moves by another node. getcwd failed for one of them each time, as is documented.

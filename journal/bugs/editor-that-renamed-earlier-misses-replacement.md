@@ -7,3 +7,4 @@ A later version of the same file went the same way if the editor saved by deleti
 **Fix.** That of [editor-that-renames-its-file-leaves-no-copy](editor-that-renames-its-file-leaves-no-copy.md).
 **Test.** `tests/defects/saves/editor-that-renamed-earlier-misses-replacement.sh` and `editor-that-renames-saves-in-other-ways.sh` showed it before, and hold now.
 **Cost.** As there. One case is left: [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md).
+**Review.** By a tester, of the fix as it then was: Read, and ran editor-that-renames-saves-in-other-ways, which holds on the new build and fails on start. The expected-to-fail renamed-drawing-passes-for-backup does show.

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/saves/editor-that-renames-its-file-leaves-no-copy.sh` and `editor-that-renames-saves-in-other-ways.sh` showed it before, and hold now.
 **Cost.** If the node restarts between the two steps of a save, or another process takes the second, the backup passes for a renamed drawing. Replacing it after another site has changed it then leaves a needless copy.
 No stored or sent shape has changed.
+**Review.** By a tester, of the fix as it then was: Ran 19 kinds of rename by a stale editor, and editors taking turns at a backup. 14 kept the unseen version once and turns left no copy; renumbering, a swap by three renames and one order of exchange still lose it, as before (editor-that-renumbers-leaves-no-copy).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The old index is removed, and the new one made, under another name, and it gets the real name only once it is whole and durable (`content/src/recover.rs`). Until then reads fail, and each tries the rebuild again.
 **Test.** `tests/defects/bytes/failed-index-rebuild-deletes-all-packs.sh` showed it before, and holds now. It first waited for table number 0, and now for any table, since the numbers begin at 1 after that second opening.
 **Cost.** A new or rebuilt index is synced and opened once more. Not measured.
+**Review.** By a tester, of the fix as it then was: Killed a lone node 24 times in mid-rebuild, and every file stayed whole. Its test is as strict as the original: only the wait for a table changed, it fails on the older build, and the new build's log shows that the rot is met and the rebuild fails on the full disk.

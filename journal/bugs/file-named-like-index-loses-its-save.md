@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Only SQLite's own lock on the database, on this node, does that now (`role_of` in `fs/src/database/mod.rs`). Any other such file is kept.
 **Test.** `tests/defects/saves/file-named-like-index-loses-its-save.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Its test holds. A real WAL database whose node was killed three times kept every commit, and left no stray index or conflict.

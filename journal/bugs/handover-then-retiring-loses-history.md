@@ -9,3 +9,4 @@ A site that does not answer at all is still retired, since it may be lost, and t
 `hawser wait` fetches no history, which would send every superseded version over the vessels' links.
 **Test.** `tests/defects/fleet/handover-then-retiring-loses-history.sh` and `retiring-loses-vessels-old-versions.sh` beside it failed before and pass now.
 **Cost.** `retire` reads through the tree, and takes as long as that history needs on the link, or 10 s for a site that is away. A new question between sites.
+**Review.** By a tester, of the fix as it then was: Interrupted a retirement and cut the link in its middle: the site stayed a member, and a rerun with the link up fetched everything. A rerun with the link still down, as the hint says, gives the history up (retiring-again-gives-up-known-history).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Such an id is only not given out again. It goes on serving those who have it, and `..` follows.
 **Test.** `tests/defects/nodes/hidden-programs-rename-strands-bystander.sh` failed before, and passes now.
 **Cost.** `getcwd` may fail there. If the kernel did take that directory for removed, which needs a race between two such callers and another node, a program that stands in it finds it empty.
+**Review.** By a tester, of the fix as it then was: Read the fixes and ran their tests, which hold. No variants were run.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Only one passes whose name is also a deleted directory's (`first_link` in `node/src/access.rs`).
 **Test.** `tests/defects/history/history-through-link-denies-the-file.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read the fixes and ran their tests, which hold. No variants were run.

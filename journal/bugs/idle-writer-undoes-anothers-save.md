@@ -8,3 +8,4 @@ and after a restart the save was a conflict copy. From another node it was only 
 A rewrite that has another program's finished append or patch in it is waited for (`Writing::includes_save`). It stays unfinished for as long as the node that said so holds it (`Hold::rewriters`).
 **Test.** `tests/defects/saves/idle-writer-undoes-anothers-save.sh` and `idle-writer-meets-other-saves.sh` failed before, and pass.
 **Cost.** An append to an unfinished rewrite is in one file with that half. So `hawser wait` waits until the rewrite is closed, and after a crash the append is in the conflict copy. The data format and the version of records were raised.
+**Review.** By a tester, of the fix as it then was: Ran 12 stories on one and two nodes, with crashes. One regression in plain use: `echo >/dev/stderr` under `job >file 2>&1` publishes the fragment, and a crash gives it the name (reopened-output-publishes-half-a-file). The others lost no closed bytes.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A log is also left out if the import has found its database to differ, and every file is checked (`pack` in `import/src/packer.rs`).
 **Test.** `tests/defects/history/import-brings-log-of-another-database.sh` showed it before, and holds now.
 **Cost.** An import remembers up to a million paths that differ. If the source has the log before such a database, it still comes in.
+**Review.** By a tester, of the fix as it then was: Fixed only if the source lists the database first. A plain import of a directory damaged 6 of 10 databases, against 10 of 10 on start (import-brings-log-that-is-listed-first).

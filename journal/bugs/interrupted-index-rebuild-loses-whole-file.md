@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** That of [failed-index-rebuild-deletes-all-packs](failed-index-rebuild-deletes-all-packs.md): a half-made index never has the real name.
 **Test.** `tests/defects/bytes/interrupted-index-rebuild-loses-whole-file.sh` showed it before, and holds now.
 **Cost.** An interrupted rebuild begins again.
+**Review.** By a tester, of the fix as it then was: Read the fix and ran the 24 kills in mid-rebuild, with sound packs only. Nothing broke.

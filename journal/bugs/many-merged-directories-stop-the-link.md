@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A view remembers the merged directories that it has found, and reads one with many members whole once many names have been looked up in it (`Merged`, `tree/src/view/names.rs`). The search for conflicts sorts each place once.
 **Test.** `tests/defects/fleet/many-merged-directories-stop-the-link.sh` failed in three of the tester's four runs, and passes.
 **Cost.** A single call in such a directory still reads all its members. So does each file that changes there while any file of the site is locked.
+**Review.** By a tester, of the fix as it then was: As strict as the original, by reading: the same 1,500 folders and limits, and the environment can no longer lower the count.

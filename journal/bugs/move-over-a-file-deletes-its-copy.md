@@ -7,3 +7,4 @@ Moving one of two copies over the original could delete the other in the same wa
 **Fix.** It does so only if it is new, is no conflict copy, and was created by that very program.
 **Test.** `tests/defects/saves/move-over-a-file-deletes-its-copy.sh` and `other-moves-delete-a-copy.sh` failed before, and pass.
 **Cost.** A stale editor that waits over 2 s before it renames its file into place leaves one more copy each time.
+**Review.** By a tester, of the fix as it then was: Holds for an old file moved in after a delete or a backup, exchanged, or moved by mv. It misses links and a reused temporary name (link-over-a-file-deletes-its-copy). Unrecorded cost: a stale editor that renames its file twice, or takes it from mktemp, now leaves one more copy with each save.

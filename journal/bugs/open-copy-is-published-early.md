@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A release leaves a hold that is under another of the file's numbers (`release`, `tree/src/local/hold.rs`). The sweep for stray holds names each number.
 **Test.** `tests/defects/simulated/open-copy-is-published-early.sh` failed before, and passes.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: On real fleets with two handles under two numbers, it holds only if the one that closes first did not save last (merged-file-is-published-by-second-writer), and it now keeps an fsync at home (merged-files-fsync-stays-at-home, a regression). Locks under the two numbers do not exclude each other, as before (merged-file-is-locked-twice).

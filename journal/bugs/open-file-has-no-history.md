@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It begins at the version that the draft was made from, for whoever may read the draft (`node/src/history.rs`).
 **Test.** `tests/defects/history/open-file-has-no-history.sh` showed it before, and holds now.
 **Cost.** None. The draft itself is not listed.
+**Review.** By a tester, of the fix as it then was: Listed the history of a live WAL database, and of an open, synced file from a second node and after a rename, with --cat. All was right.

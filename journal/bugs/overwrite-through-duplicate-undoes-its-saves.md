@@ -10,3 +10,4 @@ And a program that has written all of the file between two of its closes is know
 **Test.** `tests/defects/admitted/overwrite-through-duplicate-undoes-its-saves.sh` and `overwrite-through-duplicate-by-other-ways.sh` failed before, and pass.
 **Cost.** After a program's first such save, or one that only patches, a crash still gives the name to the last version that is known to be whole, with the save beside it: nothing tells that close from a pause.
 The closed bytes take room until the next close. A node that was only paused leaves that copy behind. The data format and the version of records were raised.
+**Review.** By a tester, of the fix as it then was: Killed a node under six kinds of overwrite after a close: the closed bytes were always in a copy. Shell redirections stay unpublished. One regression: patched-header-publishes-half-a-save.

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/simulated/parted-twin-keeps-unfinished-state.sh` failed before, and passes.
 **Cost.** At the writer's site the other file is missing from its own directory until the writer lets go. If the writer's directory has become more private than that, the save's guard keeps the other file there for good, with a record, as it does a file that another site has moved out.
 While any directories are merged, a command that changes a directory reads all drafts.
+**Review.** By a tester, of the fix as it then was: On real fleets, ran 56 mixes of directory move, chmod, edit, delete and fsync, each also with a crash, and 32 with two users. No half-written file reached another site, and all converged, whereas the older build left one in each of the 32. In 770/700 directories the other site's file leaves its directory for good, with a false record (parted-twin-leaves-its-directory-for-good).

@@ -27,3 +27,5 @@ After the fix the test of random calls passed 95 of 95 runs, on six builds, at l
 A call that loses two races running can still fail with `ESTALE`, as [the semantics](../../docs/semantics.md) say.
 **Cost.** A node remembers up to 65,536 answers. If a thread has just looked a directory up and then only computes, `..` follows a move up to 2 s late, and other nodes' calls are slower meanwhile.
 Threads outside the node's process namespace cannot be told apart, which [has a cost of its own](hidden-programs-rename-strands-bystander.md).
+**Review.** By a tester, of the fix as it then was: Ran its script, 42 s of random moves, exchanges and rmdirs on two nodes with eight directories held open (held; the older build had one wrong `..`), and inversions, exchanges and case changes, also as the service. One regression, on a node in its own pid namespace (hidden-programs-rename-strands-bystander), and three older holes (dot-dot-stays-behind-in-merged-directory, busy-node-strands-program-in-moved-directory, local-move-breaks-getcwd).
+**Review.** By a tester, of the fix as it then was: 30 s races on two nodes of mkdir, rename to itself, rename and rmdir, of O_CREAT against symlink (with O_NOFOLLOW), and of root's utime against new versions gave no ESTALE and lost no append. One regression: roots-chmod-by-handle-opens-another-file. The second-try logic of a280e8e was read, but not aimed at.

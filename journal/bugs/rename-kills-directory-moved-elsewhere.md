@@ -9,3 +9,4 @@ the kernel is told to look the names up again. It does so only once, so the seco
 **Test.** `tests/defects/nodes/rename-kills-directory-moved-elsewhere.sh`, and `rename-kills-open-directory.sh` for the program that has it open, which fails with the first half of the fix alone.
 **Cost.** `Order::Move` has another shape, and the record format a new number. A call that loses this race takes one more round of the site log.
 After two such races in one call, a listing through a descriptor that was already open is empty: the kernel does not ask.
+**Review.** By a tester, of the fix as it then was: Read, and ran both of its scripts once and the random moves above. It held.

@@ -8,3 +8,4 @@ In the seventh history a stale editor has saved on top of the site's version. Th
 Those changes leave the seventh failing, and nothing else was built for it. The site does show a version that was made from its own, which the check does not know.
 **Test.** `tests/defects/simulated/replaced-save-is-out-of-sight.sh`, which is expected to fail.
 **Cost.** A restored site's moved file may become a copy beside one whose mode has been changed.
+**Review.** By a tester, of the fix as it then was: As strict as before, by reading: the same seven histories, with the one that still fails first. The other six must now pass in crates/sim/tests/histories.

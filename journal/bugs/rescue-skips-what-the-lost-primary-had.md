@@ -7,3 +7,4 @@ Status: fixed
 with no link to the primary, lists what was committed since the oldest acknowledgement of the sites other than the primary.
 **Test.** `tests/defects/fleet/rescue-skips-what-the-lost-primary-had.sh` and `rescue-without-link-skips-committed-file.sh` beside it failed before and pass now.
 **Cost.** Such an archive has files that the fleet has too: usually a day of the fleet's changes, and up to the whole retention if a site is away or there are only two.
+**Review.** By a tester, of the fix as it then was: Read the fix and ran its test, which holds. No variants were run.

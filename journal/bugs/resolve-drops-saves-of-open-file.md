@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** What one of Hawser's own commands removes is not marked as unlinked (`LaterSaves`, `tree/src/local/mod.rs`). A save through an old handle then brings it back, as after another site's change. No node has to be asked, so a write at the same moment is safe too.
 **Test.** `tests/defects/saves/resolve-drops-saves-of-open-file.sh` and `commands-drop-saves-of-open-files.sh` failed before, and pass.
 **Cost.** Such a save opens the conflict again.
+**Review.** By a tester, of the fix as it then was: Ran 108 mixes of --keep, which side is open, kind of write and timing, with resolve on another node. No save and nothing kept was lost. restore and import were only read.

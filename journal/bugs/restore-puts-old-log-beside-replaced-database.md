@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It goes by the order of the two saves in the log (`contents` in `node/src/restore/choice.rs`).
 **Test.** `tests/defects/history/restore-puts-old-log-beside-replaced-database.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Held after chmod, touch, an attribute, a rename, a partial checkpoint and with a hot journal. With 1.2 s between the two copies the live log is still left out, which start restored (restore-leaves-out-log-copied-a-second-earlier).

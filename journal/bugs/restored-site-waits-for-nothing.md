@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `tests/defects/fleet/restored-site-waits-for-nothing.sh` failed before and passes now.
 **Cost.** `wait --site` also waits for the other sites' entries that the named site holds. A mark takes some bytes for each leader that the whole fleet has had,
 so the bound on its message is doubled, to 1 MiB: room for at least 50,000.
+**Review.** By a tester, of the fix as it then was: Read the fix and ran its test, which holds. No variants were run.

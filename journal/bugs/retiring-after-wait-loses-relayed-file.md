@@ -8,3 +8,4 @@ Status: fixed
 **Test.** `tests/defects/fleet/retiring-after-wait-loses-relayed-file.sh` and `wait-skips-relayed-file-of-absent-site.sh` beside it failed before and pass now.
 **Cost.** A new question between sites, so the format numbers are raised. While the primary lacks files of sites that were not named, the wait sends their ids
 to each named site, at a round trip for every 4,096.
+**Review.** By a tester, of the fix as it then was: The fix has a regression: `wait --site OFFICE` lasts until an absent vessel returns if the office holds a superseded save of it (wait-for-office-waits-for-absent-vessel).

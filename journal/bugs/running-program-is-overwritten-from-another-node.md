@@ -8,3 +8,4 @@ A writer that came first is not known to the others: [program-starts-beside-writ
 **Test.** `tests/defects/saves/running-program-is-overwritten-from-another-node.sh` failed before, and passes now.
 **Cost.** `Family` has one more variant, which changes a stored shape. On a site of several nodes, starting a program from the tree takes a round of the site log, and so does its end.
 After a node has died, its programs' files give `ETXTBSY` until it is given up.
+**Review.** By a tester, of the fix as it then was: Truncation from another node was refused, 15 rounds of run and overwrite met no false ETXTBSY, and the file was writable after a restart, or 10 s after a kill. `restore --version` still crashes a running program, as on start (restore-overwrites-running-program).

@@ -6,3 +6,4 @@ Status: tried and failed
 **Fix.** The delete was let through if the client had the present file open too. That [lost files](samba-pending-delete-takes-open-renumbered-file.md), and was undone. Samba does not say which of two handles it is closing.
 **Test.** `tests/defects/saves/samba-delete-of-renumbered-name-does-nothing.sh`, which is expected to fail.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: The delete works, also with another case, a replaced directory and a renumbering on the mount. It has a regression against e76647d that deletes the wrong drawing (samba-pending-delete-takes-open-renumbered-file).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A client's handle follows only Samba's own renames (`rename_checked` in `fs/src/names.rs`).
 **Test.** `tests/defects/saves/samba-pending-delete-after-renumbering-on-the-mount.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read only, apart from pending deletes behind a read handle while a newer version was open, read or closed again, which kept that version.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** That attempt is undone.
 **Test.** `tests/defects/saves/samba-pending-delete-takes-open-renumbered-file.sh` showed it before, and holds now.
 **Cost.** That bug is open again.
+**Review.** By a tester, of the fix as it then was: Read the fixes and ran their tests, which hold. No variants were run.

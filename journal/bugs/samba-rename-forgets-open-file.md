@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It follows Samba's renames of its file (`Documents` in `fs/src/samba.rs`).
 **Test.** `tests/defects/saves/samba-rename-forgets-open-file.sh` showed it before, and holds now.
 **Cost.** Each rename looks through all of Samba's open files. [One case is left](samba-old-handle-renames-and-deletes-newer-version.md).
+**Review.** By a tester, of the fix as it then was: The test is as strict as the original, fails on the older build and holds on the new. The fix has a regression that loses a version (samba-handle-follows-rename-on-the-mount), and the case that its journal entry leaves open has no expected-to-fail test.

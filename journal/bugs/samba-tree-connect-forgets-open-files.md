@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Only the client's own close, or the handle's release, ends the record (`close_by` in `fs/src/handles.rs`).
 **Test.** `tests/defects/saves/samba-tree-connect-forgets-open-files.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: The test is as strict as the original, fails on the older build and holds on the new. I read the fix and saw no fault in it.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The gate, which stays root, then makes the lookup. It does so only under a name that is too long for a real file, and says only whether the file has the expected time.
 **Test.** `tests/defects/nodes/service-with-closed-root-maps-old-version.sh` failed before, and passes now.
 **Cost.** The gate has one more kind of request. A node that was never root, and has closed the root to its own user, has no such help.
+**Review.** By a tester, of the fix as it then was: Four shared and private mappings on a service node under a root of mode 700 saw all of 240 saves that grew, shrank and renamed their files.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Such a claim takes its entry's timestamp (`hold_back`, `tree/src/record.rs`).
 **Test.** `tests/defects/simulated/stale-save-becomes-the-copy.sh` failed before, and passes.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Read, and ran stale saves in place and by rename over three-way conflicts, with and without locks, on a real fleet. All were right, but the older build gave the same results, so I did not reach the fixed path outside the simulator.

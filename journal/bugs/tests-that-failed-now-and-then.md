@@ -92,6 +92,9 @@ failed twice at such loads: once at its limit of 120 s for a seed, and once with
 
 Those waits have not been seen on a machine that ran nothing else. The test of random calls on all nodes [failed about once in twenty](racing-moves-confuse-the-kernel.md) at such loads.
 
+**Since 56a9070.** At a load of 115 to 185 the short seeds failed 5 of 5 runs, all by `NoWaiting` alone, and mostly in SQLite. The fuzz test passed in those five, and the poison test 29 of 29.
+The series was ended early, since it measured the machine and not CI. At a load of over 300 the simulator's seed 842 passed its limit of 120 s once; it takes 20 s, as it did before.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 
 **Cost.** See the links.

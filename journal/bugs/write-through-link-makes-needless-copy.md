@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Only a real `readlink` counts, and only by a program that has made a link under that name (`note_reading_of_link` in `fs/src/attributes.rs`).
 **Test.** `tests/defects/saves/write-through-link-makes-needless-copy.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Still shows, as on the older builds, if the writing program has made the link itself (write-through-own-link-makes-needless-copy).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** An open overlooks a basis that is still shown as a link (`fs/src/handles.rs`).
 **Test.** `tests/defects/saves/write-through-own-link-makes-needless-copy.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: A stale editor that wrote through its own link still left the unseen version as a copy, whether it had read by the link or by the real name.

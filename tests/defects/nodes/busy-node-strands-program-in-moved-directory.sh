@@ -23,7 +23,7 @@ done
 sleep 1
 must mv "$THERE/h-204/run" "$THERE/h-310/run"
 control || wait "${STARTED[@]}"
-within 30 test .. -ef "$HERE/h-310"
+within 5 test .. -ef "$HERE/h-310"
 read=$(timeout 20 cat deck.dwg 2>&1)
 [ "$read" = "the deck" ] && [ .. -ef "$HERE/h-310" ] || shows "in h-310/run: $read"
 holds

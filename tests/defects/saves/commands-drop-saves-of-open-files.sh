@@ -34,9 +34,9 @@ must on bergen-2 resolve "$B2/theirs" --keep copy
 must on bergen-2 resolve "$B2/copy" --keep original
 must on bergen-2 resolve "$B2/redone" --redo
 kept=("skarv ours" "bergen theirs" "bergen copy")
-# This command may refuse, if it has heard of the writes.
-on bergen-2 restore "$B2/restored" --version "$(on bergen-2 history "$B2/restored" | awk '/^  /{id = $1} END {print id}')" 2>"$T/said" &&
-    kept+=("first restored") || must grep -q "is writing to it" "$T/said"
+first=$(on bergen-2 history "$B2/restored" | awk '/^  /{id = $1} END {print id}')
+on bergen-2 restore "$B2/restored" --version "$first" 2>"$T/said" && shows "restore replaced a file that has unsaved writes"
+must grep -q "is writing to it" "$T/said"
 must does cad "for file in files.values(): os.fsync(file); os.close(file)"
 settle
 for name in ours theirs copy redone restored; do grep -qx "work on $name" "$S"/* || lost+=" $name"; done
@@ -44,4 +44,7 @@ for name in ours theirs copy redone restored; do grep -qx "work on $name" "$S"/*
 for text in "${kept[@]}"; do
     grep -qx "$text" "$S"/* || shows "what the command kept is in no file: $text"
 done
+must on bergen-2 restore "$B2/restored" --version "$first"
+settle
+grep -qx "first restored" "$S/restored" || shows "the restore that was refused does not work after the close"
 holds
