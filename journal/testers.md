@@ -26,5 +26,6 @@ telling which handle Samba is closing, and telling whether a database's log belo
 - Deleting a live database's log, and then the database, once left no table after a restore. `restore --version` of a deleted database does not look for a log beside it.
 - A new primary forgets that a peer was ahead if its leader changes. Two copies of a site from a snapshot with memory would not be noticed.
 - An unlock through a merged file's new number leaves the same process's lock through the old one.
+- In 22 of 150 random stories of swaps and renumbering there was a needless copy, before these fixes too. They were not reduced.
 - The console cannot restore a name that is not UTF-8. `F_OFD_GETLK` with `F_UNLCK` gives `EINVAL`. Samba cannot overwrite under another spelling in a directory of mode 0733.
 - Not tried at all: `--windows-acls`, Samba on a full disk, the unit under systemd, and power loss under real programs.

@@ -8,3 +8,4 @@ The editor renamed `s1` to `s2` and `s0` to `s1`, and saved `s2`. That version w
 Otherwise what the editor has read stays with the renamed file. `exchanged` follows the second file too.
 **Test.** `tests/defects/saves/editor-that-renumbers-leaves-no-copy.sh` and `editor-that-renumbers-saves-in-other-ways.sh` showed it before, and hold now.
 **Cost.** A program that shifts numbered backups of other people's work is taken to renumber them. If another site has shifted them meanwhile, that can leave a needless copy. No stored or sent shape has changed.
+**Review.** By a tester, of the fix as it then was: 150 random stories of editors, renames and eight ways to save lost no other site's work (start lost 3). One new needless copy: second-renumbering-makes-needless-copy. renumbering-beside-editor-makes-needless-copy is from an earlier fix of today.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Each number keeps its own hold. An `fsync` ends the node's holds under all of them, as it ends those of all handles under one (`end_all_holds`, `fs/src/save.rs`). The simulator's users release the number that they give up.
 **Test.** `tests/defects/saves/merged-files-fsync-stays-at-home.sh` and `tests/defects/saves/merged-file-is-published-by-second-writer.sh` failed before, and pass.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Only read; I saw nothing that loses data.

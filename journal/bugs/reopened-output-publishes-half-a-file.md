@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A handle that has itself emptied the file goes on holding it (`note_fresh_start` in `fs/src/progress.rs`).
 **Test.** `tests/defects/saves/reopened-output-publishes-half-a-file.sh` showed it before, and holds now.
 **Cost.** Such a writer, if it is idle, holds back another program's whole save again until it closes.
+**Review.** By a tester, of the fix as it then was: Holds for `>`, with tee and a late `>>/dev/stderr`. It misses an output opened by `1<>` or `>>`, where start did better (reopened-output-of-appender-publishes-fragment).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The node remembers that it has refused, and goes on refusing until the history has been fetched (`take_history_of` in `node/src/fleet.rs`).
 **Test.** `tests/defects/fleet/retiring-again-gives-up-known-history.sh` showed it before, and holds now.
 **Cost.** To give that history up, restart the node. Another node of the primary does not know of the refusal.
+**Review.** By a tester, of the fix as it then was: The refusal holds only at the node that gave it: a rerun at another node of the office gives the history up (retiring-at-another-node-gives-up-history).

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** The note of where the files were is kept inside `content`, so a bare mount point has none (`node/src/home.rs`).
 **Test.** `tests/defects/recovery/unmounted-volume-gives-up-every-file.sh` showed it before, and holds now.
 **Cost.** None.
+**Review.** By a tester, of the fix as it then was: Only read; I saw nothing that loses data.

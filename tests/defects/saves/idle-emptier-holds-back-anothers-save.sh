@@ -1,0 +1,16 @@
+#!/bin/bash
+# Harm: wrong answer
+# Needs: ordinary use
+# Story: What is left of idle-writer-undoes-anothers-save. The idle program has emptied the file itself, as `daemon >plan` does. Another program saves a whole
+#   new version, which stays at its site for as long as the first runs. Breaks P17. In the control the first has only overwritten a byte.
+# Cause: `note_fresh_start` in crates/fs/src/progress.rs cannot tell that handle from an output that its own job has opened again.
+. "$(dirname "$0")/../lib.sh"
+
+office_and_vessel
+must save "$B/plan" first
+settle
+program daemon
+must does daemon "file = os.open('$B/plan', os.O_WRONLY | $(control && echo 0 || echo os.O_TRUNC)); os.write(file, b'x')"
+must sh -c "echo 'a whole new plan' >'$B/plan'"
+within 10 grep -q whole "$S/plan" || shows "the vessel still reads: $(cat "$S/plan")"
+holds
