@@ -102,4 +102,4 @@ Read at db4aeda, by somebody who had written none of them.
 | `busy-node-strands-program-in-moved-directory.sh` waits for its writers, and then for `..` (e1ea79d) | Judged looser than its finder's, with 30 s for about 3. It now allows 5 s, as that reader asked. |
 | `removed-pipe-goes-stale.sh` gives its set-up 600 s; `failed-index-rebuild-deletes-all-packs.sh` waits for any table; `restore-since-undoes-database-commits.sh` lets the restore report a log that it left out; Samba's scripts share a client | Each was judged as strict as its finder's. |
 | The unit test of `node_ids.rs` (4034cf1) | Accepted. It loses only assertions on fields that are gone. |
-| The simulator's users release a merged file's former number when they save under another | **Yet to be judged by somebody else.** No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this, and the copy on which all drafts are sealed makes it too. |
+| The simulator's users release a merged file's former number when they save under another | Accepted: as strict as before. No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this, and the copy on which all drafts are sealed makes it too. |
