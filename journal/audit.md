@@ -386,3 +386,11 @@ By a new tester, one run at a time, with nothing left out, at a load of 17 to 14
 | | 1411 | rarer | *Folder* |
 
 That tester's own checker found [two bugs](testers.md) that the audit does not look for.
+
+After the last fix, by another new tester, three at a time at a load of up to 337. **Of 8 seeds, 5 held.** None lost a save.
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| d534131 | 1501, 1502, 1505, 1506, 1508 | upkeep, backups, wider, editors, usual | Held |
+| | 1503, 1507 | sick, services | P20: [a needless copy of a backup](bugs/lone-writers-backup-gets-a-copy.md), which is new |
+| | 1504 | rarer | *Folder* |
