@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (15)
+## Tried, and still open (16)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
@@ -19,6 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
+- [write-through-own-link-makes-needless-copy](write-through-own-link-makes-needless-copy.md): Writing through a link that the program has made leaves a needless copy
 
 ## Open, and not reached (23)
 
@@ -46,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 
-## Fixed (446)
+## Fixed (445)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -490,7 +491,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [withheld-version-escapes](withheld-version-escapes.md): A withheld version became readable as a backup, or by settling a conflict
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
 - [write-through-link-makes-needless-copy](write-through-link-makes-needless-copy.md): Writing through a symbolic link made a needless copy
-- [write-through-own-link-makes-needless-copy](write-through-own-link-makes-needless-copy.md): Writing through a link that the program had made left a needless copy
 - [wrong-size-lands-unreadable-version](wrong-size-lands-unreadable-version.md): A site took a version whose size was not that of its bytes
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes
 - [yielding-threads-stall-node](yielding-threads-stall-node.md): On a busy machine a node did nothing for up to ten seconds

@@ -1,9 +1,8 @@
-# Writing through a link that the program had made left a needless copy
-Status: fixed
+# Writing through a link that the program has made leaves a needless copy
+Status: tried and failed
 
-**How it showed.** Found by a tester of the fixes. Nothing was concurrent.
-**Cause.** The link's version, noted under its path, was taken for the version of the file that the program had read.
-**Fix.** An open overlooks a basis that is still shown as a link (`fs/src/handles.rs`).
-**Test.** `tests/defects/saves/write-through-own-link-makes-needless-copy.sh` showed it before, and holds now.
+**How it showed.** Found by a tester of the fixes. Nothing was concurrent, and nothing is lost.
+**Cause.** The link's version, noted under its path, is taken for the version of the file that the program has read.
+**Fix.** An open overlooked a basis whose object is shown as a link. That lost a version where another site had replaced the file by a link (`stale-editor-behind-changed-link-leaves-no-copy.sh`), and was undone.
+**Test.** `tests/defects/saves/write-through-own-link-makes-needless-copy.sh`, which is expected to fail.
 **Cost.** None.
-**Review.** By a tester, of the fix as it then was: A stale editor that wrote through its own link still left the unseen version as a copy, whether it had read by the link or by the real name.

@@ -243,12 +243,6 @@ impl FileSystem {
                 (access.read && !access.truncate, editors.basis(editor, name, Some(state.item.seen)));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
-            // A link that the process has made, and has come by, is no version of the file that it leads to.
-            let is_link =
-                |ino| view.stat(ino).is_ok_and(|it| matches!(it.body, Body::Symlink(_)) && !it.is_copy);
-            let basis = basis.filter(|it| {
-                it.seen == state.item.seen || !view.inodes_of(it.seen.object).into_iter().any(is_link)
-            });
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
             let is_new =
                 || basis.map_or_else(|| view.has_strayed(state.item.seen), |it| it.seen != state.item.seen);
