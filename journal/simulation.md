@@ -293,7 +293,7 @@ and most of what is open. Many failures were repeats, and those were sorted by t
 ## Open
 
 - **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 93,750, on nine builds, 8 failed, and two of those still do. So a campaign must be expected to fail.
-- The histories that still fail are in `crates/sim/tests/open/`. The scripts in `tests/defects/simulated/` replay them, as the README's [known issues](../README.md#known-issues).
+- The histories that still fail are in `crates/sim/tests/open/`. The scripts in `tests/defects/simulated/` replay them, as the README's [known issues](../docs/known-issues.md).
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.

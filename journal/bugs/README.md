@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
+One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../docs/known-issues.md).
 
 ## Tried, and still open (16)
 
