@@ -12,29 +12,29 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::autosave::autosave;
-use crate::change_times::ChangeTimes;
-use crate::database::{IndexMemory, clear_up_after_dead_nodes};
-use crate::dead_files::DeadFile;
-use crate::deputies::AskForReaders;
+use crate::attributes::change_times::ChangeTimes;
+use crate::callers::dead_files::DeadFile;
+use crate::callers::process::Threads;
 use crate::editors::Editors;
+use crate::editors::deputies::AskForReaders;
+use crate::editors::links::Links;
+use crate::editors::removals::{copy_strayed_edits, let_go_of_removals};
 use crate::error::Cause;
-use crate::file::OpenFile;
-use crate::handles::{Handle, Handles};
-use crate::links::Links;
-use crate::listing::{DirHandle, ListingMemory};
-use crate::lost_locks::Program;
-use crate::mappings::lock_mappings;
-use crate::nameless::Nameless;
-use crate::open_files::OpenFiles;
-use crate::process::Threads;
+use crate::locks::lost::Program;
+use crate::locks::mappings::lock_mappings;
+use crate::names::listing::{DirHandle, ListingMemory};
+use crate::names::nameless::Nameless;
+use crate::open::autosave::autosave;
+use crate::open::file::OpenFile;
+use crate::open::handles::{Handle, Handles};
+use crate::open::page_copies::Twins;
+use crate::open::stage::StagingSpace;
+use crate::open::strays::release_strays;
+use crate::open::table::OpenFiles;
+use crate::open::writers::Writers;
 use crate::recent::Recent;
-use crate::removals::{copy_strayed_edits, let_go_of_removals};
 use crate::samba::Documents;
-use crate::stage::StagingSpace;
-use crate::strays::release_strays;
-use crate::twins::Twins;
-use crate::writers::Writers;
+use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
 
 /// Enough to cover every system call that is between two of its requests.
@@ -165,7 +165,7 @@ impl FileSystem {
         !self.0.files.is_empty()
     }
 
-    /// Has the kernel take the file's size anew and drop its pages, in a moment, if they [need that](crate::pages).
+    /// Has the kernel take the file's size anew and drop its pages, in a moment, if they [need that](crate::open::pages).
     pub(crate) fn refresh(&self, file: &OpenFile) {
         self.0.refresh.get().inspect(|refresh| refresh(file.ino));
     }

@@ -1,7 +1,7 @@
 //! A slice of log on its way from one site to another.
 
 use hawser_model::{Csn, Entry, EntryError, EntryId, SiteId};
-use hawser_tree::rules::Inapplicable;
+use hawser_rules::Inapplicable;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Statement;

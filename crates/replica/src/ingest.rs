@@ -7,7 +7,7 @@ use hawser_model::{
     Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
     VersionId,
 };
-use hawser_tree::rules::Inapplicable;
+use hawser_rules::Inapplicable;
 use hawser_tree::{Need, Tree, View};
 
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};

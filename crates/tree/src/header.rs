@@ -5,7 +5,7 @@ use std::fmt;
 use hawser_model::{Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::versions::Overlay;
+use crate::history::versions::Overlay;
 use crate::{DraftId, Ino, Regime};
 
 pub(crate) const HEADER_KEY: &[u8] = b"tree";
@@ -24,7 +24,7 @@ pub(crate) struct Header {
     pub began_after: Option<[Moment; 4]>,
     /// Advanced by ticks only, so wall clocks cannot hurry or stall a draft.
     pub clock_ms: u64,
-    /// The latest [`crate::record::Maker::new_until_ms`].
+    /// The latest [`crate::shown::record::Maker::new_until_ms`].
     pub new_until_ms: u64,
     /// Places that several directories want. While there are none, no directory is merged.
     pub shared_places: u64,

@@ -8,10 +8,10 @@ use hawser_model::{
     Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, Succession, Tenure,
     VersionId,
 };
+use hawser_rules::{Branch, OldVersion, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::object::{Branch, OldVersion, Position};
-use crate::record::Record;
+use crate::shown::record::Record;
 use crate::storage::{Table, load};
 use crate::{Tree, View};
 

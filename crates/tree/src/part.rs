@@ -5,8 +5,8 @@
 
 use hawser_model::ObjectId;
 
-use crate::index::Touched;
-use crate::record::Record;
+use crate::shown::index::Touched;
+use crate::shown::record::Record;
 use crate::storage::{Changes, Key, Table};
 use crate::{Object, Totals, Tree};
 

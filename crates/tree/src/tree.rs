@@ -1,15 +1,15 @@
 //! The tree while one command changes it.
 
 use hawser_model::{Genesis, Member, Moment, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
+use hawser_rules::{Branch, Object, OldVersion};
 
-use crate::face::DRAFT;
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
-use crate::index::{Touched, name_key};
-use crate::object::{Branch, Object, OldVersion};
-use crate::record::Record;
-use crate::sketch::{Before, Slot};
+use crate::history::versions::Overlay;
+use crate::local::sketch::{Before, Slot};
+use crate::shown::face::DRAFT;
+use crate::shown::index::{Touched, name_key};
+use crate::shown::record::Record;
 use crate::storage::{Changes, Key, Rows, Table, Txn};
-use crate::versions::Overlay;
 use crate::{Event, Ino, Regime, Stopwatch, Totals, View};
 
 /// Anybody may take a file of their own out of `Recovered/`.

@@ -3,23 +3,10 @@
 //! Every node runs a [`Wan`], but only the site's leader, as its *gateway*, holds links. A gateway
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
-mod delivery;
-mod doubt;
-mod drain;
 mod fetch;
-mod founding;
-mod gateway;
-mod history;
-mod hurry;
+mod links;
 mod log;
-mod mark;
-mod progress;
-mod recall;
-mod transfer;
-mod twins;
-mod uplink;
 mod wait;
-pub mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
@@ -37,14 +24,16 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use delivery::Delivered;
-pub use drain::Drain;
-use gateway::Gateway;
-pub use history::HistoryError;
-pub use hurry::Scope;
-use mark::Topic;
-pub use progress::{PeerProgress, Progress, Wait};
-pub use recall::RecallError;
+pub use fetch::history::HistoryError;
+pub use fetch::hurry::Scope;
+pub use fetch::recall::RecallError;
+pub use links::delivery::Delivered;
+use links::gateway::Gateway;
+use links::{delivery, founding, twins, uplink};
+pub use log::wire;
+pub use wait::drain::Drain;
+use wait::mark::{self, Topic};
+pub use wait::progress::{PeerProgress, Progress, Wait};
 pub use wait::{Goal, UnknownSite, Waiting};
 
 /// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.

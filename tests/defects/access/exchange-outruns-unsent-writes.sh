@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: Kari writes over a file in her 0700 folder, on another node, and keeps it open. She publishes it by exchanging the public file with it (RENAME_EXCHANGE),
 #   and names the public one first. Anybody reads the bytes that she wrote over. Breaks P26.
-# Cause: crates/fs/src/names.rs, `rename`, saves rewrites only of the first name. In an exchange the second moves too.
+# Cause: crates/fs/src/names/mod.rs, `rename`, saves rewrites only of the first name. In an exchange the second moves too.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3 skarv

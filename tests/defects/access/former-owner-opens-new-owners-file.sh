@@ -3,7 +3,7 @@
 # Needs: one fault
 # Story: Root takes some private files and a folder from Ola and gives them to Kari, who saves secrets in them. At a site that has not heard of that, Ola
 #   opens them up in several ways. Once the sites have met, he reads her secrets, whichever is the primary. Breaks P26: she saved them where he could not.
-# Cause: crates/tree/src/rules.rs, `set_attrs`: changes merged field by field, whoever owned the file by then. And a change of mode that followed
+# Cause: crates/rules/src/apply.rs, `set_attrs`: changes merged field by field, whoever owned the file by then. And a change of mode that followed
 #   a colleague's save named the owner again, which undid the `chown`.
 . "$(dirname "$0")/../lib.sh"
 

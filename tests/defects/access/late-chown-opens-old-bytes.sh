@@ -4,7 +4,7 @@
 # Story: Kari cleans three private files, and deletes a fourth. Another site, which has not heard of that, gives them to Ola or opens them up. Once
 #   the sites have met, Ola gets the old bytes from the history, at both sites. It makes no difference which of the two is the primary.
 #   Breaks P26, and history.md, "Who may": a version's permissions are those that it had when it was saved over or deleted.
-# Cause: crates/tree/src/guard.rs, `concealment`: a save named the closed directories above the old version, but not its own permissions.
+# Cause: crates/tree/src/shown/guard.rs, `concealment`: a save named the closed directories above the old version, but not its own permissions.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

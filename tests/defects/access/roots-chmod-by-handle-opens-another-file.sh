@@ -4,7 +4,7 @@
 # Story: A program of root's opens the public `report` with `O_PATH` and checks its owner, as tools do to be safe from races. At another site a different user's
 #   private file is moved over the name. The program then sets the mode through its descriptor, and that private file becomes readable by all, at every site.
 #   On a local disk the change goes to the file that was opened. semantics.md says that a call does not go to a new version with another owner or mode.
-# Cause: crates/fs/src/attributes.rs, `next_version_with_same_access`, lets root's change go to whatever has the name, however long ago the lookup was.
+# Cause: crates/fs/src/attributes/mod.rs, `next_version_with_same_access`, lets root's change go to whatever has the name, however long ago the lookup was.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: While a vessel is away, a script in the office works off 1,500 job folders: it renames each to `work`, and removes that when it is done. The
 #   crew has put a note in each. When they meet, 1,500 directories are kept, and merge under one name. Taking that in takes so long that it counts
 #   as poison, and the vessel takes nothing more from the office, not even unrelated saves. `hawser status` spins for minutes. P18, P22, P40.
-# Cause: crates/tree/src/index.rs, `Touched::into_events`, and view/findings.rs call `directory_of` for each member of a merged directory, and that reads
+# Cause: crates/tree/src/shown/index.rs, `Touched::into_events`, and view/findings.rs call `directory_of` for each member of a merged directory, and that reads
 #   and sorts all members (view/names.rs, `things`). That is quadratic, and reads no new row (site/src/poison/watched.rs, `PATIENCE`).
 . "$(dirname "$0")/../lib.sh"
 

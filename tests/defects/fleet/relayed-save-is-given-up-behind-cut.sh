@@ -4,7 +4,7 @@
 # Story: Skarv passes a file to terna, and is lost and retired. Both offices say that they lack it. While one office is cut off, terna brings the file to
 #   the other, where it is read. Terna is then retired too (or lost). Its silence was all that held the giving-up off, so the cut-off office deletes the file,
 #   and that reaches the office that has it whole. P1; docs/fleet.md: "What the site had passed on before is kept, and so is what it passes to a site that has not heard yet".
-# Cause: crates/tree/src/abandon.rs: a retraction relies on the supplier's staying a silent member. Retiring it lets a site give up on the strength of an old `Lack`.
+# Cause: crates/tree/src/shown/abandon.rs: a retraction relies on the supplier's staying a silent member. Retiring it lets a site give up on the strength of an old `Lack`.
 #   The site with the greatest id gives up, so this shows only if that is bergen: in half of the runs.
 . "$(dirname "$0")/../lib.sh"
 

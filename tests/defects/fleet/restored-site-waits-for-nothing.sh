@@ -4,7 +4,7 @@
 # Story: The primary is restored from a backup with its link up, and `hawser wait` is run before work begins, as docs/site.md says. It exits with 0
 #   while the tree is still the backup's: the files that were committed since, and that skarv holds, come only later. Whoever then works, or copies
 #   the tree, does so on the old one. WHO=skarv restores the other site, which had made directories.
-# Cause: crates/wan/src/mark.rs, `take`: a site's mark names only its own entries, and the restored site's own mark is what it still remembers. So
+# Cause: crates/wan/src/wait/mark.rs, `take`: a site's mark names only its own entries, and the restored site's own mark is what it still remembers. So
 #   nobody's mark covers the entries that it has forgotten.
 . "$(dirname "$0")/../lib.sh"
 

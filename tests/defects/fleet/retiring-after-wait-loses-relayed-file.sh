@@ -4,7 +4,7 @@
 # Story: The vessel terna passes a file to skarv, and is then lost and retired. Later skarv is retired as docs/fleet.md says, after `hawser wait --site
 #   skarv`, "so that nothing is left aboard". The wait returns at once, and `retire` says that 0 files have not arrived. But terna's file was still on
 #   its way from skarv, and is now given up. P38: retiring a site after `wait` loses nothing.
-# Cause: crates/wan/src/wait.rs, `await_bytes`: with --site it counts only versions whose author is that site, and not those of which it has the
+# Cause: crates/wan/src/wait/mod.rs, `await_bytes`: with --site it counts only versions whose author is that site, and not those of which it has the
 #   only copy. `Planner::retire` in crates/node/src/fleet.rs counts likewise.
 . "$(dirname "$0")/../lib.sh"
 

@@ -4,7 +4,7 @@
 # Story: While the primary is away, a vessel's drawing reaches oslo. The vessel saves it again, and sails before those bytes have left. With all offices
 #   linked again, `hawser wait --site oslo` does not return until the vessel is back, at bergen or at oslo itself, though all of oslo's work is committed.
 #   docs/operations.md offers `--site` as the way not to wait for a site that is at sea.
-# Cause: crates/wan/src/wait.rs, `relayed_by`: it waits for the primary to store the first version, but the primary asks only for the newest.
+# Cause: crates/wan/src/wait/mod.rs, `relayed_by`: it waits for the primary to store the first version, but the primary asks only for the newest.
 . "$(dirname "$0")/../lib.sh"
 
 up < <(printf '[[site]]\nname = "%s"\nlink = { rate_mbit = 100, round_trip_ms = 10 }\n' bergen oslo skarv)

@@ -4,7 +4,7 @@
 # Story: A file has several committed versions. While a program has it open with a save that is still a draft, `hawser history` says that it "has no history"
 #   and exits with 0, and `--cat` says that it has no such version. That is so for as long as an SQLite database in WAL mode is in use, and (PLAIN=1) for a
 #   file that a shell keeps open for appending. P32; docs/history.md.
-# Cause: crates/tree/src/history.rs, `View::versions`: returns nothing if the shown version is not in the log, and `await_logged` does not wait for open files.
+# Cause: crates/tree/src/history/mod.rs, `View::versions`: returns nothing if the shown version is not in the log, and `await_logged` does not wait for open files.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen

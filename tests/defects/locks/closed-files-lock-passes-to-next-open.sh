@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A program opens a file, takes an open-file-description lock on one record, writes it and closes the file. It opens the file again at once and
 #   locks another record. The first record stays locked, on every node, for as long as the second open lasts. Breaks P13, and semantics.md's first line.
-# Cause: such a lock's owner is the address of the kernel's file, which the next open gets. crates/fs/src/locks.rs, `lock`, then points that owner's
+# Cause: such a lock's owner is the address of the kernel's file, which the next open gets. crates/fs/src/locks/mod.rs, `lock`, then points that owner's
 #   entry in `lock_owners` at the new handle before the old handle's release has come to `unlock_all`, which so finds nothing to unlock.
 . "$(dirname "$0")/../lib.sh"
 

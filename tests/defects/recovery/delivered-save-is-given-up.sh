@@ -4,7 +4,7 @@
 # Story: A vessel has announced a file, and is reset while the primary is cut off. It and oslo say that they lack the bytes. The set-aside disk is then served,
 #   delivers them to oslo, and says so. The primary returns, says that it lacks them too, and the save is given up with a `lost-save` record and deleted
 #   everywhere, although oslo has it whole and is sending it. P1, P28; docs/fleet.md, "A site that has been superseded".
-# Cause: crates/tree/src/abandon.rs: a `Lack` is never taken back when the bytes arrive after all, so `duty` finds that all have spoken.
+# Cause: crates/tree/src/shown/abandon.rs: a `Lack` is never taken back when the bytes arrive after all, so `duty` finds that all have spoken.
 #   The site with the greatest id then gives up. If that is the one that has the bytes, nothing happens.
 . "$(dirname "$0")/../lib.sh"
 

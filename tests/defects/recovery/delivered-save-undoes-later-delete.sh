@@ -4,7 +4,7 @@
 # Story: A vessel's file has reached oslo, but only its name has reached bergen. Oslo is cut off, and somebody there reads the file and deletes it (EDIT=1:
 #   edits it). The vessel is reset, and its set-aside disk delivers the bytes to bergen. When oslo is back, the deleted file is back too, or the edit
 #   has become a conflict copy and the old content has the name. Nobody else had changed it. P20.
-# Cause: crates/tree/src/abandon.rs, `save_delivered`: bergen saves the bytes again as a new version of its own, which is concurrent with all that has been
+# Cause: crates/tree/src/shown/abandon.rs, `save_delivered`: bergen saves the bytes again as a new version of its own, which is concurrent with all that has been
 #   done to the first at the site that was silent because it had them.
 . "$(dirname "$0")/../lib.sh"
 

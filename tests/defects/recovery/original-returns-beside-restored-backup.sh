@@ -5,7 +5,7 @@
 #   Both speak for the site, with no `superseded` alarm. The restored one hears of the first one's save, says that the site has lost it, and it is deleted
 #   everywhere, though its disk is running. So is each save that the first goes on confirming. P1, P28, P29; docs/fleet.md, "Only one set of nodes may speak
 #   for a site". WHO=bergen does it to the primary.
-# Cause: crates/wan/src/founding.rs: a restore begins no new founding, so the two cannot be told apart, and crates/wan/src/doubt.rs answers for both.
+# Cause: crates/wan/src/links/founding.rs: a restore begins no new founding, so the two cannot be told apart, and crates/wan/src/fetch/doubt.rs answers for both.
 . "$(dirname "$0")/../lib.sh"
 
 up < <(printf '[[site]]\nname = "%s"\nspares = 1\nlink = { rate_mbit = 20, round_trip_ms = 40 }\n' bergen skarv)

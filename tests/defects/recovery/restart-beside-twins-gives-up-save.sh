@@ -3,8 +3,8 @@
 # Needs: a restored backup, the machine that was taken for lost, and a restart of the other site
 # Story: Two copies of skarv run, and bergen raises `site-runs-twice`: "none of their saves is given up meanwhile" (docs/operations.md). One has a large save under way.
 #   Bergen's node is restarted (NODES=3: only its leader). The save is given up at once and deleted everywhere, though its node is running. P1, P28.
-# Cause: crates/wan/src/twins.rs: what is known of twins is in the gateway's memory alone, while the copy's word that the save is lost is in the log.
-#   So crates/wan/src/doubt.rs answers in its first round, before any link is up.
+# Cause: crates/wan/src/links/twins.rs: what is known of twins is in the gateway's memory alone, while the copy's word that the save is lost is in the log.
+#   So crates/wan/src/fetch/doubt.rs answers in its first round, before any link is up.
 . "$(dirname "$0")/../lib.sh"
 
 up <<END

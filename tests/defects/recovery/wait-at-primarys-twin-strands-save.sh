@@ -3,7 +3,7 @@
 # Needs: a restored backup of the primary, and the machine that was taken for lost
 # Story: Two copies of the primary run. The administrator does what `site-runs-twice` says: stops work on one, lets `hawser wait` return there, and switches it off
 #   for good. The wait returns while a save is on that machine alone, which then never arrives anywhere. docs/operations.md, "Alarms"; P1, P28. The control does it to skarv.
-# Cause: crates/wan/src/wait.rs: the wait is over when the primary has the bytes, and each copy takes itself for that.
+# Cause: crates/wan/src/wait/mod.rs: the wait is over when the primary has the bytes, and each copy takes itself for that.
 . "$(dirname "$0")/../lib.sh"
 
 up < <(printf '[[site]]\nname = "%s"\nspares = 1\nlink = { rate_mbit = 2, round_trip_ms = 40 }\n' bergen skarv)

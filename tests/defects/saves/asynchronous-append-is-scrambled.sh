@@ -4,7 +4,7 @@
 # Story: One program on a lone node appends blocks of 4 MiB to a file that it opened with O_APPEND, one at a time, through io_uring. Every call, the fsync and the close
 #   succeed. The file has the right length, but the megabytes of a block are in the wrong order. Breaks P3 and P10. docs/semantics.md tells users of io_uring to "open with O_APPEND".
 # Cause: for an asynchronous call the kernel sends all its requests at once. Each becomes an `Edit::Append` in a task of its own (crates/fs/src/fuse/adapter.rs, `write`),
-#   so they are staged in whatever order those run. `write_part` (fs/src/appends.rs) assumes that one follows the other's answer.
+#   so they are staged in whatever order those run. `write_part` (fs/src/open/appends.rs) assumes that one follows the other's answer.
 # Remedy: take FUSE_ASYNC_DIO, which fuser asks for by default, out of the flags, or stage a file's appends in the order of their offsets.
 . "$(dirname "$0")/../lib.sh"
 

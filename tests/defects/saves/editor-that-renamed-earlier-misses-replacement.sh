@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: An editor loads draft.dwg and renames it to final.dwg. Later somebody at bergen prepares a new version under another name and moves it over final.dwg. That arrives,
 #   and the editor saves. Bergen's version is replaced with no copy and no record. Breaks P4.
-# Cause: crates/fs/src/editors.rs, `basis`, drops a `followed` sighting once another object has the name, even if another site has put that there in place of the
+# Cause: crates/fs/src/editors/mod.rs, `basis`, drops a `followed` sighting once another object has the name, even if another site has put that there in place of the
 #   very file that the editor read. The save then counts as blind.
 . "$(dirname "$0")/../lib.sh"
 

@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: An editor has loaded draft.dwg. Bergen's version arrives. The user renames the document in the editor, to final.dwg, and saves. Bergen's version is replaced with no
 #   copy and no record, though nobody here has read it. The same happens through Samba, where Explorer's rename counts as the editor's. Breaks P4.
-# Cause: crates/fs/src/editors.rs, `renamed`: the `followed` sighting under the new name gets the version that was moved as its basis, and not the one that the
+# Cause: crates/fs/src/editors/mod.rs, `renamed`: the `followed` sighting under the new name gets the version that was moved as its basis, and not the one that the
 #   process had read (`at_from.basis`). So it has "seen" a version by moving it, which that function's comment rules out.
 . "$(dirname "$0")/../lib.sh"
 

@@ -3,7 +3,7 @@
 # Needs: a crash, and a file whose name ends in -shm beside a locked one
 # Story: A logger takes `flock` on `hull`, appends to `hull-shm` (structural health monitoring: no database is involved), calls fsync, and gives the lock up 2 s later. It keeps
 #   the log open. Later its node is killed. The whole file is gone, with its earlier content. Breaks P1, and index.rs's "A file that merely has such a name is saved like any other".
-# Cause: crates/fs/src/database/mod.rs, `role_of`, takes any lock on NAME for SQLite's. So `sync` keeps NAME-shm held, and save.rs, `writing`, gives it
+# Cause: crates/fs/src/sqlite/mod.rs, `role_of`, takes any lock on NAME for SQLite's. So `sync` keeps NAME-shm held, and save.rs, `writing`, gives it
 #   `Fate::Dropped`, for which tree/src/local/hold.rs, `leave_unfinished`, deletes it.
 . "$(dirname "$0")/../lib.sh"
 

@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: What is left of idle-writer-undoes-anothers-save. The idle program has emptied the file itself, as `daemon >plan` does. Another program saves a whole
 #   new version, which stays at its site for as long as the first runs. Breaks P17. In the control the first has only overwritten a byte.
-# Cause: `note_fresh_start` in crates/fs/src/progress.rs cannot tell that handle from an output that its own job has opened again.
+# Cause: `note_fresh_start` in crates/fs/src/open/progress.rs cannot tell that handle from an output that its own job has opened again.
 . "$(dirname "$0")/../lib.sh"
 
 office_and_vessel

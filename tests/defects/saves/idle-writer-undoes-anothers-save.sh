@@ -4,7 +4,7 @@
 # Story: A program has `plan` open, has overwritten one byte, and sits idle. Another program on that node empties the file, writes a whole new version, closes it
 #   with success and exits. None of the first one's bytes is left. That is a save, yet `hawser wait` succeeds at skarv, which goes on showing the old version (P17).
 #   After a clean restart bergen too falls back to the old version, and the save is a conflict copy (P8, P9, P20). An append or a `truncate` by name fares the same (P3).
-# Cause: `Progress::change` (crates/fs/src/progress.rs) takes the worst of all open writers, also of one whose writes a later emptying has wiped out, and that one
+# Cause: `Progress::change` (crates/fs/src/open/progress.rs) takes the worst of all open writers, also of one whose writes a later emptying has wiped out, and that one
 #   stays among the holders. So the other's close is stored as a part of an unfinished rewrite (`writing` in save.rs), which `wait` does not wait for.
 . "$(dirname "$0")/../lib.sh"
 

@@ -5,7 +5,7 @@
 #   link in the original's place, in two ways, or moves another program's file there from a name that it once used itself. The crew's copy is deleted at every site.
 #   docs/conflicts.md: "That is only for programs that write the whole file", and only a file "of the program's own making". Breaks P1. In the control it has not previewed them.
 # Cause: a new link still has `Source::Basis` (crates/tree/src/local/namespace.rs), so `own_copy` takes it for the copy's next version. And `Editors::has_made`
-#   (crates/fs/src/editors.rs) goes by the name, which an unlink does not clear, even if `makers` knows better.
+#   (crates/fs/src/editors/mod.rs) goes by the name, which an unlink does not clear, even if `makers` knows better.
 . "$(dirname "$0")/../lib.sh"
 
 office_and_vessel

@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: Long after bergen saved `template`, a shell at skarv writes `report`, runs `mv template report`, and writes `report` again. Nothing is concurrent, and
 #   bergen is idle. Yet a conflict copy appears, with a record that skarv and "another site" each used the name. Breaks P20.
-# Cause: the shell's basis for the name (crates/fs/src/editors.rs) is still its own first file, which its own site has since removed. tree/src/local/stale.rs,
+# Cause: the shell's basis for the name (crates/fs/src/editors/mod.rs) is still its own first file, which its own site has since removed. tree/src/local/stale.rs,
 #   `is_unseen`, takes any file whose last author is another site for a version that came unseen, though this site's own rename put it under the name.
 . "$(dirname "$0")/../lib.sh"
 

@@ -4,7 +4,7 @@
 # Story: A program empties a drawing, keeps a duplicate of the descriptor and closes the first. A library writes the first part through a duplicate of its own and closes
 #   that. The program patches the header, and works on. The office at once has that half under the real name, and after a crash it keeps the name everywhere.
 #   It is the program that overwrite-through-duplicate-undoes-its-saves says must not be published, with one close before its first write. Breaks P9 and P10. The older build holds.
-# Cause: crates/fs/src/progress.rs, `note_openers_close`, starts `overwritten_to` also at the close of a file that has just been emptied. Whatever is then written
+# Cause: crates/fs/src/open/progress.rs, `note_openers_close`, starts `overwritten_to` also at the close of a file that has just been emptied. Whatever is then written
 #   is "all of the file, between two closes", and the patch ends the save (`begins_next_save`).
 # Remedy: count from a close only if the file had bytes then.
 . "$(dirname "$0")/../lib.sh"

@@ -3,7 +3,7 @@
 # Needs: a race
 # Story: Somebody is copying a new build over a program, on one node. On another, the program is started before that has been saved. On a local disk
 #   the start fails with ETXTBSY. Here the old build starts, goes on in the new one's code, and crashes.
-# Cause: crates/fs/src/running.rs knows only its own node's writers.
+# Cause: crates/fs/src/locks/running.rs knows only its own node's writers.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3

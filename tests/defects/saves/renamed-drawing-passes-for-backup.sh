@@ -3,7 +3,7 @@
 # Needs: an unusual order of steps
 # Story: An editor loads draft.dwg, renames it to final.dwg, and starts a new draft.dwg. Somebody at bergen moves another file over final.dwg. That arrives,
 #   and the editor saves final.dwg. Bergen's file is replaced with no copy. Breaks P4.
-# Cause: crates/fs/src/editors.rs, `filled`: the first steps are those of a save that keeps a backup, and a backup is replaced unread as a matter of course.
+# Cause: crates/fs/src/editors/mod.rs, `filled`: the first steps are those of a save that keeps a backup, and a backup is replaced unread as a matter of course.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

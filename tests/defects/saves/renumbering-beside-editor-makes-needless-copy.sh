@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: An editor at skarv has looked at sheet s1, and has saved s0 by replacing it. Bergen's version of s1 arrives. The user renumbers with `mv s1 s2; mv s0 s1`.
 #   The editor does nothing more, and bergen's version is whole as s2. It also becomes a conflict copy of s1, at all sites.
-# Cause: the idle editor is a bystander at s1, and has made the file that comes there, so `renaming_editor` (crates/fs/src/deputies.rs) takes the `mv` for its save.
+# Cause: the idle editor is a bystander at s1, and has made the file that comes there, so `renaming_editor` (crates/fs/src/editors/deputies.rs) takes the `mv` for its save.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -3,7 +3,7 @@
 # Needs: ordinary use; a restart for the second half
 # Story: A job's output is a file that it has not emptied itself (`>>log` or `1<>report`). It has written a line, and says `echo warning >/dev/stderr`.
 #   The vessel gets that fragment while the job runs, and after a crash the fragment has the name and the whole old report is in no file. P9.
-# Cause: `note_fresh_start` (crates/fs/src/progress.rs) spares only a handle that `began_afresh`. Any other output of the same process passes for an idle writer.
+# Cause: `note_fresh_start` (crates/fs/src/open/progress.rs) spares only a handle that `began_afresh`. Any other output of the same process passes for an idle writer.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: `job >report 2>&1` is under way, and the job says `echo warning >/dev/stderr` (or a tool of it is given `-o /dev/stdout`). That opens the file
 #   again, with O_TRUNC. The vessel then gets the half-written report, and after a crash it has the name everywhere, and the last whole version
 #   is in no file. semantics.md: "`command > file` never shows there empty or half written", and the row for rewrites. P9.
-# Cause: `stop_holding` (crates/fs/src/save.rs) takes the shell's handle for an idle writer that was wiped out, though it is the output of the very process that emptied the file.
+# Cause: `stop_holding` (crates/fs/src/open/save.rs) takes the shell's handle for an idle writer that was wiped out, though it is the output of the very process that emptied the file.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -5,8 +5,8 @@
 #   `hawser resolve --keep copy` (or clicks it in the console). It succeeds. The engineer's fsync and close succeed too, but that save is in no file, no copy
 #   and no history. Breaks P1 (the resolver could not see that save) and "The version that you do not keep stays in the history". Had the same
 #   command run at another site, or after the writes were made durable without an fsync, it would have been kept or refused ("somebody at this site is writing to it").
-# Cause: crates/tree/src/resolution.rs, `require_disposable`, asks only `is_being_written`, which knows holds but neither locks nor staged writes
-#   (`Node::unsaved` has those, and `Plan::unlocked` exists). The rename then marks the inode as unlinked, and fs/src/save.rs, `try_save`, confirms saves to it.
+# Cause: crates/tree/src/local/resolution.rs, `require_disposable`, asks only `is_being_written`, which knows holds but neither locks nor staged writes
+#   (`Node::unsaved` has those, and `Plan::unlocked` exists). The rename then marks the inode as unlinked, and fs/src/open/save.rs, `try_save`, confirms saves to it.
 #   `--keep original`, `--redo` and a `restore --version` that unlinks have the same gap.
 . "$(dirname "$0")/../lib.sh"
 

@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A Windows machine has `hull` open. Bergen renumbers: `hull` becomes `hull-a`, and `next` becomes `hull`. After all has settled, the machine opens the
 #   new `hull` and deletes it. That succeeds, and the file stays. Breaks P2 and P39.
-# Cause: crates/fs/src/samba.rs, `deletes_earlier_version`, takes the unlink for the old handle's, though the client has the present file open too.
+# Cause: crates/fs/src/samba/mod.rs, `deletes_earlier_version`, takes the unlink for the old handle's, though the client has the present file open too.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: A Windows program keeps `hull` open. A program on that node's mount saves it with a backup: `hull` becomes `hull.bak`, and a new `hull` is made.
 #   Bergen's version arrives, a preview reads it, and the Windows program overwrites `hull`. Bergen's version is gone with no copy. Breaks P4, P39 and
 #   windows.md ("unless it had the older one open").
-# Cause: crates/fs/src/names.rs calls `Documents::renamed` for anybody's rename on this node. Samba's record follows only Samba's renames: its client still knows the file as `hull`.
+# Cause: crates/fs/src/names/mod.rs calls `Documents::renamed` for anybody's rename on this node. Samba's record follows only Samba's renames: its client still knows the file as `hull`.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

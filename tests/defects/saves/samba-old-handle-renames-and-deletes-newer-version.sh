@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A Windows program keeps a drawing open, and bergen's version arrives. Through its old handle the program renames the drawing, and then deletes it.
 #   Bergen's version, which it has never seen, is only in the history. Breaks P5 and P39.
-# Cause: Samba renames by name, and so moves the newer version. `Documents` in crates/fs/src/samba.rs still has the handle under the old name.
+# Cause: Samba renames by name, and so moves the newer version. `Documents` in crates/fs/src/samba/mod.rs still has the handle under the old name.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

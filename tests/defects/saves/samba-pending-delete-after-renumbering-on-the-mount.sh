@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A viewer has `hull` open through Samba, and Kari deletes it, which takes effect at the viewer's close. Somebody on the same node's mount renumbers:
 #   `hull` becomes `hull-a`, and `next` becomes `hull`. The viewer closes, and the other drawing is deleted everywhere. Breaks P1 and windows.md ("its delete is for that one").
-# Cause: crates/fs/src/samba.rs: `Documents::renamed` and the path in /proc both follow the rename, but Samba deletes by the name that it opened.
+# Cause: crates/fs/src/samba/mod.rs: `Documents::renamed` and the path in /proc both follow the rename, but Samba deletes by the name that it opened.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

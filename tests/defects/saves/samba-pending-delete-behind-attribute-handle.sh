@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A Windows machine holds a handle on a drawing only for its attributes. Kari deletes the drawing while the vessel is cut off, which takes effect at that handle's close.
 #   The link returns, bergen's newer save arrives, and the handle is closed. Bergen's save is deleted at every site, with no record. Breaks P5 and P39.
-# Cause: Samba opens such a handle with O_PATH, which never reaches the node. So crates/fs/src/samba.rs, `deletes_earlier_version`, finds no older version open. It
+# Cause: Samba opens such a handle with O_PATH, which never reaches the node. So crates/fs/src/samba/mod.rs, `deletes_earlier_version`, finds no older version open. It
 #   mended samba-pending-delete-removes-newer-version only for handles that may read or write.
 . "$(dirname "$0")/../lib.sh"
 

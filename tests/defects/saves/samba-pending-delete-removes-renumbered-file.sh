@@ -4,7 +4,7 @@
 # Story: A viewer has hull.dwg open through Samba, and Kari deletes it, which takes effect at the viewer's close. Bergen meanwhile renumbers: hull.dwg becomes hull-a.dwg, and
 #   another drawing, with a day of work, becomes hull.dwg. That arrives, and the viewer closes. The other drawing is deleted at every site, with no record. Breaks P1, P5 and
 #   windows.md ("While it has the older one open, its delete is for that one").
-# Cause: crates/fs/src/samba.rs, `deletes_earlier_version`: `is_displaced` is true only if the open file is gone or is a copy, and not if another site has moved it away.
+# Cause: crates/fs/src/samba/mod.rs, `deletes_earlier_version`: `is_displaced` is true only if the open file is gone or is a copy, and not if another site has moved it away.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: A viewer has `hull` open through Samba, and Kari deletes it, which takes effect at the viewer's close. Bergen renumbers: `hull` becomes `hull-a`, and `next`
 #   becomes `hull`. The viewer reloads: it opens the new `hull`, and then closes the old. The new drawing, which nobody deleted, is deleted everywhere.
 #   Breaks P1 and windows.md ("its delete is for that one"). A handle that is only for attributes does the same.
-# Cause: crates/fs/src/samba.rs, `deletes_earlier_version`: with `has_present`, an open file that was moved away no longer counts as displaced.
+# Cause: crates/fs/src/samba/mod.rs, `deletes_earlier_version`: with `has_present`, an open file that was moved away no longer counts as displaced.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

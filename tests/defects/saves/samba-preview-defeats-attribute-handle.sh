@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: As samba-pending-delete-behind-attribute-handle, but a preview on the machine with the handle reads bergen's version before the handle is closed.
 #   Bergen's save is deleted at every site, with no record. Breaks P5, P39 and windows.md ("unless it had the older one open").
-# Cause: crates/fs/src/samba.rs: `counts_as_seen` does not ask `open_by_path`, so the preview becomes the client's basis, and `deletes_earlier_version` gives way.
+# Cause: crates/fs/src/samba/mod.rs: `counts_as_seen` does not ask `open_by_path`, so the preview becomes the client's basis, and `deletes_earlier_version` gives way.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: A program renames two drawings through Samba, by handles that it keeps open. Bergen then saves both. A preview reads the first, and the program overwrites it.
 #   It deletes the second through its old handle. Both of bergen's versions are gone, with no copy or record. Breaks P4, P5, P39 and windows.md ("unless it had the older
 #   one open", "its delete is for that one"). It is the same if the old handle is renamed after the version has come, and then deleted.
-# Cause: crates/fs/src/samba.rs, `Documents`, knows a handle only by the name that it was opened with, and does not follow the client's own rename.
+# Cause: crates/fs/src/samba/mod.rs, `Documents`, knows a handle only by the name that it was opened with, and does not follow the client's own rename.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -4,7 +4,7 @@
 # Story: A program keeps a drawing open through Samba. Its machine connects to the share once more over the same connection, as Windows does for a second logon or an
 #   elevated program. Bergen's version arrives, a preview reads it, and the program saves by overwriting the name. Bergen's version is replaced with no copy. Breaks P4, P39 and
 #   windows.md (a client has not seen a version that it read while it had the older one open). A pending delete likewise removes the newer version.
-# Cause: the share's `root preexec` (crates/hawser/src/samba.conf) makes smbd fork at each tree connect, and the child closes every descriptor. crates/fs/src/handles.rs,
+# Cause: the share's `root preexec` (crates/hawser/src/samba.conf) makes smbd fork at each tree connect, and the child closes every descriptor. crates/fs/src/open/handles.rs,
 #   `close_by`, calls `close_document` for any process's close, so the node forgets all that the client has open.
 . "$(dirname "$0")/../lib.sh"
 

@@ -3,7 +3,7 @@
 # Needs: plain use
 # Story: A shell script reads a list. The vessel's version arrives. The script takes a temporary file from `mktemp`, writes its new list into that itself, and has
 #   `mv` put it in place. The vessel's version is in no file, and no conflict is listed. docs/conflicts.md: another process may "rename the file that it has written into place". Breaks P4.
-# Cause: crates/fs/src/deputies.rs, `renaming_editor` and `who_has_read`, look only for the process that *created* the file. Here that is `mktemp`, which has read nothing.
+# Cause: crates/fs/src/editors/deputies.rs, `renaming_editor` and `who_has_read`, look only for the process that *created* the file. Here that is `mktemp`, which has read nothing.
 # Remedy: whoever first writes an empty file is its maker too (`Editors::makers`).
 . "$(dirname "$0")/../lib.sh"
 

@@ -4,7 +4,7 @@
 # Story: An editor has looked at sheet s1, and bergen's version of it arrives. The editor renumbers (s1 to s2, s0 to s1), and loads and saves the new s1 by replacing it.
 #   Later the user renumbers again with `mv`. Nobody has saved over anything unseen, yet bergen's sheet is now also a conflict copy.
 #   conflicts.md: "If the program only renumbers, so that the version stays and somebody else's work takes its name, there is no copy."
-# Cause: likely 18c7486. The editor's stale basis now stays with s2 (`filled` in crates/fs/src/editors.rs), so it is a bystander there, and `copy_unseen` takes the `mv` of a file that it made for its save.
+# Cause: likely 18c7486. The editor's stale basis now stays with s2 (`filled` in crates/fs/src/editors/mod.rs), so it is a bystander there, and `copy_unseen` takes the `mv` of a file that it made for its save.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

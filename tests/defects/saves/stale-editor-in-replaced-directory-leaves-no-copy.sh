@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: An editor on a vessel loads project/hull.dwg. The office moves that directory aside, and puts another in its place, with a newer drawing.
 #   The editor saves by the same path, and the office's drawing, which it has not seen, is in no file. Breaks P4.
-# Cause: crates/fs/src/editors.rs knows what a program has read by the directory's inode and the name.
+# Cause: crates/fs/src/editors/mod.rs knows what a program has read by the directory's inode and the name.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

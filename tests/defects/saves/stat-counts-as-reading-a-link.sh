@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: An editor loads the file `notes`. Skarv puts a symbolic link in its place. The editor only calls `stat` on the name, as editors do to keep the mode,
 #   and saves by renaming a new file over it. It has read neither the link nor its target, yet skarv's link is gone with no copy or record. Breaks P4.
-# Cause: crates/fs/src/attributes.rs, `read_link`: the kernel's following of a link for `stat` counts as the program's read of it.
+# Cause: crates/fs/src/attributes/mod.rs, `read_link`: the kernel's following of a link for `stat` counts as the program's read of it.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: Skarv saves rev-a, and `current` is a symbolic link to it. When all has settled, somebody at bergen overwrites it: `echo new >current`. Nothing is
 #   concurrent, yet skarv's version stays as a conflict copy, with a `same-name` record. By the real name there is none. Breaks P20.
-# Cause: crates/fs/src/attributes.rs, `read_link`, notes the link's own version under the link's path. That is also the `by_link` key of the file that it leads
+# Cause: crates/fs/src/attributes/mod.rs, `read_link`, notes the link's own version under the link's path. That is also the `by_link` key of the file that it leads
 #   to (editors.rs, `Address`), so the link is taken for the version of that file which the writer had read.
 . "$(dirname "$0")/../lib.sh"
 

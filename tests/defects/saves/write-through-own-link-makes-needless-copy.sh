@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: Skarv saves rev-a. When all has settled, a program at bergen makes the link `current` to it, and overwrites `current`. Nothing is concurrent,
 #   yet skarv's version stays as a conflict copy. Breaks P20.
-# Cause: crates/fs/src/names.rs, `make_item`, notes the link's own version under its path, which is also the `by_link` key of the file that it leads to.
+# Cause: crates/fs/src/names/mod.rs, `make_item`, notes the link's own version under its path, which is also the `by_link` key of the file that it leads to.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

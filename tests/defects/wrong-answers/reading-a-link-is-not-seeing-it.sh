@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: A release service at bergen points the link `current` at r1. Later somebody at skarv points it at r2. When all has settled, the service reads the link,
 #   finds r2, and points it at r3. Nothing is concurrent and it has seen r2, yet r2 stays as a conflict copy, with a record. Breaks P20.
-# Cause: making a link and renaming it into place is noted in crates/fs/src/editors.rs as a save, but `readlink` is never noted as a read (only handles.rs calls
+# Cause: making a link and renaming it into place is noted in crates/fs/src/editors/mod.rs as a save, but `readlink` is never noted as a read (only handles.rs calls
 #   `saw`). So such a program is a stale editor of every link that another site makes there, and nothing that it can do ends that.
 . "$(dirname "$0")/../lib.sh"
 

@@ -31,8 +31,8 @@ use tokio::task::JoinHandle;
 
 use super::moves::Mover;
 use super::node_ids::Directories;
-use crate::file::OpenFile;
 use crate::file_system::now;
+use crate::open::file::OpenFile;
 use crate::{Errno, FileSystem, Gate, Metadata, Result};
 
 /// Well within a lease. A refresh can wait for a page that is being read, and so for any number of things.

@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::process::{is_being_killed, is_dead};
+use crate::callers::process::{is_being_killed, is_dead};
 use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use rustix::mount::MountFlags;
 
 use super::{MountError, clear_dead_mounts, read_ahead_setting};
-use crate::dead_files::{DeadFile, dead_files};
-use crate::editors_file;
-use crate::locate::SUBTYPE;
+use crate::callers::dead_files::{DeadFile, dead_files};
+use crate::editors::editors_file;
+use crate::fuse::locate::SUBTYPE;
 
 /// A mount that nothing serves yet. Calls on it wait, and fail once this process has ended.
 #[derive(Debug)]

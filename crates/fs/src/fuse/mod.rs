@@ -5,6 +5,7 @@ mod cache;
 mod calls;
 mod convert;
 mod early;
+pub(crate) mod locate;
 mod moves;
 mod node_ids;
 mod watchdog;
@@ -31,7 +32,7 @@ use self::cache::KernelCache;
 pub(crate) use self::cache::has_time;
 use self::calls::Calls;
 pub use self::early::EarlyMount;
-use crate::{Errno, FileSystem, Gate, editors_file, locate};
+use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
 const MAX_THREADS: usize = 16;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::cache::look_up;
 use super::node_ids::{Directories, ino};
-use crate::process::is_idle;
+use crate::callers::process::is_idle;
 
 /// The kernel gets its locks only while no call is changing the old parent. After the quick tries the move is overdue.
 const QUICK_TRIES: usize = 200;

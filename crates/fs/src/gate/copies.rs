@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
 
-use crate::system_call::SystemCall;
+use crate::callers::system_call::SystemCall;
 
 /// Where in its `source` the call begins.
 pub(super) fn offset_of_copy(call: SystemCall, source: BorrowedFd) -> Option<u64> {

@@ -22,8 +22,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::callers::inquiry::Inquiry;
 use crate::fuse::has_time;
-use crate::inquiry::Inquiry;
 
 /// The major and minor number of a mount.
 pub(crate) type Device = (u32, u32);

@@ -28,8 +28,8 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use super::Device;
 use super::copies::{offset_of_copy, repeat_if_empty};
 use crate::Errno;
-use crate::process::Process;
-use crate::system_call::SystemCall;
+use crate::callers::process::Process;
+use crate::callers::system_call::SystemCall;
 
 /// These come to the node by themselves, where a signal can end their wait.
 const PLAIN_READS: [libc::c_long; 5] =

@@ -1,7 +1,7 @@
 //! Giving objects a committed state that did not come from this site's log.
 
 use hawser_model::{Entry, ObjectId, Op};
-use hawser_tree::rules::Context;
+use hawser_rules::Context;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row};
 use hawser_tree::{Object, Tree};
 

@@ -7,7 +7,7 @@
 use std::sync::OnceLock;
 
 use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Seen};
-use hawser_tree::rules::{Context, Inapplicable};
+use hawser_rules::{Context, Inapplicable};
 use hawser_tree::storage::{Key, Remembered, Rows, Table};
 use hawser_tree::{Part, Tree, Version};
 

@@ -1,7 +1,7 @@
 //! The committed state of an object that has tentative operations.
 
 use hawser_model::{Action, Lamport, ObjectId, Op, Origin};
-use hawser_tree::rules::Outcome;
+use hawser_rules::Outcome;
 use hawser_tree::storage::{Rows, Table, load_object_row};
 use hawser_tree::{Arrival, Object};
 use serde::{Deserialize, Serialize};

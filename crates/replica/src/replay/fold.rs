@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hawser_model::{Lamport, ObjectId, Op};
-use hawser_tree::rules::Context;
+use hawser_rules::Context;
 use hawser_tree::storage::{Key, Table, load};
 use hawser_tree::{Object, Tree};
 use serde::de::DeserializeOwned;

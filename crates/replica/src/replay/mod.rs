@@ -23,7 +23,7 @@ mod queue;
 
 use foldhash::HashMap;
 use hawser_model::{Action, ObjectId, Op, Seen};
-use hawser_tree::rules::{self, Context, Inapplicable, Outcome, Surroundings};
+use hawser_rules::{self as rules, Context, Inapplicable, Outcome, Surroundings};
 use hawser_tree::storage::{Forked, Rows, Table};
 use hawser_tree::{Object, OldVersion, Tree, View};
 

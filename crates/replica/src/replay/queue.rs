@@ -1,7 +1,7 @@
 //! Queues of tentative operations on disk, in timestamp order.
 
 use hawser_model::{Lamport, ObjectId, Origin};
-use hawser_tree::rules::Context;
+use hawser_rules::Context;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 //!
 //! An edit follows a concurrent move of its file. That is right if drawings were renumbered. But a slow editor's rename to its
 //! backup is sealed as a move too, and the edit then lies where nobody looks, and where the next save destroys it. The log says
-//! which versions have [strayed](crate::object::Trail) like that. Such a version gets a conflict copy where it was saved:
+//! which versions have [strayed](hawser_rules::Trail) like that. Such a version gets a conflict copy where it was saved:
 //!
 //! - at once, if a program here had read the file at that place, and has put a new one there, whatever has become of that;
 //! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
@@ -10,11 +10,12 @@
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
 
 use hawser_model::{Action, ObjectId, Op, Place, Seen, Time};
+use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
-use super::{Journal, Unseen, is_backup_of};
-use crate::face::Face;
-use crate::record::Record;
+use super::{Journal, Unseen};
+use crate::shown::face::Face;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table};
 use crate::view::Thing;
 use crate::{At, Call, Ino, Manner, Tree, View};

@@ -13,7 +13,7 @@ use hawser_model::{Name, ObjectId, Place};
 
 use super::edit::{Edit, SlotRef};
 use crate::View;
-use crate::face::{DRAFT, Face, Kept};
+use crate::shown::face::{DRAFT, Face, Kept};
 use crate::view::{Directory, Thing};
 
 impl Edit<'_, '_> {

@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{Action, Barriers, ObjectId, Op, Seen};
+use hawser_rules::Branch;
 
 use super::Draft;
 use super::edit::Edit;
 use crate::View;
-use crate::object::Branch;
-use crate::record::Record;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table};
 use crate::view::Thing;
 

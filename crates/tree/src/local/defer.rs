@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use hawser_model::{Body, ObjectId};
 
-use crate::face::Face;
-use crate::record::Record;
-use crate::sketch::Sketch;
+use crate::local::sketch::Sketch;
+use crate::shown::face::Face;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table};
 use crate::tree::refresh_arrivals;
 use crate::{DraftId, Tree, View};

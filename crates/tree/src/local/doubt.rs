@@ -20,11 +20,12 @@
 use std::collections::HashSet;
 
 use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen, VersionId};
+use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
-use super::{Draft, Journal, is_backup_of};
-use crate::face::Face;
-use crate::record::Record;
+use super::{Draft, Journal};
+use crate::shown::face::Face;
+use crate::shown::record::Record;
 use crate::storage::{Table, load};
 use crate::{DraftId, Ino, Tree, View};
 

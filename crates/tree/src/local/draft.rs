@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed};
+use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
+use super::Journal;
 use super::edit::Edit;
 use super::stall::Vacated;
-use super::{Journal, is_backup_of};
-use crate::index::name_key;
-use crate::record::Record;
-use crate::sketch::{Before, Slot};
+use crate::local::sketch::{Before, Slot};
+use crate::shown::index::name_key;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
 use crate::{Call, DraftId, Ino, Object, Tree, View};

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{Attrs, Body, Content, Lamport, Name, ObjectId, Op, Place, Seen, Time};
+use hawser_rules::{Arrival, Stamp};
 
-use crate::face::{DRAFT, Face};
-use crate::object::{Arrival, Stamp};
-use crate::record::Record;
-use crate::sketch::{Before, Hold, Sketch, Slot};
+use crate::local::sketch::{Before, Hold, Sketch, Slot};
+use crate::shown::face::{DRAFT, Face};
+use crate::shown::record::Record;
 use crate::view::{Directory, Thing};
 use crate::{DraftId, Ino, Tree};
 

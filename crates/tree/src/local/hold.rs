@@ -4,8 +4,8 @@ use hawser_model::{Lamport, NodeId};
 
 use super::edit::{Edit, Inode, SlotRef};
 use super::{Journal, Unseen};
-use crate::face::{DRAFT, Face, Kept};
-use crate::sketch::Hold;
+use crate::local::sketch::Hold;
+use crate::shown::face::{DRAFT, Face, Kept};
 use crate::{Companion, DraftId, Fate, Ino, NO_NODE, Tree, UNFINISHED_XATTR};
 
 impl Tree<'_> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Journal;
 use super::namespace::require;
 use super::save::check_attrs;
-use crate::record::{Landed, Record};
+use crate::shown::record::{Landed, Record};
 use crate::storage::{Forked, Table};
 use crate::view::Directory;
 use crate::{Call, CallError, Ino, MAX_DEPTH, Tree};

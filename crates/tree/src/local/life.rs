@@ -7,8 +7,8 @@
 
 use hawser_model::{Lamport, ObjectId, Origin, Seen};
 
-use crate::record::Record;
-use crate::sketch::Before;
+use crate::local::sketch::Before;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::{Tree, View};
 

@@ -4,6 +4,7 @@
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
 mod astray;
+pub(crate) mod call;
 mod claim;
 mod confine;
 mod defer;
@@ -19,9 +20,12 @@ mod packages;
 mod plan;
 mod repeat;
 mod replace;
+pub(crate) mod rescue;
+pub(crate) mod resolution;
 mod resume;
 mod save;
 mod seal;
+pub(crate) mod sketch;
 mod stale;
 mod stall;
 mod twins;
@@ -35,7 +39,6 @@ pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
-pub(crate) use replace::is_backup_of;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub(crate) use unseen::Unseen;
 pub use unseen::{Removal, Witness};

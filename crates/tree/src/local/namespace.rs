@@ -1,12 +1,12 @@
 //! The calls that make, move and remove names.
 
 use hawser_model::{Action, Attrs, Barrier, Body, NodeId, ObjectId, Op, Place, Seen};
+use hawser_rules::is_backup_of;
 
 use super::Journal;
 use super::edit::{Edit, Inode, Source};
-use super::replace::is_backup_of;
 use super::save::check_attrs;
-use crate::sketch::{Hold, Slot};
+use crate::local::sketch::{Hold, Slot};
 use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};
 use crate::{At, Basis, Call, CallError, Companion, ConflictKind, Fate, Ino, RenameMode, Tree};

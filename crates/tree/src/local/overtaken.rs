@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
-use crate::face::Face;
+use crate::shown::face::Face;
 use crate::storage::{Table, load};
 use crate::{Tree, View};
 

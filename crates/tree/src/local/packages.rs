@@ -6,9 +6,9 @@
 //! Or the version has followed a file that an editor had moved aside, and is deleted there once the new file has the name.
 
 use hawser_model::{Name, ObjectId, Place, Seen};
+use hawser_rules::{Stamp, is_backup_of};
 
-use super::{Journal, Removal, is_backup_of};
-use crate::object::Stamp;
+use super::{Journal, Removal};
 use crate::view::{Directory, Thing};
 use crate::{Ascent, Call, RenameMode, Tree, View};
 

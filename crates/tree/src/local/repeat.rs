@@ -9,11 +9,11 @@
 //! deleted that one for its sake. It also leaves one whose file lives on, since other sites may lack the newer bytes.
 
 use hawser_model::{Lamport, Moment, ObjectId, Op, Origin};
+use hawser_rules::Branch;
 use serde::{Deserialize, Serialize};
 
 use super::{Draft, Hindsight, Journal};
-use crate::face::Face;
-use crate::object::Branch;
+use crate::shown::face::Face;
 use crate::storage::{Table, load};
 use crate::{Tree, View};
 

@@ -2,21 +2,18 @@
 //! just had, that name. Any other file that takes a name has only moved there, and stays the file that it was.
 
 use hawser_model::{Name, Seen};
+use hawser_rules::{ends_like_a_backup, is_backup_of};
 
 use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::Ino;
-use crate::conflict_name::split_extension;
-use crate::face::Face;
-use crate::record::Maker;
-use crate::sketch::{Before, Slot, Vacancy};
+use crate::local::sketch::{Before, Slot, Vacancy};
+use crate::shown::face::Face;
+use crate::shown::record::Maker;
 use crate::view::{Directory, Thing};
 
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
-
-/// How the names end under which programs keep a file's previous version.
-const BACKUP_ENDINGS: [&str; 6] = ["~", "bak", ".backup", ".old", ".orig", ".tmp"];
 
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
@@ -218,18 +215,4 @@ impl Edit<'_, '_> {
         self.unpin(dir, &place);
         left.iter().map(|(slot, _)| *slot).collect()
     }
-}
-
-/// Whether a file that is renamed from `original` to `name` is surely being saved, and not renumbered.
-pub(crate) fn is_backup_of(original: &Name, name: &Name) -> bool {
-    // Revit keeps `hull.rvt` as `hull.0001.rvt`.
-    let (stem, extension) = split_extension(original.as_bytes());
-    let inserted = name.as_bytes().strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension));
-    matches!(inserted, Some([b'.', number @ ..]) if number.len() == 4 && number.iter().all(u8::is_ascii_digit))
-        || ends_like_a_backup(name)
-}
-
-fn ends_like_a_backup(name: &Name) -> bool {
-    let name = name.as_bytes().to_ascii_lowercase();
-    BACKUP_ENDINGS.iter().any(|ending| name.ends_with(ending.as_bytes()))
 }

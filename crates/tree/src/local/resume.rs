@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
 use super::save::UNLINKED_SLOTS;
-use crate::face::Face;
+use crate::shown::face::Face;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
 use crate::{Ino, Save};

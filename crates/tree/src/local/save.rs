@@ -6,8 +6,8 @@ use hawser_model::{Action, AttrChange, Attrs, Body, Name, ObjectId, Op, Passage,
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
-use crate::face::{DRAFT, Face};
-use crate::sketch::{Hold, LastClose};
+use crate::local::sketch::{Hold, LastClose};
+use crate::shown::face::{DRAFT, Face};
 use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{

@@ -4,14 +4,14 @@
 //! the operations, put through the rules, give the faces that the draft already had.
 
 use hawser_model::{AccessChange, Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
+use hawser_rules::is_backup_of;
 
 use super::claim::is_draft;
 use super::draft::Cause;
 use super::edit::Edit;
-use super::replace::is_backup_of;
 use super::{Draft, Journal};
-use crate::face::{DRAFT, Face};
-use crate::sketch::{Before, Sketch, Slot};
+use crate::local::sketch::{Before, Sketch, Slot};
+use crate::shown::face::{DRAFT, Face};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
 use crate::{Branch, DraftId, Note, Tree};

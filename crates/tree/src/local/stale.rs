@@ -1,12 +1,12 @@
 //! Saves by an editor that has not seen the file's current version.
 
 use hawser_model::{Body, Name, Passage, Place, Seen};
+use hawser_rules::{OldVersion, Stamp, Version};
 
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
-use crate::face::Face;
-use crate::object::{OldVersion, Stamp, Version};
-use crate::record::Adopted;
+use crate::shown::face::Face;
+use crate::shown::record::Adopted;
 use crate::view::{Directory, Thing};
 use crate::{Item, Manner, Remains, View};
 

@@ -4,11 +4,11 @@
 //! node cannot refill the name that it has just vacated. So such a draft also waits for the node's own stopwatch.
 
 use hawser_model::NodeId;
+use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
 use super::draft::Cause;
 use super::edit::Edit;
-use super::replace::is_backup_of;
 use crate::storage::{Key, Table, load};
 use crate::{DraftId, Tree};
 

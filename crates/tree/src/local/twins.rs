@@ -5,8 +5,8 @@
 
 use hawser_model::{ObjectId, Place};
 
-use crate::face::Face;
-use crate::sketch::{Before, Slot};
+use crate::local::sketch::{Before, Slot};
+use crate::shown::face::Face;
 use crate::{Branch, Tree, View};
 
 impl Tree<'_> {

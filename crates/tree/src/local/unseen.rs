@@ -10,13 +10,14 @@
 //! That depends on no backup and no history, and not on where the version went.
 
 use hawser_model::{Attrs, Barriers, Body, Content, ObjectId, Place, Seen, Time};
+use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
+use super::Journal;
 use super::edit::{Edit, Inode};
-use super::{Journal, is_backup_of};
-use crate::face::Face;
-use crate::guard::kept_private;
-use crate::record::{Adopted, Record};
+use crate::shown::face::Face;
+use crate::shown::guard::kept_private;
+use crate::shown::record::{Adopted, Record};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
 use crate::{At, Call, Ino, NO_NODE, Remover, RenameMode, Tree, View};

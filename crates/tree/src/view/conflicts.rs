@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::View;
 use super::findings::Finding;
-use crate::face::Face;
+use crate::shown::face::Face;
 use crate::{Ino, NoteKind};
 
 /// Something that did not turn out as its author asked.

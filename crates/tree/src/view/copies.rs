@@ -3,9 +3,9 @@
 use hawser_model::Name;
 
 use super::{Directory, Item, Thing, View};
-use crate::index::name_key;
+use crate::shown::index::name_key;
 use crate::storage::{Key, Table};
-use crate::{CallError, Ino, conflict_name};
+use crate::{CallError, Ino, shown::conflict_name};
 
 impl View<'_> {
     /// The conflict copies of a name, each under its own.

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use hawser_model::{Name, ObjectId, Place};
+use hawser_rules::{Note, NoteKind, Stamp};
 
 use super::{ConflictKind, Directory, Thing, View};
-use crate::face::Face;
-use crate::object::{Note, NoteKind, Stamp};
+use crate::shown::face::Face;
 use crate::storage::{Key, Table};
 use crate::{At, Ino};
 

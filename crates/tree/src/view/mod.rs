@@ -10,6 +10,7 @@ mod progress;
 use std::cell::{OnceCell, RefCell};
 
 use hawser_model::{Attrs, Body, Genesis, Kind, Member, Name, ObjectId, Origin, Place, Seen, SiteId, Time};
+use hawser_rules::{Object, OldVersion};
 use serde::{Deserialize, Serialize};
 
 pub use conflicts::{Conflict, ConflictKind};
@@ -18,9 +19,8 @@ pub use past::Past;
 pub use progress::{DraftInfo, Need, Want};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
-use crate::index::{Tenant, name_key};
-use crate::object::{Object, OldVersion};
-use crate::record::Record;
+use crate::shown::index::{Tenant, name_key};
+use crate::shown::record::Record;
 use crate::storage::{
     Key, Rows, Table, decode_object_row, decode_row, load, load_object_row, object_row_bytes,
 };

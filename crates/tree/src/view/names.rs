@@ -12,9 +12,9 @@ use std::sync::Arc;
 use hawser_model::{Attrs, Name, ObjectId};
 
 use super::View;
-use crate::conflict_name::{self, Label, Original};
-use crate::face::Face;
-use crate::index::{Tenant, name_key};
+use crate::shown::conflict_name::{self, Label, Original};
+use crate::shown::face::Face;
+use crate::shown::index::{Tenant, name_key};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Ascent, CallError, Ino};
 

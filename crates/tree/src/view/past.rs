@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use hawser_model::{Content, ObjectId};
+use hawser_rules::OldVersion;
 
 use super::{Need, View};
-use crate::object::OldVersion;
 use crate::storage::{Key, Table, decode_row};
 
 /// A version that has been superseded or deleted, and is not yet forgotten.

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{Content, Name, NodeId, ObjectId, Place, Seen, SiteId};
+use hawser_rules::Position;
 
 use super::View;
-use crate::face::Face;
 use crate::local::Draft;
-use crate::object::Position;
-use crate::record::Record;
-use crate::sketch::Hold;
+use crate::local::sketch::Hold;
+use crate::shown::face::Face;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_object_row};
 use crate::{DraftId, Ino, Writing};
 

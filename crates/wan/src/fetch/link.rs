@@ -20,7 +20,7 @@ use super::parcel::{Opener, Parceller};
 use super::queue::{AskQueue, Pending, Search};
 use super::supply::Supplier;
 use super::{FetchError, Shared, blocking};
-use crate::wire::compress::{Packer, Unpacker};
+use crate::log::wire::compress::{Packer, Unpacker};
 
 /// How many parcels may be waiting for the disk.
 const MAX_UNSTORED: usize = 32;

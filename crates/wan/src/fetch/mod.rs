@@ -6,8 +6,11 @@
 
 mod backlog;
 mod class;
+pub(crate) mod doubt;
 mod driver;
 mod fresh;
+pub(crate) mod history;
+pub(crate) mod hurry;
 mod job;
 mod land;
 mod ledger;
@@ -17,6 +20,7 @@ mod parcel;
 mod peer;
 mod puller;
 mod queue;
+pub(crate) mod recall;
 mod supply;
 mod sweep;
 #[cfg(test)]

@@ -11,7 +11,7 @@ use hawser_model::codec;
 use super::FetchError;
 use super::class::Way;
 use super::message::{Answer, MAX_MESSAGE_BYTES, Outline, Parcel, Texture, Ticket};
-use crate::wire::compress::{LIGHT, Packer, QUICK, REPEATS, STRONG, Strength, Unpacker};
+use crate::log::wire::compress::{LIGHT, Packer, QUICK, REPEATS, STRONG, Strength, Unpacker};
 
 /// A parcel is closed at about this many bytes before compression, so that what is asked for next
 /// need not wait long.

@@ -1,0 +1,58 @@
+//! What only root may learn of other users' programs. A node that has given up root asks its [gate](crate::gate).
+//!
+//! That node faces the network, so no answer has any of a program's bytes or addresses.
+
+use hawser_model::{NameRules, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::callers::process::{
+    family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, mapped_for_writing, open_as,
+};
+use crate::file_system::Shared;
+use crate::gate::Device;
+use crate::names::respelling::is_respelling;
+use crate::open::appends::WriteCall;
+
+/// Each is named after the function that answers it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Inquiry {
+    WriteCall { thread: u32 },
+    IsRespelling { thread: u32, rules: NameRules, name: Vec<u8> },
+    MappedForWriting { pid: u32, device: Device },
+    HasOpen { pid: u32, device: Device, inode: u64 },
+    FamilyHasOpen { pid: u32, device: Device, inode: u64 },
+    IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
+    IsClosing { thread: u32 },
+    IsReadingLink { thread: u32 },
+    OpenAs { pid: u32, device: Device, path: Vec<u8> },
+}
+
+impl Inquiry {
+    /// An encoded `Option`, which is `None` if the process is hidden.
+    pub fn answer(self) -> Vec<u8> {
+        match self {
+            Self::WriteCall { thread } => codec::encode(&WriteCall::of(thread)),
+            Self::IsRespelling { thread, rules, name } => codec::encode(&is_respelling(thread, rules, &name)),
+            Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
+            Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),
+            Self::FamilyHasOpen { pid, device, inode } => codec::encode(&family_has_open(pid, device, inode)),
+            Self::IsOutputOrMapped { device, inode, could_be_mapped } => {
+                codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
+            }
+            Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
+            Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
+            Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),
+        }
+    }
+}
+
+impl Shared {
+    /// It blocks.
+    pub fn inquire<T: DeserializeOwned>(&self, inquiry: Inquiry) -> Option<T> {
+        match self.inquiries_go_to.get() {
+            Some(gate) => gate.inquire(inquiry),
+            None => codec::decode(&inquiry.answer()).expect("the caller knows the answer's type"),
+        }
+    }
+}

@@ -1,0 +1,390 @@
+//! Looking up, making, moving and removing names.
+
+pub(crate) mod listing;
+pub(crate) mod nameless;
+pub(crate) mod respelling;
+
+use bytes::Bytes;
+use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
+use hawser_site::Found;
+use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode};
+
+use crate::attributes::SET_GID;
+use crate::callers::process::{Process, groups_of};
+use crate::editors::{Address, Editor, Moved};
+use crate::error::Cause;
+use crate::locks::lock_files::is_lock_name;
+use crate::locks::lost::Maker;
+use crate::open::handles::Way;
+use crate::open::progress::Change;
+use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
+
+/// About what a new name adds to the metadata.
+const NAME_BYTES: u64 = 4096;
+
+/// How often `O_CREAT` starts again by itself when another site's changes take the file away.
+const TRIES_TO_CREATE: usize = 8;
+
+/// As many symbolic links as Linux follows in one path.
+const MOST_LINKS: usize = 40;
+
+/// False leaves it to the kernel, which also knows of capabilities.
+fn surely_may_open(caller: Caller, attrs: &Attrs, access: Access) -> bool {
+    let wanted = (u16::from(access.read) * 0o4) | (u16::from(access.write || access.truncate) * 0o2);
+    let grants = |groups: &[u32]| attrs.grants(caller.uid, &[groups, &[caller.gid]].concat(), wanted);
+    if caller.uid == 0 || caller.uid == attrs.uid {
+        return caller.uid == 0 || grants(&[]);
+    }
+    match groups_of(caller.thread) {
+        Some(groups) => grants(&groups),
+        // It may be in the file's group, or in any that a list names.
+        None => attrs.acl().is_none() && grants(&[]) && grants(&[attrs.gid]),
+    }
+}
+
+/// On `ESTALE` the kernel looks the names up again.
+fn stale_if_changed(error: CallError) -> Errno {
+    if error == CallError::Changed { Errno::STALE } else { error.errno() }
+}
+
+impl FileSystem {
+    /// What `name` is in `dir`, counting every call that has returned on any node of the site.
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
+        self.lookup_for(None, dir, name).await
+    }
+
+    /// Like [`Self::lookup`], but hides the name from a `caller` that is about to respell it.
+    pub(crate) async fn lookup_for(&self, caller: Option<Caller>, dir: Ino, name: &[u8]) -> Result<Metadata> {
+        let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
+        let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
+        let rows = self.0.site.fresh().await;
+        let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
+        if let Some(caller) = caller
+            && self.needs_true_spelling(caller, &rows, &at, &item).await
+        {
+            return Err(Errno::NOENT);
+        }
+        self.remember(rows.position(), &item, at);
+        Ok(self.with_unsaved(&rows, &item).await)
+    }
+
+    /// Makes a directory, link or other file, without opening it.
+    pub async fn make(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        body: Body,
+        mode: u16,
+    ) -> Result<Metadata> {
+        let process = (!body.is_directory()).then(|| self.0.threads.process_of(caller.thread)).flatten();
+        let item = self.make_item(caller, process, self.at(caller, dir, name)?, body, mode, false).await?;
+        Ok(Metadata::of(&item, true))
+    }
+
+    /// Makes a regular file under a free name, and opens it. The whole site has the name at once,
+    /// and other sites hear of it once it is synced or released.
+    pub async fn create(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
+        let opened = self.create_file(caller, dir, name, mode, access).await?;
+        let (handle, at) = (self.0.handles.get(opened.handle)?, self.at(caller, dir, name)?);
+        *handle.file.maker.lock() = Some(Maker { handle: handle.id, program: handle.opener(), at });
+        Ok(opened)
+    }
+
+    async fn create_file(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
+        let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
+        let _creating = self.0.creating.read().await;
+        let before = site.view().position();
+        let at = self.at(caller, dir, name)?;
+        let name = self.address(caller, &at);
+        let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
+        let way = Way::to_new(name, &item);
+        let file = self.0.files.get_or_open(site, item, before);
+        let _turn = file.turn.lock().await;
+        let mut state = file.state.lock().await;
+        state.observe(site, &site.view());
+        // Creating a file writes it, whatever the handle may do later.
+        let handle =
+            self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
+        state.holders.push(handle.id);
+        // Only a save makes the file outlive this node, so its close must save even if nothing is
+        // written. Not as a truncation: another node may write to it first.
+        let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
+        // It has taken the place of a file that has just been removed or renamed.
+        if !access.append && state.item.seen.version != state.item.seen.object.0 {
+            state.progress.note(handle.id, Change::Rewritten, true);
+        }
+        if state.unsaved.is_none() {
+            self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
+            state.progress.note_fresh_start(handle.id);
+        }
+        Ok(handle.opened(&state, false))
+    }
+
+    /// `O_CREAT` without `O_EXCL`, for a name that was free when the kernel looked it up.
+    ///
+    /// If another node has taken it since, the kernel has not checked the caller's right to that file.
+    /// `ESTALE` makes it start again, but only once, so that is kept for when the caller seems to lack it,
+    /// or for a link that only the kernel can follow.
+    pub async fn create_or_open(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        mode: u16,
+        access: Access,
+    ) -> Result<Opened> {
+        let (mut name, mut tries, mut links) = (name.to_vec(), 1..TRIES_TO_CREATE, 0..MOST_LINKS);
+        loop {
+            match self.create_file(caller, dir, &name, mode, access).await {
+                Err(Errno::EXIST) => {}
+                Err(Errno::STALE) if tries.next().is_some() => continue,
+                result => return result,
+            }
+            let file = match self.lookup(dir, &self.name_from(caller, &name)).await {
+                Ok(file) if file.kind == Kind::Directory => return Err(Errno::ISDIR),
+                Err(Errno::NOENT) => continue,
+                found => found?,
+            };
+            // The kernel's checks hold for any name in this directory, and a caller may always follow its own links.
+            if file.kind == Kind::Symlink && file.uid == caller.uid {
+                links.next().filter(|_| !access.no_follow).ok_or(Errno::LOOP)?;
+                name = self.read_link(caller, file.ino).await?;
+                Name::new(&name[..]).map_err(|_| Errno::STALE)?;
+                continue;
+            }
+            let attrs = self.current(&self.0.site.view(), file.ino).await?.attrs;
+            if file.kind != Kind::File || !surely_may_open(caller, &attrs, access) {
+                return Err(Errno::STALE);
+            }
+            match self.open(caller, file.ino, access).await {
+                Err(Errno::STALE) if tries.next().is_some() => {}
+                opened => return opened,
+            }
+        }
+    }
+
+    async fn make_item(
+        &self,
+        caller: Caller,
+        process: Option<Process>,
+        at: At,
+        body: Body,
+        mode: u16,
+        held: bool,
+    ) -> Result<Item> {
+        let site = &self.0.site;
+        // A name takes room too, and the reserve is kept for deleting.
+        site.admit(NAME_BYTES).await.map_err(Cause::errno)?;
+        let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
+        let parent = site.view().tree().stat(at.dir).map(|parent| parent.attrs).unwrap_or_default();
+        if body.kind() != Kind::Symlink {
+            attrs.inherit(&parent, caller.umask, body.is_directory());
+        }
+        if parent.mode & SET_GID != 0 {
+            attrs.gid = parent.gid;
+            attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
+        }
+        site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
+        site.admit_rewrite(caller.uid, attrs.xattr_bytes(), attrs.xattr_bytes())
+            .await
+            .map_err(Cause::errno)?;
+        let name = self.address(caller, &at);
+        let editor = Editor::new(process, caller.uid);
+        let basis = self.0.editors.lock().basis(editor, name, None);
+        // A link is not made from any file that its program has read.
+        let basis =
+            basis.map(|it| Basis { may_be_outdated: it.may_be_outdated || body.kind() != Kind::File, ..it });
+        let call = Call::Create { at: at.clone(), body, attrs, held_by: held.then(|| site.node()), basis };
+        let before = site.view().position();
+        // If another site's change has already displaced it, the kernel starts the call again.
+        let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
+        self.remember(before, &item, at);
+        self.0.editors.lock().made(editor, name, &item);
+        Ok(item)
+    }
+
+    /// Removes anything but a directory. Its handles go on working.
+    pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
+        let at = self.at(caller, dir, name)?;
+        self.check_locks_of(caller.into(), None)?;
+        if !is_lock_name(&at.name) && self.deletes_earlier_version(caller, &at).await {
+            return Ok(());
+        }
+        self.admit_rewrite_at(caller, &at).await?;
+        self.complete_database(dir, &at.name).await?;
+        if is_lock_name(&at.name) {
+            self.remove_copies_of_lock(caller.uid, &at).await;
+        }
+        self.outwait_release_of(&at).await;
+        let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
+        let remover = self.announce_removal(editor, &at, self.address(caller, &at)).await;
+        self.call_for(caller.into(), Call::Unlink(at, remover)).await?.map(drop).map_err(Cause::errno)
+    }
+
+    pub(crate) fn version_at(&self, at: &At) -> Option<Seen> {
+        self.item_at(at).map(|item| item.seen)
+    }
+
+    pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
+        self.0.site.view().tree().lookup(at.dir, &at.name).ok()
+    }
+
+    /// Removes an empty directory.
+    pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
+        self.remove_dir_checked(caller, dir, name, None).await
+    }
+
+    /// The same, if that fits what the kernel has `found` under the name.
+    pub(crate) async fn remove_dir_checked(
+        &self,
+        caller: Caller,
+        dir: Ino,
+        name: &[u8],
+        found: Option<Found>,
+    ) -> Result<()> {
+        let at = self.at(caller, dir, name)?;
+        self.admit_rewrite_at(caller, &at).await?;
+        self.call_checked(caller.into(), Call::RemoveDir(at), found)
+            .await?
+            .map(drop)
+            .map_err(stale_if_changed)
+    }
+
+    /// Moves or renames, atomically for the whole site.
+    pub async fn rename(
+        &self,
+        caller: Caller,
+        from: (Ino, &[u8]),
+        to: (Ino, &[u8]),
+        mode: RenameMode,
+    ) -> Result<()> {
+        self.rename_checked(caller, from, to, mode, None).await
+    }
+
+    /// The same, if that fits what the kernel has `found` under those names.
+    pub(crate) async fn rename_checked(
+        &self,
+        caller: Caller,
+        from: (Ino, &[u8]),
+        to: (Ino, &[u8]),
+        mode: RenameMode,
+        found: Option<Found>,
+    ) -> Result<()> {
+        let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
+        // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
+        let is_reversed = mode == RenameMode::Exchange
+            && !self.has_just_closed(caller, &from)
+            && self.has_just_closed(caller, &to);
+        let (from, to) = if is_reversed { (to, from) } else { (from, to) };
+        self.outwait_release_of(&from).await;
+        let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
+        self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
+        self.admit_rewrite_at(caller, &from).await?;
+        self.admit_rewrite_at(caller, &to).await?;
+        let (source_name, target_name) = (self.address(caller, &from), self.address(caller, &to));
+        let rules = self.0.site.view().tree().genesis().names;
+        let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
+        let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
+        let editor = self.renaming_editor(caller, &from, [source_name, target_name]);
+        let target = self.version_at(&to);
+        let basis = self.0.editors.lock().basis(editor, target_name, target);
+        let is_regular = self.item_at(&from).is_some_and(|item| item.body.kind() == Kind::File);
+        let basis = match editor.zip(basis) {
+            Some((editor, basis)) if is_regular && self.has_made(editor, &from, source_name) => Some(basis),
+            Some((_, basis)) => Some(Basis { may_be_outdated: true, ..basis }),
+            None => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
+        };
+        let remover = self.announce_removal(editor, &from, source_name).await;
+        self.save_before_moving(&from, to.dir).await?;
+        if mode == RenameMode::Exchange {
+            self.save_before_moving(&to, from.dir).await?;
+        }
+        let just_closed = self.has_just_closed(caller, &from);
+        let source = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let replacers = match (editor, &source) {
+            (Some(editor), Ok(source)) => self.replacers(editor, source, [source_name, target_name], target),
+            _ => Vec::new(),
+        };
+        let is_own = source.as_ref().is_ok_and(|it| self.0.site.view().tree().is_work_of(caller.uid, it.ino));
+        let swapped = (mode == RenameMode::Exchange).then(|| (self.version_at(&to), from.clone()));
+        let moved = self
+            .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
+            .await?
+            .map_err(stale_if_changed)?;
+        if let Some(moved) = moved {
+            let source = source.as_ref().unwrap_or(&moved);
+            if self.is_samba(caller) {
+                self.0.documents.lock().renamed(source.ino, target_name);
+            }
+            let source = Moved {
+                seen: source.seen,
+                is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),
+                is_own,
+            };
+            let names = [source_name, target_name];
+            let other = swapped.and_then(|(before, at)| before.zip(self.version_at(&at)));
+            let mut editors = self.0.editors.lock();
+            match other {
+                Some(other) => editors.exchanged(editor, names, source, moved.seen, other.into()),
+                None => editors.renamed(editor, names, source, moved.seen),
+            }
+            replacers.into_iter().for_each(|it| editors.replaced(it, target_name, moved.seen));
+        }
+        Ok(())
+    }
+
+    /// Waits for room to write again the attributes of whatever has a name. A rename or a delete writes them only to
+    /// the rows, which are compressed.
+    async fn admit_rewrite_at(&self, caller: Caller, at: &At) -> Result<()> {
+        let site = &self.0.site;
+        let Ok(item) = site.view().tree().lookup(at.dir, &at.name) else { return Ok(()) };
+        let compressed = |(name, value): (&Vec<u8>, &Vec<u8>)| name.len() + lz4_flex::compress(value).len();
+        let bytes = item.attrs.xattr_bytes();
+        let stored_bytes = bytes.min(item.attrs.xattrs.iter().map(compressed).sum());
+        site.admit_rewrite(caller.uid, bytes, stored_bytes).await.map_err(Cause::errno)
+    }
+
+    /// The site takes a file that has just been saved for half-written until its release. If it left its name before
+    /// that, and the save that follows were broken off, an older version would come back.
+    async fn outwait_release_of(&self, at: &At) {
+        let item = self.0.site.view().tree().lookup(at.dir, &at.name).ok();
+        // A file that has only one version is as likely a temporary one, and has no older.
+        let item = item.filter(|item| item.seen.version != item.seen.object.0);
+        if let Some(file) = item.and_then(|item| self.0.files.get(item.ino)) {
+            file.outwait_release().await;
+        }
+    }
+
+    fn has_just_closed(&self, caller: Caller, at: &At) -> bool {
+        let (file, now) = (self.0.site.view().tree().lookup(at.dir, &at.name), self.0.site.stopwatch());
+        file.is_ok_and(|file| self.0.writers.lock().has_just_closed(file.ino, caller.thread, now))
+    }
+
+    fn at(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<At> {
+        Ok(At { dir, name: Name::new(self.name_from(caller, name)).map_err(Cause::errno)? })
+    }
+
+    fn address(&self, caller: Caller, at: &At) -> Address {
+        self.address_in(&self.0.site.view().tree(), caller, at)
+    }
+
+    pub(crate) fn address_in(&self, view: &hawser_tree::View, caller: Caller, at: &At) -> Address {
+        Address::new(view, at, |real| self.0.links.lock().way_to(caller.thread, real))
+    }
+}

@@ -1,0 +1,119 @@
+//! Renames that change only how a name is spelt, in a fleet that ignores case.
+//!
+//! Linux looks both names up, and if they are one inode it reports success without asking us. So the
+//! lookup of the new spelling must find nothing. A request does not say what a lookup is for, but
+//! `/proc` says which system call its thread is in, and with what arguments.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use hawser_model::{Name, NameRules};
+use hawser_site::View;
+use hawser_tree::{At, Item};
+
+use crate::attributes::STICKY;
+use crate::callers::inquiry::Inquiry;
+use crate::callers::system_call::SystemCall;
+use crate::{Caller, FileSystem};
+
+const MAX_PATH_BYTES: usize = 4096;
+
+impl FileSystem {
+    /// Whether `caller`, which has looked `found` up by `at`, must find it only by its true spelling.
+    pub(crate) async fn needs_true_spelling(
+        &self,
+        caller: Caller,
+        rows: &View,
+        at: &At,
+        found: &Item,
+    ) -> bool {
+        if found.place.name == at.name || spelling(rows, found) == at.name {
+            return false;
+        }
+        // The kernel checks no right to replace what it does not see, and a caller can forge its arguments.
+        let Ok(dir) = rows.tree().stat(at.dir) else { return false };
+        if dir.attrs.mode & STICKY != 0 && ![0, dir.attrs.uid, found.attrs.uid].contains(&caller.uid) {
+            return false;
+        }
+        // Samba folds case by itself, and takes any name that it finds for the true one. It would report
+        // names as they were typed, and refuse this rename as a collision.
+        if self.is_samba(caller) {
+            return true;
+        }
+        if found.is_copy {
+            return false;
+        }
+        let (rules, name) = (rows.tree().genesis().names, at.name.as_bytes().to_vec());
+        let (shared, inquiry) =
+            (self.0.clone(), Inquiry::IsRespelling { thread: caller.thread, rules, name });
+        hawser_site::blocking(move || shared.inquire(inquiry)).await == Some(true)
+    }
+}
+
+/// Whether `thread` is in a `rename` to `name` from another spelling of it. `None` if it is in none, or is hidden.
+pub(crate) fn is_respelling(thread: u32, rules: NameRules, name: &[u8]) -> Option<bool> {
+    Some(is_new_spelling(rules, name, &paths_of_rename(thread)?))
+}
+
+/// The name that a listing gives `item`.
+pub(crate) fn spelling(rows: &View, item: &Item) -> Name {
+    let shown = item.is_copy.then(|| rows.tree().locate(item.ino)).flatten();
+    shown.map_or_else(|| item.place.name.clone(), |at| at.name)
+}
+
+/// Whether the last part of the new path is `name`, that of the old is another spelling of it, and no
+/// other part of either could have caused the lookup.
+fn is_new_spelling(rules: NameRules, name: &[u8], paths: &[Vec<u8>; 2]) -> bool {
+    let [old, new] = paths
+        .each_ref()
+        .map(|path| Vec::from_iter(path.split(|byte| *byte == b'/').filter(|part| !part.is_empty())));
+    new.last() == Some(&name)
+        && old.last().is_some_and(|old| rules.key(old) == rules.key(name))
+        && old.iter().chain(&new).filter(|part| **part == name).count() == 1
+}
+
+/// The old and the new path, if `thread` is in a `rename` that is no exchange.
+fn paths_of_rename(thread: u32) -> Option<[Vec<u8>; 2]> {
+    let call = SystemCall::of(thread)?;
+    let addresses = match (call.number, &call.arguments[..]) {
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename, [old, new, ..]) => [old, new],
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        (libc::SYS_renameat, [_, old, _, new, ..]) => [old, new],
+        (libc::SYS_renameat2, [_, old, _, new, flags, ..])
+            if flags & u64::from(libc::RENAME_EXCHANGE) == 0 =>
+        {
+            [old, new]
+        }
+        _ => return None,
+    };
+    let memory = call.memory()?;
+    let [old, new] = addresses.map(|address| read_path(&memory, *address));
+    Some([old?, new?])
+}
+
+/// In small aligned steps, so as to touch no page that the kernel has not read already.
+fn read_path(memory: &File, address: u64) -> Option<Vec<u8>> {
+    let (mut path, mut step) = (Vec::new(), [0; 256]);
+    while !path.contains(&0) && path.len() < MAX_PATH_BYTES {
+        let next = address.checked_add(path.len() as u64)?;
+        let step = &mut step[next as usize % 256..];
+        memory.read_exact_at(step, next).ok()?;
+        path.extend_from_slice(step);
+    }
+    path.truncate(path.iter().position(|byte| *byte == 0)?);
+    Some(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_part_of_the_new_path_is_hidden() {
+        let hides =
+            |old: &str, new: &str| is_new_spelling(NameRules::Folded, b"HULL", &[old.into(), new.into()]);
+        assert!(hides("a/hull", "a/HULL") && hides("Hull/", "HULL/"));
+        assert!(!hides("HULL", "keel") && !hides("keel", "HULL") && !hides("HULL/hull", "HULL/HULL"));
+    }
+}

@@ -1,0 +1,135 @@
+//! Saves files that stay open: as their writes grow old, at `syncfs`, and when the node stops.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use hawser_model::AttrChange;
+use hawser_tree::{Ino, UNFINISHED_XATTR};
+use tokio::sync::OwnedRwLockWriteGuard;
+use tokio::task::JoinSet;
+
+use crate::file_system::Shared;
+use crate::locks::lost::Program;
+use crate::open::file::{OpenFile, State};
+use crate::open::progress::{Change, SAVE_AFTER};
+use crate::open::save::Occasion;
+use crate::{Errno, FileSystem, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// While this is kept, writes wait.
+pub struct WritesPaused(#[expect(dead_code, reason = "it is only held")] OwnedRwLockWriteGuard<()>);
+
+pub(crate) async fn autosave(shared: Weak<Shared>) {
+    // Each file by itself, so that a large one delays no other.
+    let mut saves = JoinSet::new();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(fs) = shared.upgrade().map(FileSystem) else { continue };
+        while saves.try_join_next().is_some() {}
+        for file in fs.0.files.all() {
+            let is_idle =
+                file.state.try_lock().is_ok_and(|state| state.unsaved.is_none() && state.holders.is_empty());
+            if !is_idle && !file.is_autosaving.swap(true, Ordering::Relaxed) {
+                let fs = fs.clone();
+                saves.spawn(async move {
+                    fs.autosave_file(&file, Instant::now()).await;
+                    file.is_autosaving.store(false, Ordering::Relaxed);
+                });
+            }
+        }
+    }
+}
+
+impl FileSystem {
+    /// Saves what will be due by `then`. The file system does this by itself as time passes.
+    pub async fn autosave_as_of(&self, then: Instant) {
+        for file in self.0.files.all() {
+            self.autosave_file(&file, then).await;
+        }
+    }
+
+    async fn autosave_file(&self, file: &OpenFile, now: Instant) {
+        self.discard_unlocked_writes_to(file).await;
+        if file.is_kept().await {
+            return self.try_kept_writes_again(file).await;
+        }
+        if self.is_wal_in_use(file).await {
+            return self.share_commits(file, now).await;
+        }
+        self.overlook_leftovers(file, now).await;
+        let needs_saving = |state: &State| {
+            let is_old = state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
+            is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now)
+        };
+        if file.is_unlinked(&self.0.site) || !needs_saving(&*file.state.lock().await) {
+            return;
+        }
+        let turn = self.turn_to_save(file).await;
+        let mut state = file.state.lock().await;
+        if !needs_saving(&state) || self.may_have_refused_last_close(&state).await {
+            return;
+        }
+        state.progress.outlives_closes |= state.progress.has_outlived_close(now);
+        let is_due_elsewhere = state.progress.is_due_elsewhere(now);
+        let (is_unfinished, item) = (state.progress.change() == Change::Grown, state.item.clone());
+        // A refused save is tried again in its time.
+        state.progress.kept_since.iter_mut().filter(|_| is_due_elsewhere).for_each(|since| *since = now);
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.due = now + SAVE_AFTER / 4);
+        state.progress.closed_at = None;
+        drop(state);
+        if self.save(file, &turn, Occasion::Unasked).await.is_err() {
+            return;
+        }
+        if is_due_elsewhere && self.role_of(&item).database.is_none() {
+            if is_unfinished && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR) {
+                self.mark_unfinished(item.attrs.uid, file, true).await;
+            }
+            self.let_other_sites_see(file, &turn).await;
+        }
+    }
+
+    pub(crate) async fn mark_unfinished(&self, uid: u32, file: &OpenFile, is_unfinished: bool) {
+        let change = AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: is_unfinished.then(Vec::new) };
+        // It can fail only if the file is gone, or has all the attributes that it may have.
+        let _ = self.set_attrs(Program::node(uid), file.ino, vec![change], None).await;
+    }
+
+    /// `syncfs`: makes all writes so far durable. Other sites see them no sooner for it.
+    pub async fn save_all(&self) -> Result<()> {
+        let mut saves = JoinSet::new();
+        for file in self.0.files.all() {
+            let fs = self.clone();
+            saves.spawn(async move { fs.save_if_written(&file, &fs.turn_to_save(&file).await).await });
+        }
+        // In a task of its own, since a save must run to its end.
+        let all = async move {
+            let mut outcome = Ok(());
+            while let Some(saved) = saves.join_next().await {
+                outcome = outcome.and(saved.unwrap_or(Err(Errno::NOTCONN)));
+            }
+            outcome
+        };
+        tokio::spawn(all).await.unwrap_or(Err(Errno::NOTCONN))
+    }
+
+    /// Waits for the writes that are under way, and has later ones wait.
+    pub async fn pause_writes(&self) -> WritesPaused {
+        WritesPaused(Arc::clone(&self.0.writing).write_owned().await)
+    }
+
+    /// The files with writes that are on no disk yet.
+    pub async fn unsaved(&self) -> Vec<Ino> {
+        // One limit for all, since a neighbour that asks does not wait for long.
+        let (mut unsaved, limit) = (Vec::new(), tokio::time::Instant::now() + LOOK_EVERY / 5);
+        for file in self.0.files.all() {
+            // A save keeps the state for as long as it waits for the site.
+            match tokio::time::timeout_at(limit, tokio::task::unconstrained(file.state.lock())).await {
+                Ok(state) => unsaved.extend(state.unsaved.as_ref().map(|_| state.item.ino)),
+                Err(_) => unsaved.push(file.ino),
+            }
+        }
+        unsaved
+    }
+}

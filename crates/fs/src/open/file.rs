@@ -1,0 +1,389 @@
+//! One file that is open on this node. All of its handles share it, so each sees the others' writes.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use hawser_model::{AttrChange, Body, Content, Time};
+use hawser_site::{Family, Position, Site, SitePin, View};
+use hawser_tree::{Basis, Ino, Item};
+use tokio::sync::{Mutex, RwLock, watch};
+
+use crate::editors::Editor;
+use crate::locks::lost::{Maker, Program};
+use crate::open::appends::HalfAppended;
+use crate::open::overlaps::Overwritten;
+use crate::open::pages::PageCache;
+use crate::open::progress::{Change, Progress, SAVE_AFTER};
+use crate::open::stage::Stage;
+use crate::open::table::{Cached, OpenFiles};
+use crate::open::truncation::Truncated;
+use crate::sqlite::Index;
+use crate::{Errno, HandleId, Metadata};
+
+/// If a release has not begun this long after a close, another descriptor is still open.
+pub(crate) const RELEASE_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
+
+pub(crate) struct OpenFile {
+    pub ino: Ino,
+    /// Held for the whole of an edit, a save or a release, and taken before `state`. Readers do not
+    /// take it, so they go on while a large file is cut into chunks.
+    pub turn: Mutex<()>,
+    pub state: Mutex<State>,
+    /// Who may hold locks on the file, and through which handle they last asked.
+    pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
+    /// If it was created with `O_EXCL`, until its first save.
+    pub maker: parking_lot::Mutex<Option<Maker>>,
+    /// Shared by the releases in progress, so that they can be waited for.
+    pub releasing: RwLock<()>,
+    /// Held while the kernel is being brought up to date with it.
+    pub refreshing: Mutex<()>,
+    /// The kernel has read pages of it into its cache.
+    pub has_pages: AtomicBool,
+    /// Each is closed when such a read ends.
+    page_reads: parking_lot::Mutex<Vec<watch::Receiver<()>>>,
+    /// It has been opened to be run.
+    pub was_run: AtomicBool,
+    /// SQLite has locked it as a database.
+    pub is_database: AtomicBool,
+    /// Since when this node has left its index to another, though that was free.
+    pub giving_way: parking_lot::Mutex<Option<Instant>>,
+    pub is_autosaving: AtomicBool,
+    /// Its last write could not learn how far the site has come.
+    pub is_out_of_touch: AtomicBool,
+    pub half_appended: parking_lot::Mutex<Option<HalfAppended>>,
+    /// Shared by the saves that wait for the kernel to show that no [append](crate::open::appends) is under way.
+    pub awaiting_gap: RwLock<()>,
+    /// This node keeps other nodes' saves out until an append has ended. It changes only with the turn.
+    pub keeps_right_of_way: AtomicBool,
+    unlinked: AtomicBool,
+    table: OpenFiles,
+}
+
+pub(crate) struct State {
+    /// As the site shows it, or last showed it.
+    pub item: Item,
+    /// False once it has been unlinked, or another site has replaced it. Its handles then keep `item`.
+    pub shown: bool,
+    /// See [`hawser_tree::LastShown::changes`].
+    pub unshown_changes: Vec<AttrChange>,
+    /// See [`hawser_tree::LastShown::has_other_access`].
+    pub has_other_access: bool,
+    /// It is a conflict copy because it was renamed over one while it was open, and so has lost no name to take back.
+    pub has_replaced_copy: bool,
+    /// How far the site log had got when `item` was read.
+    position: Position,
+    /// Keeps the bytes of `item` on the disk.
+    _pin: SitePin,
+    pub unsaved: Option<Unsaved>,
+    /// Taken once much has been written. A file that stays open is saved many times, each on top of the last.
+    pub stay: Option<hawser_content::Stay>,
+    /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
+    pub holders: Vec<HandleId>,
+    /// Handles whose writes were thrown away, and the error that their writes and saves now get.
+    pub abandoned: HashMap<HandleId, Errno>,
+    /// How often unsaved writes have been thrown away.
+    pub discards: u64,
+    /// Why, the last time.
+    pub discarded_for: Errno,
+    pub pages: PageCache,
+    pub progress: Progress,
+    /// The [database](crate::sqlite) that it is or belongs to, if it has been written while that was in use.
+    pub database: Option<Ino>,
+    /// While it is in use as a database's index, this has its bytes.
+    pub index: Option<Index>,
+    /// While its writes are [kept](crate::open::refusals), the file that this node has locked for their sake.
+    pub kept_under: Option<Ino>,
+    /// The handle whose close was refused, and why, until the file is written or saved again, or that handle's release is done.
+    pub refused_close: Option<(HandleId, Errno)>,
+    /// The content that was last found to need no [announcement](crate::attributes::opening_up) before it is written over.
+    pub public_base: Option<Content>,
+    /// The site has confirmed that announcement. One whose call was interrupted is taken back.
+    pub is_announced: bool,
+}
+
+/// What the next save will consist of.
+pub(crate) struct Unsaved {
+    /// Shared only with a save in progress.
+    pub stage: Arc<Stage>,
+    /// When to save it, if no program has asked for that by then.
+    pub due: Instant,
+    pub mtime: Time,
+    pub ctime: Time,
+    /// The user who wrote last.
+    pub uid: u32,
+    /// An earlier version, if that is the last one that a writer saw.
+    pub basis: Option<Basis>,
+    /// A writer opened the file under its real name, and not as a conflict copy.
+    pub by_real_name: bool,
+    /// The handles that wrote, each with the process to credit with having seen the result.
+    pub writers: HashMap<HandleId, Option<Editor>>,
+    /// They change or cut some of the saved bytes.
+    pub overwrites: bool,
+    /// What was there, if the stage cuts the file short.
+    pub truncated: Option<Truncated>,
+    /// What its ranges were written over.
+    pub overwritten: Overwritten,
+    /// Those who made them, or may have.
+    pub programs: HashSet<Program>,
+    /// Why a close could not save them.
+    pub refused: Option<Errno>,
+    /// Some are pages of a mapping.
+    pub is_mapped: bool,
+}
+
+impl Unsaved {
+    pub fn new(stage: Stage, now: Time) -> Self {
+        Self {
+            stage: Arc::new(stage),
+            due: Instant::now() + SAVE_AFTER,
+            mtime: now,
+            ctime: now,
+            uid: 0,
+            basis: None,
+            by_real_name: false,
+            writers: HashMap::new(),
+            overwrites: false,
+            truncated: None,
+            overwritten: Overwritten::default(),
+            programs: HashSet::new(),
+            refused: None,
+            is_mapped: false,
+        }
+    }
+}
+
+impl OpenFile {
+    pub fn new(
+        site: &Site,
+        table: OpenFiles,
+        item: Item,
+        position: Position,
+        cached: Option<Cached>,
+    ) -> Self {
+        let content = content_of(&item);
+        let cached = cached.filter(|cached| cached.content == content);
+        let has_pages = cached.is_some_and(|cached| cached.has_pages);
+        let pages = PageCache::new(cached.is_some(), has_pages.then_some(content.size));
+        let (ino, _pin) = (item.ino, site.pin(content));
+        let state = State {
+            item,
+            shown: true,
+            unshown_changes: Vec::new(),
+            has_other_access: false,
+            has_replaced_copy: false,
+            position,
+            _pin,
+            unsaved: None,
+            stay: None,
+            holders: Vec::new(),
+            abandoned: HashMap::new(),
+            discards: 0,
+            discarded_for: Errno::IO,
+            pages,
+            progress: Progress::new(),
+            database: None,
+            index: None,
+            kept_under: None,
+            refused_close: None,
+            public_base: None,
+            is_announced: false,
+        };
+        Self {
+            ino,
+            turn: Mutex::new(()),
+            state: state.into(),
+            lock_owners: Default::default(),
+            maker: Default::default(),
+            releasing: RwLock::new(()),
+            refreshing: Mutex::new(()),
+            has_pages: has_pages.into(),
+            page_reads: Default::default(),
+            was_run: false.into(),
+            is_database: false.into(),
+            giving_way: Default::default(),
+            is_autosaving: false.into(),
+            is_out_of_touch: false.into(),
+            half_appended: None.into(),
+            awaiting_gap: RwLock::new(()),
+            keeps_right_of_way: false.into(),
+            unlinked: false.into(),
+            table,
+        }
+    }
+
+    /// Refused writes go with their last descriptor, but the kernel tells of that only after `close` has
+    /// returned. Whoever opens the file next must not find them.
+    pub async fn outwait_refused_writes(&self) {
+        let until = Instant::now() + RELEASE_FOLLOWS_WITHIN;
+        while self.state.lock().await.has_writes_to_discard() {
+            let is_last_look = Instant::now() > until;
+            drop(self.releasing.write().await);
+            if is_last_look {
+                break;
+            }
+            tokio::time::sleep(RELEASE_FOLLOWS_WITHIN / 50).await;
+        }
+    }
+
+    /// Waits for the release that follows a close which has just saved the file, unless that was not the last close.
+    pub async fn outwait_release(&self) {
+        let closed_at = self.state.lock().await.progress.closed_at;
+        while closed_at.is_some_and(|at| at.elapsed() < RELEASE_FOLLOWS_WITHIN)
+            && !self.state.lock().await.holders.is_empty()
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // One that has a large mapping to save is not waited for.
+        drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
+    }
+
+    /// The kernel is reading pages into its cache, until this is dropped.
+    pub fn begin_page_read(&self) -> watch::Sender<()> {
+        self.has_pages.store(true, Ordering::Relaxed);
+        let ((ended, has_ended), mut reads) = (watch::channel(()), self.page_reads.lock());
+        reads.retain(|read| read.has_changed().is_ok());
+        reads.push(has_ended);
+        ended
+    }
+
+    /// The kernel waits for those that are under way before it drops the pages, and no signal ends that wait.
+    pub async fn outwait_page_reads(&self) {
+        let reads = self.page_reads.lock().clone();
+        for mut read in reads {
+            let _ = read.changed().await;
+        }
+    }
+
+    /// Changes the unsaved writes, if there are any.
+    pub async fn update_unsaved(&self, change: impl FnOnce(&mut Unsaved)) {
+        self.state.lock().await.unsaved.as_mut().map(change);
+    }
+
+    /// Whether its writes are [kept](crate::open::refusals).
+    pub async fn is_kept(&self) -> bool {
+        self.state.lock().await.kept_under.is_some()
+    }
+
+    /// Whether it is known to have been unlinked at this site, so that saves have nowhere to go.
+    pub fn is_unlinked(&self, site: &Site) -> bool {
+        // A stale editor that deletes a file and makes it anew brings it back, as a conflict copy.
+        self.unlinked.load(Ordering::Relaxed) && site.view().tree().kept_as(self.ino).is_none()
+    }
+
+    pub fn mark_unlinked(&self) {
+        self.unlinked.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        let cached = (state.pages.is_current() && state.unsaved.is_none())
+            .then(|| Cached { content: state.base(), has_pages: *self.has_pages.get_mut() });
+        self.table.closed(self.ino, cached);
+    }
+}
+
+impl State {
+    /// The saved bytes, to which the unsaved writes apply.
+    pub fn base(&self) -> Content {
+        content_of(&self.item)
+    }
+
+    pub fn size(&self) -> u64 {
+        match (&self.index, &self.unsaved) {
+            (Some(index), _) => index.size(),
+            (None, Some(unsaved)) => unsaved.stage.size(self.base().size),
+            (None, None) => self.base().size,
+        }
+    }
+
+    /// Whether a rewrite has got no further than emptying it.
+    pub fn is_emptied(&self) -> bool {
+        self.size() == 0 && self.progress.change() == Change::Rewritten
+    }
+
+    /// Catches up with `rows`, unless it has seen later ones.
+    pub fn observe(&mut self, site: &Site, rows: &View) {
+        if rows.position() < self.position {
+            return;
+        }
+        self.position = rows.position();
+        let found = rows.tree().stat(self.item.ino);
+        self.shown = found.is_ok();
+        if let Ok(item) = found {
+            if content_of(&item) != self.base() {
+                let (pin, latest) = (site.pin(content_of(&item)), site.view());
+                // The pin has come too late if the version was replaced and reclaimed since `rows`.
+                if latest.position() > rows.position()
+                    && !site.content().holds(content_of(&item)).unwrap_or(false)
+                {
+                    return self.observe(site, &latest);
+                }
+                self.pages.outdate();
+                self._pin = pin;
+            }
+            self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
+            let has_just_replaced = !self.item.is_copy && item.seen.object != self.item.seen.object;
+            self.has_replaced_copy = item.is_copy && (self.has_replaced_copy || has_just_replaced);
+            // Equal files under one name show as one, under the least number. They may part again,
+            // and the handles must then be left with their own.
+            self.item = Item { ino: self.item.ino, ..item };
+        }
+    }
+
+    /// For when no node has the bytes of `base`. That is no loss if the site has saved over it while this
+    /// node was behind, and the caller must then start again from the version that this catches up with.
+    pub async fn has_moved_on(&mut self, site: &Site, base: Content) -> bool {
+        self.observe(site, &site.confirmed().await);
+        self.base() != base
+    }
+
+    /// The unsaved writes have become `item`.
+    pub fn saved_as(&mut self, site: &Site, item: Item) -> Option<Unsaved> {
+        self._pin = site.pin(content_of(&item));
+        self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
+        self.unshown_changes.clear();
+        let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
+        self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
+        self.observe(site, &site.view());
+        self.refused_close = None;
+        self.unsaved.take()
+    }
+
+    fn has_writes_to_discard(&self) -> bool {
+        self.kept_under.is_none() && self.refused_close.is_some()
+    }
+
+    /// Throws the unsaved writes away.
+    pub fn abandon_writes(&mut self, reason: Errno) {
+        if let Some(unsaved) = self.unsaved.take() {
+            self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
+            self.discards += 1;
+            self.discarded_for = reason;
+            self.pages.outdate();
+        }
+    }
+
+    pub fn metadata(&self, ino: Ino) -> Metadata {
+        let mut metadata = Metadata { ino, size: self.size(), ..Metadata::of(&self.item, self.shown) };
+        if let Some(unsaved) = &self.unsaved {
+            if metadata.atime == metadata.mtime {
+                // Until it is set, the access time follows the modification time.
+                metadata.atime = unsaved.mtime;
+            }
+            metadata.mtime = unsaved.mtime;
+            metadata.ctime = metadata.ctime.max(unsaved.ctime);
+        }
+        metadata
+    }
+}
+
+fn content_of(item: &Item) -> Content {
+    match item.body {
+        Body::File(content) => content,
+        _ => unreachable!("only regular files are opened, and an inode keeps its kind"),
+    }
+}

@@ -1,0 +1,21 @@
+//! Open files: their handles, the writes that are staged, and the saves that those become.
+//!
+//! A write stays on this node, in a [`stage`], until a [`save`] makes it durable on a majority of the site.
+
+pub(crate) mod appends;
+pub(crate) mod autosave;
+pub(crate) mod duplicates;
+pub(crate) mod file;
+pub(crate) mod handles;
+pub(crate) mod overlaps;
+pub(crate) mod page_copies;
+pub(crate) mod pages;
+pub(crate) mod progress;
+pub(crate) mod recovery;
+pub(crate) mod refusals;
+pub(crate) mod save;
+pub(crate) mod stage;
+pub(crate) mod strays;
+pub(crate) mod table;
+pub(crate) mod truncation;
+pub(crate) mod writers;

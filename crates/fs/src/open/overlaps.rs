@@ -1,0 +1,151 @@
+//! Finds out whether staged writes would cover what another node has saved since they were made.
+//!
+//! Neither can simply give way: the other's bytes were saved later, but may have been written earlier.
+//! So the stage is applied, and the version that it would spoil stays as a conflict copy.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::Content;
+use hawser_site::{Site, SitePin};
+
+use crate::error::Cause;
+use crate::open::file::{OpenFile, State};
+use crate::{Edit, FileSystem, Result};
+
+const COMPARED_AT_ONCE: u64 = 1 << 20;
+
+/// How long a write waits for its node to catch up. If it goes on without, that costs at most a needless copy.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
+
+/// The saved content that the file had when each staged range was last written.
+#[derive(Default)]
+pub(crate) struct Overwritten {
+    /// By the range's start: its end, and that content. No two overlap.
+    ranges: BTreeMap<u64, (u64, Content)>,
+    pins: HashMap<Content, SitePin>,
+    /// A store into a mapping [is known to cover](FileSystem::store_covers_later_save) a later save.
+    pub has_late_store: bool,
+}
+
+impl Overwritten {
+    /// Notes `base` for those parts of `range` that have none.
+    pub fn fill(&mut self, site: &Site, mut range: Range<u64>, base: Content) {
+        self.pins.entry(base).or_insert_with(|| site.pin(base));
+        while !range.is_empty() {
+            let before = self.ranges.range_mut(..range.end).next_back();
+            let (start, end) = before.as_ref().map_or((0, 0), |(start, (end, _))| (**start, *end));
+            let gap = end.max(range.start)..range.end;
+            match before {
+                _ if gap.is_empty() => {}
+                Some((_, before)) if *before == (gap.start, base) => before.0 = gap.end,
+                _ => _ = self.ranges.insert(gap.start, (gap.end, base)),
+            }
+            range.end = start;
+        }
+    }
+
+    pub fn remove(&mut self, range: Range<u64>) {
+        while let Some((&start, &(end, base))) = self.ranges.range(..range.end).next_back()
+            && end > range.start
+        {
+            self.ranges.remove(&start);
+            self.ranges.extend((start < range.start).then_some((start, (range.start, base))));
+            self.ranges.extend((end > range.end).then_some((range.end, (end, base))));
+        }
+    }
+}
+
+impl FileSystem {
+    /// A save that has returned came before this write, and must not be taken for a later one.
+    pub(crate) async fn catch_up_before_writing(&self, file: &OpenFile) {
+        let site = &self.0.site;
+        if file.state.lock().await.unsaved.as_ref().is_some_and(|unsaved| unsaved.truncated.is_some()) {
+            return;
+        }
+        // A node that is cut off makes only the first of many writes wait.
+        if !file.is_out_of_touch.load(Ordering::Relaxed) || !site.lease_left().is_zero() {
+            let fresh = tokio::time::timeout(CATCH_UP_WITHIN, site.fresh()).await;
+            file.is_out_of_touch.store(fresh.is_err(), Ordering::Relaxed);
+        }
+        file.state.lock().await.observe(site, &site.view());
+    }
+
+    /// Whether a page that is being written back would change a byte which is no longer as it `was` in the mapping.
+    /// The node hears of a store only now, often because another node's save has made the kernel drop the page.
+    pub(crate) async fn store_covers_later_save(
+        &self,
+        state: &State,
+        edit: &Edit,
+        was: &[Option<u8>],
+    ) -> bool {
+        let (Edit::Write { offset, data }, base) = (edit, state.base()) else { return false };
+        if was.iter().all(Option::is_none) || state.database.is_some() || *offset >= base.size {
+            return false;
+        }
+        let len = data.len().min((base.size - offset) as usize);
+        let is = match &state.unsaved {
+            Some(unsaved) => {
+                self.read_staged(base, &unsaved.stage, *offset, len).await.ok().and_then(|it| it.ok())
+            }
+            None => self.0.site.read(base, *offset, len).await.ok(),
+        };
+        // What cannot be read may be anything.
+        let Some(is) = is else { return true };
+        // Bytes that this node's own calls have written since are left out of the write-back.
+        let trusted = state.pages.trusted(*offset..offset + is.len() as u64);
+        let mut places = trusted.into_iter().flatten().map(|at| (at - offset) as usize);
+        places.any(|at| was[at].is_some_and(|was| was != is[at]) && is[at] != data[at])
+    }
+
+    /// Whether the stage would change a byte that has been saved since it was staged.
+    pub(crate) async fn covers_later_save(&self, state: &State) -> Result<bool> {
+        // A database's locks put its writes in order.
+        let Some(unsaved) = state.unsaved.as_ref().filter(|_| state.database.is_none()) else {
+            return Ok(false);
+        };
+        if unsaved.overwritten.has_late_store {
+            return Ok(true);
+        }
+        let (site, present) = (&self.0.site, state.base());
+        let read = async |content: Content, range: Range<u64>| match content.size.min(range.end) {
+            end if end > range.start => site.read(content, range.start, (end - range.start) as usize).await,
+            _ => Ok(Bytes::new()),
+        };
+        for (&start, &(end, earlier)) in &unsaved.overwritten.ranges {
+            let (mut offset, end) = (start, end.min(present.size));
+            while earlier != present && offset < end {
+                let range = offset..end.min(offset + COMPARED_AT_ONCE);
+                // What cannot be read may be anything.
+                let (Ok(was), Ok(is)) =
+                    (read(earlier, range.clone()).await, read(present, range.clone()).await)
+                else {
+                    return Ok(true);
+                };
+                if was != is {
+                    let staged = self.read_staged(present, &unsaved.stage, offset, is.len()).await?;
+                    let (was, staged) =
+                        (was.iter().chain(std::iter::repeat(&0)), staged.map_err(Cause::errno)?);
+                    if is.iter().zip(was).zip(&staged).any(|((is, was), staged)| is != was && is != staged) {
+                        return Ok(true);
+                    }
+                }
+                offset =
+                    if range.end < end { next_data(site, [earlier, present], range.end).await } else { end };
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The first offset, `from` on, at which either may have anything but a hole. A range can span terabytes of holes.
+async fn next_data(site: &Site, contents: [Content; 2], from: u64) -> u64 {
+    let store = site.content().clone();
+    let next = move |content: Content| {
+        Some(store.next_data(content, from).unwrap_or(from).max(from)).filter(|at| *at < content.size)
+    };
+    hawser_site::blocking(move || contents.into_iter().filter_map(next).min().unwrap_or(u64::MAX)).await
+}

@@ -1,0 +1,72 @@
+//! Gives a truncation its place among other nodes' saves.
+//!
+//! It is staged like a write, so the site hears of it late. But it cuts only what the file had when it was called:
+//! what another node has saved since then came after it.
+
+use std::sync::Arc;
+
+use hawser_model::Content;
+use hawser_site::View;
+use hawser_tree::{LastSaves, Manner};
+
+use crate::open::file::State;
+
+/// The file as a staged truncation found it.
+#[derive(Clone, Copy)]
+pub(crate) struct Truncated {
+    content: Content,
+    saves: LastSaves,
+}
+
+/// What a save keeps of the file's present bytes, beyond those that its stage leaves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Spared {
+    Nothing,
+    /// Those from this offset on, which were appended. They go to the end.
+    Tail(u64),
+    /// All, as a conflict copy: some are newer than the stage that cuts or [covers](crate::open::overlaps) them.
+    Copy,
+}
+
+impl State {
+    /// `rows` must be those that it has last observed.
+    pub fn as_truncated(&self, rows: &View) -> Truncated {
+        Truncated { content: self.base(), saves: rows.tree().last_saves(self.item.ino) }
+    }
+
+    /// Readies the stage to be saved over the file as `rows` have it.
+    pub fn order_truncation(&mut self, rows: &View) -> Spared {
+        let Some(then) = self.unsaved.as_ref().and_then(|unsaved| unsaved.truncated).filter(|_| self.shown)
+        else {
+            return Spared::Nothing;
+        };
+        let (now, unsaved) = (self.as_truncated(rows), self.unsaved.as_mut().expect("it has a truncation"));
+        // The site keeps no account of a file that it has not saved, or has taken over from another site.
+        if now.saves.latest.is_none() && now.content == then.content {
+            return Spared::Nothing;
+        }
+        let is_rewritten = now.saves.rewritten_at != then.saves.rewritten_at;
+        let is_only_appended_to = !is_rewritten
+            && now.saves.patched_at == then.saves.patched_at
+            && (now.content == then.content
+                || now.saves.latest == Some(Manner::Append) && now.content.size > then.content.size);
+        let stage = Arc::get_mut(&mut unsaved.stage).expect("no save is in progress");
+        if is_only_appended_to {
+            if now.content == then.content {
+                return Spared::Nothing;
+            }
+            self.pages.outdate();
+            Spared::Tail(then.content.size)
+        } else if is_rewritten && stage.forget_emptying() {
+            // A later truncation has done its work.
+            unsaved.truncated = None;
+            self.pages.outdate();
+            Spared::Nothing
+        } else if stage.replaces_all() && now.saves.latest == Some(Manner::Rewrite) || now.content.size == 0 {
+            // Of two programs that rewrite a file at once, the last to save wins.
+            Spared::Nothing
+        } else {
+            Spared::Copy
+        }
+    }
+}

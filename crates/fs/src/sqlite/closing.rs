@@ -1,0 +1,172 @@
+//! The end of a transaction, and of a database's use at this site.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use hawser_content::Store;
+use hawser_model::{Body, Content, Name};
+use hawser_replica::{Command, Refusal};
+use hawser_tree::{Call, CallError, Companion, Ino, Item, NO_NODE, Plan, Save};
+use tokio::time::sleep;
+
+use super::{journal, wal};
+use crate::error::Cause;
+use crate::file_system::{Shared, now};
+use crate::open::file::{OpenFile, Unsaved};
+use crate::open::handles::Handle;
+use crate::open::save::{Occasion, Turn};
+use crate::{Errno, FileSystem, Result};
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+impl FileSystem {
+    /// Call it before removing the name `companion`. SQLite does that once the database is whole without it,
+    /// and other sites must hear of the two in that order.
+    pub(crate) async fn complete_database(&self, dir: Ino, companion: &Name) -> Result<()> {
+        let Some((Companion::Journal | Companion::Wal, name)) = Companion::of(companion) else {
+            return Ok(());
+        };
+        let database = self.0.site.view().tree().lookup(dir, &name).ok();
+        let database = database.filter(|database| self.0.site.is_locked_here(database.ino));
+        let Some(database) = database.and_then(|database| self.0.files.get(database.ino)) else {
+            return Ok(());
+        };
+        let turn = database.turn.lock().await;
+        self.save(&database, &turn, Occasion::Close).await?;
+        self.call_whole(&database, &turn).await;
+        Ok(())
+    }
+
+    /// Call it before a close gives up the locks on a database or its index. Whoever comes next must find all
+    /// that was written, and the companion is closed only afterwards: by SQLite, or by the kernel after a kill.
+    pub(crate) async fn hand_over_database(&self, file: &OpenFile) -> Result<()> {
+        let item = file.state.lock().await.item.clone();
+        let Some((database, _, companion)) = self.database_with_companion(&item) else { return Ok(()) };
+        let mut saved = Ok(());
+        for file in [companion, database].into_iter().filter_map(|item| self.0.files.get(item.ino)) {
+            saved = saved.and(self.save_for_others(&file, None).await);
+        }
+        saved
+    }
+
+    /// The database that `file` is or belongs to, with its log or else its journal.
+    fn database_with_companion(&self, file: &Item) -> Option<(Item, Companion, Item)> {
+        let rows = self.0.site.view();
+        // It may have got another name since its handle last looked.
+        let file = rows.tree().stat(file.ino).unwrap_or_else(|_| file.clone());
+        let database = rows.tree().database_of(&file.place).map_or(file, |(_, it)| it);
+        let find = |kind| Some((kind, rows.tree().companion_of(&database.place, kind)?));
+        let (kind, companion) = find(Companion::Wal).or_else(|| find(Companion::Journal))?;
+        Some((database, kind, companion))
+    }
+
+    /// If the release of `handle` would throw away a database's writes, or let other sites see a part of one that
+    /// is in use, puts that off until they are saved and it no longer is, and returns true.
+    pub(crate) async fn let_go_with_database(&self, handle: &Arc<Handle>, _: &Turn<'_>) -> bool {
+        let mut state = handle.file.state.lock().await;
+        // Files that are only being copied here must stay just as they are.
+        if state.database.is_none() {
+            return false;
+        }
+        let is_last_writer = |unsaved: &Unsaved| unsaved.writers.keys().eq([&handle.id]);
+        let is_kept = state.kept_under.is_some() && state.unsaved.as_ref().is_some_and(is_last_writer);
+        if !is_kept {
+            self.leave_unsaved_writes(handle, &mut state);
+            if state.holders != [handle.id] || self.database_with_companion(&state.item).is_none() {
+                return false;
+            }
+        }
+        let (fs, handle, ino) = (self.clone(), handle.clone(), state.item.ino);
+        tokio::spawn(async move {
+            while handle.file.is_kept().await {
+                sleep(TRY_AGAIN_AFTER / 10).await;
+            }
+            loop {
+                fs.0.site.watch_locks(|| !fs.is_in_use(ino)).await;
+                if fs.clear_up(ino, true).await {
+                    break;
+                }
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+            fs.let_go(&handle, &handle.file.turn.lock().await).await
+        });
+        true
+    }
+
+    /// Whether the database that `file` is or belongs to has a companion, and is locked. It is found anew each
+    /// time, since another site's version may take its name as soon as it is not.
+    fn is_in_use(&self, file: Ino) -> bool {
+        let rows = self.0.site.view();
+        let found = rows.tree().stat(file).ok().and_then(|file| self.database_with_companion(&file));
+        found.is_some_and(|(database, ..)| rows.tree().is_locked(database.ino))
+    }
+
+    /// Does what the next program to open the database of `part` would: rolls back the transaction in its journal, or copies
+    /// in the commits in its log, and removes those. They are left by a program that is killed or may only read,
+    /// and by two that close at once. Otherwise the first reader at each other site would make a version of its own.
+    ///
+    /// Returns false if it must be tried again, since a program has come meanwhile or the disk is full.
+    async fn clear_up(&self, part: Ino, claim: bool) -> bool {
+        !matches!(self.try_to_clear_up(part, claim).await, Err(Errno::AGAIN | Errno::NOSPC))
+    }
+
+    async fn try_to_clear_up(&self, part: Ino, claim: bool) -> Result<()> {
+        let (site, rows) = (&self.0.site, self.0.site.view());
+        let found = rows.tree().stat(part).ok().and_then(|file| self.database_with_companion(&file));
+        let Some((database, kind, companion)) = found else { return Ok(()) };
+        let (&Body::File(old), &Body::File(pages)) = (&database.body, &companion.body) else { return Ok(()) };
+        // What has come from another site is that site's to go on with.
+        if pages != Content::EMPTY && companion.author != rows.tree().site() {
+            return Ok(());
+        }
+        let index =
+            rows.tree().companion_of(&database.place, Companion::Index).filter(|_| kind == Companion::Wal);
+        let files = [database.clone(), companion].into_iter().chain(index);
+        let premises: Vec<_> = files.filter_map(|file| Some((rows.tree().locate(file.ino)?, file))).collect();
+        let _pins = [old, pages].map(|content| site.content().pin(content));
+        drop(rows);
+
+        let recover = move |store: &Store| match kind {
+            Companion::Wal if wal::is_sqlite(store, old, pages)? => {
+                wal::checkpointed(store, old, pages).map(Some)
+            }
+            Companion::Journal => Ok(journal::rolled_back(store, old, pages)?.map(Some)),
+            _ => Ok(None),
+        };
+        let Some(recovered) = self.build_on(&[old, pages], recover).await? else { return Ok(()) };
+        let mut calls = Vec::new();
+        if let Some(saved) = &recovered {
+            site.secure(saved).await.map_err(Cause::errno)?;
+            calls.push(Call::Save(Save { claim, ..Save::new(database.ino, saved.content, now()) }));
+        }
+        calls.extend(premises.iter().skip(1).map(|(at, _)| Call::Unlink(at.clone(), None)));
+        let plan = Plan { premises, unlocked: vec![database.ino], calls, clears_up: true, ..Plan::default() };
+        match site.execute(Command::CarryOut { uid: database.attrs.uid, plan }).await {
+            Err(Refusal::Call(CallError::Changed)) => Err(Errno::AGAIN),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Has the leader clear up the databases that were open on a node which has died or stopped.
+///
+/// They claim no name, since this site may have been restored from a backup.
+pub(crate) async fn clear_up_after_dead_nodes(shared: Weak<Shared>) {
+    loop {
+        sleep(TRY_AGAIN_AFTER).await;
+        let Some(fs) = shared.upgrade().map(FileSystem) else { continue };
+        let site = &fs.0.site;
+        if !*site.leading().borrow() {
+            continue;
+        }
+        site.ready().await;
+        let held = site.view().tree().held_by(NO_NODE);
+        for ino in held {
+            let Ok(file) = site.view().tree().stat(ino) else { continue };
+            if !fs.is_in_use(ino) && fs.clear_up(ino, false).await {
+                // It can fail only if the file is gone, and its hold with it.
+                drop(site.call(file.attrs.uid, Call::Release { ino, node: NO_NODE }).await);
+            }
+        }
+    }
+}

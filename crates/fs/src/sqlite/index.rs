@@ -1,0 +1,152 @@
+//! The index of a write-ahead log, `NAME-shm`, is memory that a database's programs share by mapping a file.
+//!
+//! They are all on one node, and the first of them builds it afresh. So its bytes stay in that node's memory
+//! and are never saved: no full disk can refuse them, and no older index can come back in their place.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_site::Family;
+use hawser_tree::{Companion, Ino};
+use parking_lot::Mutex;
+
+use crate::open::file::{OpenFile, State};
+use crate::open::handles::Handle;
+use crate::open::page_copies::TwinsOf;
+use crate::{Edit, Errno, FileSystem, LockRequest, Result};
+
+/// SQLite locks this byte before it touches an index, and until it closes it. A file that merely has
+/// such a name is saved like any other.
+const IN_USE_BYTE: u64 = 128;
+/// Its transactions lock the bytes from here up to that one.
+const FIRST_LOCK_BYTE: u64 = 120;
+
+/// SQLite's pauses between its tries for an index grow to a third of a second. On a busy machine the calls with which it
+/// then takes the index can need seconds more.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
+
+/// For each user on a node. That is enough for logs of over 100 GB.
+const USER_BYTES: u64 = 256 << 20;
+
+/// How much memory each user's indexes have.
+#[derive(Clone, Default)]
+pub(crate) struct IndexMemory(Arc<Mutex<HashMap<u32, u64>>>);
+
+pub(crate) struct Index {
+    bytes: Vec<u8>,
+    /// The owners of the locks on [`IN_USE_BYTE`].
+    users: HashSet<u64>,
+    memory: IndexMemory,
+    /// Whose memory it counts as.
+    uid: u32,
+}
+
+impl Index {
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn read(&self, offset: u64, len: usize) -> Bytes {
+        let [from, to] = [offset, offset.saturating_add(len as u64)].map(|at| at.min(self.size()) as usize);
+        Bytes::copy_from_slice(&self.bytes[from..to])
+    }
+
+    pub fn apply(&mut self, edit: &Edit) -> Result<()> {
+        let reach = edit.reach(self.size());
+        self.resize(if matches!(edit, Edit::Truncate(_)) { reach } else { reach.max(self.size()) })?;
+        let before_reach = &mut self.bytes[..reach as usize];
+        match edit {
+            Edit::Write { data, .. } | Edit::Append(data) => {
+                before_reach[reach as usize - data.len()..].copy_from_slice(data)
+            }
+            Edit::Zero(Range { start, .. }) => before_reach[*start as usize..].fill(0),
+            Edit::Grow(_) | Edit::Truncate(_) => {}
+        }
+        Ok(())
+    }
+
+    fn resize(&mut self, size: u64) -> Result<()> {
+        let mut users = self.memory.0.lock();
+        let taken = (users.get(&self.uid).unwrap_or(&0) - self.size()).saturating_add(size);
+        if taken > USER_BYTES {
+            return Err(Errno::NOMEM);
+        }
+        users.insert(self.uid, taken);
+        users.retain(|_, taken| *taken > 0);
+        drop(users);
+        self.bytes.resize(size as usize, 0);
+        self.bytes.shrink_to(2 * size as usize);
+        Ok(())
+    }
+}
+
+impl Drop for Index {
+    fn drop(&mut self) {
+        self.resize(0).expect("nothing needs no memory");
+    }
+}
+
+impl FileSystem {
+    /// If `request` is for a lock on the index of a database that is in use, that database.
+    pub(crate) async fn database_indexed_by(&self, file: &OpenFile, request: &LockRequest) -> Option<Ino> {
+        if request.family != Family::Posix || !(FIRST_LOCK_BYTE..=IN_USE_BYTE).contains(request.range.start())
+        {
+            return None;
+        }
+        let role = self.role_of(&file.state.lock().await.item);
+        role.database.filter(|_| role.companion == Some(Companion::Index))
+    }
+
+    /// Whether to tell SQLite that an index which `is_free` is not, because a program on another node has waited longer.
+    ///
+    /// SQLite only tries now and then, for ten seconds, so a node whose programs come back at once would keep the
+    /// index to itself. Each takes its lock on the database first, and those locks are the queue.
+    pub(crate) async fn gives_way(&self, index: &OpenFile, database: Ino, is_free: bool) -> bool {
+        let (site, is_in_use) = (&self.0.site, index.state.lock().await.index.is_some());
+        let is_behind = site.view().first_to_lock(database).is_some_and(|first| first != site.node());
+        let Some(database) = self.0.files.get(database) else { return false };
+        let mut since = database.giving_way.lock();
+        *since = (is_free && is_behind && !is_in_use).then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() < GIVE_WAY_FOR)
+    }
+
+    /// Call it once `request` has been granted. Unless a program here has kept the index in use all along,
+    /// another node may have written the log meanwhile, so the index starts empty.
+    pub(crate) async fn use_index(&self, handle: &Handle, database: Ino, request: &LockRequest) {
+        if request.range != (IN_USE_BYTE..=IN_USE_BYTE) {
+            return;
+        }
+        let mut state = handle.file.state.lock().await;
+        if state.index.is_none() {
+            let (bytes, users, memory) = (Vec::new(), HashSet::new(), self.0.indexes.clone());
+            self.replace_index(
+                &handle.file,
+                &mut state,
+                Some(Index { bytes, users, memory, uid: handle.uid }),
+            );
+            state.database = Some(database);
+        }
+        state.index.iter_mut().for_each(|index| _ = index.users.insert(request.owner));
+    }
+
+    /// Call it before `owner` unlocks `range`, since another node may then take over.
+    pub(crate) async fn leave_index(&self, file: &OpenFile, owner: u64, range: &RangeInclusive<u64>) {
+        let mut state = file.state.lock().await;
+        if let Some(index) = state.index.as_mut().filter(|_| range.contains(&IN_USE_BYTE))
+            && index.users.remove(&owner)
+            && index.users.is_empty()
+        {
+            self.replace_index(file, &mut state, None);
+        }
+    }
+
+    fn replace_index(&self, file: &OpenFile, state: &mut State, index: Option<Index>) {
+        state.index = index;
+        state.pages.outdate();
+        state.pages.twins = TwinsOf::new();
+        self.refresh(file);
+    }
+}

@@ -1,0 +1,191 @@
+//! SQLite databases, which are several files that are right only together.
+//!
+//! Whoever opens a database and finds a journal or a write-ahead log beside it takes that for the remains
+//! of a crash, and writes it into the database: even a program that only reads. So other sites are never
+//! sent these [companions](Companion) while the database is in use. They get the database alone, whole:
+//! after each transaction if it has a journal, and every few seconds with its log's commits copied in.
+//! `journal/locks-and-other-sites.md` has the reasons.
+
+mod backoff;
+mod closing;
+mod index;
+mod journal;
+mod pages;
+mod wal;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use hawser_model::Content;
+use hawser_site::Family;
+use hawser_tree::{Companion, Ino, Item};
+
+pub(crate) use self::backoff::Backoff;
+pub(crate) use self::closing::clear_up_after_dead_nodes;
+pub(crate) use self::index::{Index, IndexMemory};
+use crate::error::Cause;
+use crate::locks::lost::lock_is_lost;
+use crate::open::file::OpenFile;
+use crate::open::handles::Handle;
+use crate::{Errno, FileSystem, LockRequest, Result};
+
+/// They are at the same offsets in every database, as part of its documented format.
+const SHARED_BYTES: RangeInclusive<u64> = 0x4000_0002..=0x4000_01ff;
+
+/// A commit waits this long for others to go with it.
+const SHARE_AFTER: Duration = Duration::from_secs(2);
+
+/// However long the log, reading it takes no more than one part in so many of the time.
+const REST_PER_WORK: u32 = 10;
+
+/// What a file is to a database, and what follows for its saves.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Role {
+    /// The locked file whose companion it is. Or itself, if it is locked and has a companion.
+    pub database: Option<Ino>,
+    /// Which companion it is.
+    pub companion: Option<Companion>,
+    /// It is an index, which SQLite can make again. That is not told by its name alone: SQLite has locked its database here.
+    pub is_disposable: bool,
+    /// Not even an `fsync` lets other sites see it.
+    pub stays_here: bool,
+    /// It holds this site's transactions. A site that has only cleared up after another's crash must not
+    /// take the name from that.
+    pub claims: bool,
+}
+
+/// Whether this is the lock that SQLite holds on a database for as long as it reads.
+pub(crate) fn is_on_database(request: &LockRequest) -> bool {
+    request.family == Family::Posix && request.range == SHARED_BYTES
+}
+
+impl FileSystem {
+    pub(crate) fn role_of(&self, file: &Item) -> Role {
+        let rows = self.0.site.view();
+        let view = rows.tree();
+        // A lock that this node has lost counts too, so that its holder's writes can be refused.
+        let is_locked = |ino| view.is_locked(ino) || self.0.site.is_locked_here(ino);
+        if let Some((kind, database)) = view.database_of(&file.place).filter(|(_, it)| is_locked(it.ino)) {
+            let claims = kind != Companion::Index;
+            let is_sqlites =
+                self.0.files.get(database.ino).is_some_and(|it| it.is_database.load(Ordering::Relaxed));
+            let is_disposable = kind == Companion::Index && is_sqlites;
+            return Role {
+                database: Some(database.ino),
+                companion: Some(kind),
+                is_disposable,
+                stays_here: true,
+                claims,
+            };
+        }
+        if !is_locked(file.ino) {
+            return Role::default();
+        }
+        let [journal, wal] =
+            [Companion::Journal, Companion::Wal].map(|it| view.companion_of(&file.place, it));
+        Role {
+            database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
+            companion: None,
+            is_disposable: false,
+            stays_here: wal.is_some(),
+            claims: journal.iter().chain(&wal).any(|companion| companion.author == view.site()),
+        }
+    }
+
+    /// An index is shared by all who use it, so it is out of date if any of them has lost its lock.
+    pub(crate) fn check_index(&self, index: &Handle, database: Ino) -> Result<()> {
+        if self.0.site.lost_locks().iter().any(|lost| lost.file == index.file.ino) {
+            return Err(lock_is_lost());
+        }
+        self.check_locks_of(index.opener(), Some(database))
+    }
+
+    /// A program that has lost its lock may not finish a query, whose later pages could be another transaction's.
+    pub(crate) fn check_lock_for_reading(&self, handle: &Handle, file: &Item) -> Result<()> {
+        let database = match handle.locks_database.load(Ordering::Relaxed) {
+            true => Some(handle.file.ino),
+            false => Companion::of(&file.place.name).and_then(|_| self.role_of(file).database),
+        };
+        let Some(database) = database else { return Ok(()) };
+        let locks_it = |other: &Handle| {
+            (other.file.ino, other.process) == (database, handle.process)
+                && other.locks_database.load(Ordering::Relaxed)
+        };
+        let is_stopped =
+            self.is_stopped([handle.opener()], Some(database)) && !self.0.handles.those(locks_it).is_empty();
+        // SQLite would report `EIO` as a corrupt database.
+        if is_stopped { Err(Errno::NOLCK) } else { Ok(()) }
+    }
+
+    pub(crate) async fn is_wal_in_use(&self, file: &OpenFile) -> bool {
+        self.database_using(file).await.is_some()
+    }
+
+    /// The database whose log this is, if it is locked, and open on this node.
+    async fn database_using(&self, file: &OpenFile) -> Option<Arc<OpenFile>> {
+        let state = file.state.lock().await;
+        Companion::of(&state.item.place.name)?;
+        let role = self.role_of(&state.item);
+        let database = role.database.filter(|_| role.companion == Some(Companion::Wal) && state.shown)?;
+        self.0.files.get(database)
+    }
+
+    /// If it is time, lets other sites see the database with the commits that are in its log, `wal`.
+    pub(crate) async fn share_commits(&self, wal: &OpenFile, now: Instant) {
+        let state = wal.state.lock().await;
+        let is_due = state.progress.kept_since.is_some_and(|since| since + SHARE_AFTER <= now)
+            || state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
+        drop(state);
+        let Some(database) = self.database_using(wal).await.filter(|_| is_due) else {
+            return;
+        };
+        let began = Instant::now();
+        let shared = self.try_to_share_commits(&database, wal).await;
+        if let Err(error) = shared {
+            tracing::warn!(ino = database.ino.0, "a database's latest commits wait for other sites: {error}");
+        }
+        let mut state = wal.state.lock().await;
+        if state.progress.kept_since.is_some() || shared.is_err() {
+            state.progress.kept_since = Some(began + began.elapsed() * REST_PER_WORK);
+        }
+    }
+
+    async fn try_to_share_commits(&self, database: &OpenFile, wal: &OpenFile) -> Result<()> {
+        let site = &self.0.site;
+        // With both turns neither file changes, so they are saved as a killed program would leave them.
+        let (turn, wal_turn) = (database.turn.lock().await, wal.turn.lock().await);
+        self.save_if_written(wal, &wal_turn).await?;
+        self.save_if_written(database, &turn).await?;
+        let (old, log) = (database.state.lock().await.base(), wal.state.lock().await.base());
+        let _pins = [old, log].map(|content| site.content().pin(content));
+        wal.state.lock().await.progress.kept_since = None;
+        drop(wal_turn);
+
+        let state = database.state.lock().await;
+        if state.holders.is_empty() && log.size == 0 {
+            return Ok(());
+        }
+        drop(state);
+        let checkpointed =
+            self.build_on(&[old, log], move |store| wal::checkpointed(store, old, log)).await?;
+        if let Some(checkpointed) = &checkpointed {
+            site.secure(checkpointed).await.map_err(Cause::errno)?;
+        }
+        // Its last program may have closed it meanwhile, and others have gone on with it on another node.
+        if !self.is_wal_in_use(wal).await || !site.is_locked_here(database.ino) {
+            return Ok(());
+        }
+        let public = checkpointed.as_ref().map_or(old, |saved| saved.content);
+        self.show_instead(database, &turn, Some(public), false).await?;
+
+        // A log that other sites got after a crash would corrupt the database that they get now.
+        let wal_turn = wal.turn.lock().await;
+        let state = wal.state.lock().await;
+        let was_sent = !site.view().tree().readable_of(state.item.seen.object).is_empty();
+        let has_more = state.base() != log;
+        drop(state);
+        self.show_instead(wal, &wal_turn, was_sent.then_some(Content::EMPTY), has_more).await
+    }
+}

@@ -1,0 +1,607 @@
+//! The conflict rules: what each operation does to an object that may not be as its author saw it.
+//!
+//! An operation changes one object. It reads no other, except that a directory's move walks the
+//! ancestors of its target. That keeps replay local, and is possible because two rules are derived
+//! rather than applied: a deleted directory is shown for as long as something in it is, and names
+//! are made unique when they are listed.
+
+use hawser_model::{
+    Action, AttrChange, Attrs, Barriers, Body, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op,
+    Passage, Place, Seen, Time, VersionId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::backup_name::is_backup_of;
+use crate::object::{
+    Arrival, Aside, Branch, Dismissal, Doubt, LateChange, Note, NoteKind, Object, OldVersion, Position,
+    Stamp, Trail, Version,
+};
+use crate::{Ascent, forget};
+
+/// The most lost files that one directory has records of, since all of those are read with it.
+const MAX_LOSSES: usize = 256;
+
+/// What the rules need from outside the object that they change.
+pub trait Surroundings {
+    /// A version given to [`Self::keep_old_version`].
+    fn old_version(&self, seen: Seen) -> Option<OldVersion>;
+
+    /// Remembers a superseded version, replacing any earlier memory of it.
+    fn keep_old_version(&mut self, object: ObjectId, old: OldVersion);
+
+    /// Forgets a superseded version, if it is remembered.
+    fn forget_old_version(&mut self, seen: Seen);
+
+    /// The parent of a directory at this point in the order, deleted or not.
+    fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId>;
+}
+
+/// What an operation takes from its entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Context {
+    /// Its position in the order, and its author.
+    pub arrival: Arrival,
+    /// See [`Entry::ashore`].
+    pub ashore: bool,
+}
+
+impl Context {
+    /// For the operation at `index` in `entry`, which is committed if it has a `csn`.
+    pub fn new(entry: &Entry, index: usize, csn: Option<Csn>) -> Self {
+        let origin = entry.id.origin;
+        let by = Stamp { site: origin.site, uid: entry.uid, seconds: entry.wall_seconds };
+        Self {
+            arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by },
+            ashore: entry.ashore,
+        }
+    }
+}
+
+/// Which rule decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Outcome {
+    /// The object was as its author saw it, or the difference does not matter.
+    Applied,
+    /// Somebody else had done the same thing.
+    AlreadyDone,
+    /// Somebody else saved first, so this version starts a fork.
+    Forked,
+    /// Likewise, from a version that has been forgotten. Its rights depend on what the other branches hold.
+    ForkedFromForgotten,
+    /// The file had been deleted, and the edit brought it back.
+    RevivedByWrite,
+    /// It had been deleted, and the move brought it back.
+    RevivedByMove,
+    /// Skipped, because it had been moved elsewhere.
+    MoveMetMove,
+    /// Skipped, because the directory would be inside itself.
+    MoveMetCycle,
+    /// The file is kept, because it has been edited.
+    DeleteMetEdit,
+    /// It is kept, because it has been moved.
+    DeleteMetMove,
+    /// It is kept, because another site chose it over the other side of a conflict.
+    DeleteMetKeep,
+    /// It had been deleted, and is back as it was.
+    Revived,
+    /// The file had been forgotten, so this version begins it again.
+    Recovered,
+    /// Attributes were changed on a version that has been superseded, and on those made from it.
+    ChangedLate,
+    /// It had been moved out from behind a barrier by somebody who had not passed that, and is back.
+    TakenBack,
+    /// Likewise, but it cannot go back, and is where only an administrator can reach it.
+    Quarantined,
+}
+
+/// The operation does not follow from those before it. No honest log has one, and it changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Inapplicable {
+    /// See the message.
+    #[error("it depends on a file, version or directory that no earlier entry made")]
+    Unknown,
+    /// See the message.
+    #[error("it makes a file or version that exists already")]
+    Duplicate,
+    /// See the message.
+    #[error("it writes to a directory, or puts something inside a file")]
+    WrongKind,
+}
+
+/// Applies `op` to the object that it names, which is `None` until it has been created.
+/// Whoever calls must have checked that what it names was made, since that looks the same as forgotten.
+pub fn apply(
+    object: &mut Option<Object>,
+    op: &Op,
+    context: &Context,
+    around: &mut impl Surroundings,
+) -> Result<Outcome, Inapplicable> {
+    if op.action == Action::Forget {
+        forget::forget(object, op.seen, context, around);
+        return Ok(Outcome::Applied);
+    }
+    let Some(object) = object else {
+        let Action::Create { place, body, mtime, attrs } = &op.action else {
+            return Ok(forget::recover(object, op, context));
+        };
+        let head = version(op.seen.version, body, *mtime, None, context);
+        *object =
+            Some(Object { branches: vec![Branch::new(place.clone(), context.arrival, attrs.clone(), head)] });
+        return Ok(Outcome::Applied);
+    };
+    // The version decides the branch: all that an author does after a fork stays on that fork.
+    let found = object.find(op.seen.version, || around.old_version(op.seen));
+    let is_forgotten = found.is_none();
+    let mut seen = found.unwrap_or_else(|| object.stand_in(op.seen.version, context));
+    // Late changes are to real versions. A stand-in has only the depth of one.
+    let attrs_seen = |object: &Object, seen: &OldVersion| {
+        if is_forgotten { seen.attrs.clone() } else { object.attrs_of(seen) }
+    };
+    let branch = &mut object.branches[seen.branch];
+    match &op.action {
+        // A member has saved this file before it was made, which looks the same as after it was forgotten.
+        Action::Create { place, body, mtime, attrs } if is_forgotten && !body.is_directory() => {
+            let head = version(op.seen.version, body, *mtime, Some(&seen.version), context);
+            let fork = Some((head.id, seen.position()));
+            object
+                .branches
+                .push(Branch { fork, ..Branch::new(place.clone(), context.arrival, attrs.clone(), head) });
+            Ok(Outcome::Forked)
+        }
+        Action::Create { .. } => Err(Inapplicable::Duplicate),
+        Action::Write { .. } | Action::Absorb | Action::Keep | Action::Reinstate
+            if branch.head.body.is_directory() =>
+        {
+            Err(Inapplicable::WrongKind)
+        }
+        Action::Write { version: id, body, mtime } => {
+            let new = version(*id, body, *mtime, Some(&seen.version), context);
+            if branch.head.id != seen.version.id {
+                let twin = object.twin_of(&new).filter(|_| is_forgotten);
+                let attrs = twin.map_or_else(|| attrs_seen(object, &seen), |twin| twin.attrs.clone());
+                let assumed_owner = if is_forgotten {
+                    Some(context.arrival.by.uid)
+                } else {
+                    object.branches[seen.branch].assumed_owner
+                };
+                fork(object, &seen, (new, attrs), context).assumed_owner = assumed_owner;
+                return Ok(if is_forgotten { Outcome::ForkedFromForgotten } else { Outcome::Forked });
+            }
+            around.keep_old_version(op.seen.object, seen);
+            Ok(advance(branch, new, context))
+        }
+        // The version may have been another fork's, so this is no reason to undo a delete, or to make a copy of this one.
+        Action::Move { pin, .. } if is_forgotten && (*pin || branch.removal().is_some()) => {
+            Ok(Outcome::AlreadyDone)
+        }
+        Action::Move { from, to, pin, passage } => {
+            let cycle =
+                branch.head.body.is_directory() && from != to && lies_in(to.parent, op.seen.object, around)?;
+            let outcome = relocate(branch, Move { from, to, pin: *pin, passage, cycle }, context);
+            if !pin && from != to && branch.place == *to && !branch.head.body.is_directory() {
+                leave_trail(branch, from, seen.version.id);
+            }
+            if outcome == Outcome::Applied && !pin && !is_forgotten {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            Ok(outcome)
+        }
+        Action::Guard { place, since, passage } => {
+            let is_directory = branch.head.body.is_directory();
+            let is_inside = |dir| Ok(is_directory && lies_in(dir, op.seen.object, around)?);
+            // A file that is only moved has no new work yet. A save that follows has a guard of its own.
+            let has_work = is_directory || !is_forgotten && seen.version.lamport == context.arrival.lamport;
+            if !has_work && (branch.place.parent == place.parent || !branch.guarding.is_within(passage)) {
+                return Ok(Outcome::AlreadyDone);
+            }
+            guard(branch, (place, *since, passage), is_inside, context)
+        }
+        Action::Delete { from } => {
+            let outcome = delete(branch, from, &seen.version, context);
+            if branch.head.id == seen.version.id && branch.removal().is_none() {
+                branch.head.concealed_by.clear();
+            }
+            Ok(outcome)
+        }
+        Action::Absorb | Action::Keep | Action::Reinstate if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Keep => {
+            let Arrival { by, lamport, .. } = context.arrival;
+            branch.keepers.retain(|keeper| keeper.site != by.site);
+            branch.keepers.push(Keeper { site: by.site, at: lamport });
+            Ok(revive(branch, NoteKind::DeleteMetKeep, context))
+        }
+        Action::Overrule(overruled) => {
+            branch.keepers.retain(|keeper| keeper != overruled);
+            Ok(Outcome::Applied)
+        }
+        Action::Reinstate => Ok(revive(branch, NoteKind::Lost, context)),
+        Action::Absorb => Ok(absorb(branch, &seen.version, context)),
+        Action::SetAttrs(changes) => {
+            if !is_forgotten && changes.iter().any(|change| !matches!(change, AttrChange::Mtime(_))) {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            let old = attrs_seen(object, &seen);
+            Ok(set_attrs(object, changes, &seen, old))
+        }
+        Action::SetAccess(change) => {
+            let assumed_owner = branch.assumed_owner;
+            if !is_forgotten {
+                note_if_set_aside(branch, &seen.version, context);
+            }
+            let old = attrs_seen(object, &seen);
+            let changes = match is_forgotten {
+                true => change.changes.clone(),
+                false => change.changes_for(&old, context.arrival.by.uid, assumed_owner),
+            };
+            Ok(set_attrs(object, &changes, &seen, old))
+        }
+        Action::ReplaceAttrs(attrs) => {
+            let old = attrs_seen(object, &seen);
+            Ok(set_attrs(object, &old.changes_to(attrs), &seen, old))
+        }
+        // The save that follows will fork, which is a record already.
+        Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::SetAside { from, attrs, to } => {
+            let by = context.arrival.by;
+            if (&branch.place, &branch.attrs) != (from, attrs) {
+                branch.note(NoteKind::ChangeMetReplace(to.clone()), by);
+            }
+            branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
+            Ok(Outcome::Applied)
+        }
+        Action::Conceal(_) | Action::Confine(_) if branch.head.id != seen.version.id => {
+            Ok(Outcome::AlreadyDone)
+        }
+        Action::Conceal(barriers) => {
+            let room = MAX_BARRIERS.saturating_sub(branch.head.concealed_by.len());
+            branch.head.concealed_by.extend(barriers.iter().take(room));
+            Ok(Outcome::Applied)
+        }
+        Action::Confine(barriers) => {
+            branch.head.confined_to = barriers.clone();
+            Ok(Outcome::Applied)
+        }
+        Action::SavedAt(_) | Action::CopiedBack if branch.head.id != seen.version.id => {
+            Ok(Outcome::AlreadyDone)
+        }
+        Action::SavedAt(place) => {
+            let trail = Trail { from: place.clone(), has_strayed: true };
+            branch.trail = (branch.place != *place).then(|| trail.into());
+            Ok(Outcome::Applied)
+        }
+        Action::CopiedBack => {
+            branch.trail.iter_mut().for_each(|trail| trail.has_strayed = false);
+            Ok(Outcome::Applied)
+        }
+        Action::Claim { apart } => {
+            if branch.head.id == seen.version.id {
+                (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Dropped => {
+            // Only the primary can take back its word that it holds a version.
+            if branch.head.id == seen.version.id && (context.ashore || !branch.head.stored) {
+                (branch.head.stored, branch.head.dropped) = (false, true);
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Missing if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Missing => {
+            seen.version.stored = seen.version.body.bytes_apart().is_none();
+            if branch.head.id == seen.version.id {
+                branch.head = seen.version;
+            } else {
+                branch.fallback.take_if(|(_, version)| *version == seen.version.id);
+                keep_if_committed(op.seen.object, seen, context, around);
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Lack { has } => {
+            if branch.head.id == seen.version.id && !branch.head.stored {
+                let site = context.arrival.by.site;
+                branch.doubts.retain(|doubt| doubt.site != site);
+                branch.doubts.push(Doubt { site, has: *has });
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Abandon => {
+            branch.note(NoteKind::Lost, seen.version.by);
+            Ok(Outcome::Applied)
+        }
+        Action::NoteLoss { name, site, uid, seconds } => {
+            let by = Stamp { site: *site, uid: *uid, seconds: *seconds };
+            let note = Note { kind: NoteKind::LostFile(name.clone()), by };
+            if branch.notes.len() < MAX_LOSSES && !branch.notes.contains(&note) {
+                branch.notes.push(note);
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::Close { site, seconds } => {
+            branch.notes.retain(|note| (note.by.site, note.by.seconds) != (*site, *seconds));
+            Ok(Outcome::Applied)
+        }
+        Action::Forget => unreachable!("dealt with above"),
+        Action::Stored if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Stored => {
+            seen.version = Version { stored: true, dropped: false, ..seen.version };
+            if branch.head.id == seen.version.id {
+                (branch.head, branch.fallback, branch.doubts) = (seen.version, None, Vec::new());
+            } else {
+                if !branch.head.stored {
+                    branch.fallback = branch.fallback.max(Some((seen.version.depth, seen.version.id)));
+                }
+                keep_if_committed(op.seen.object, seen, context, around);
+            }
+            Ok(Outcome::Applied)
+        }
+    }
+}
+
+/// The committed state shares the old versions, and must not take a tentative word on bytes, which may
+/// be that of a deposed primary.
+fn keep_if_committed(object: ObjectId, old: OldVersion, context: &Context, around: &mut impl Surroundings) {
+    if context.arrival.csn.is_some() {
+        around.keep_old_version(object, old);
+    }
+}
+
+pub(crate) fn version(
+    id: VersionId,
+    body: &Body,
+    mtime: Time,
+    parent: Option<&Version>,
+    context: &Context,
+) -> Version {
+    let stored = context.ashore || body.bytes_apart().is_none();
+    Version {
+        id,
+        depth: parent.map_or(0, |parent| parent.depth + 1),
+        body: body.clone(),
+        mtime,
+        by: context.arrival.by,
+        lamport: context.arrival.lamport,
+        claim: parent.map_or(Lamport(0), |parent| parent.claim),
+        apart: false,
+        stored,
+        dropped: false,
+        concealed_by: Barriers::new(),
+        confined_to: Barriers::new(),
+    }
+}
+
+fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
+    let removal = branch.removal();
+    let old = branch.head.stored.then_some((branch.head.depth, branch.head.id));
+    branch.fallback = old.or(branch.fallback).filter(|_| !new.stored);
+    // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
+    branch.doubts.clear();
+    branch.head = new;
+    // An author who knew of the move goes on to say so.
+    branch.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
+    let Some(removal) = removal else { return Outcome::Applied };
+    // It comes back as a newcomer, and cannot take the name from a file made there meanwhile.
+    branch.arrival = context.arrival;
+    if !removal.absorbed {
+        branch.note(NoteKind::DeleteMetEdit, removal.by);
+    }
+    Outcome::RevivedByWrite
+}
+
+fn fork<'a>(
+    object: &'a mut Object,
+    seen: &OldVersion,
+    (new, attrs): (Version, Attrs),
+    context: &Context,
+) -> &'a mut Branch {
+    let sibling = &object.branches[seen.branch];
+    let mut fork = Branch::new(sibling.place.clone(), context.arrival, attrs, new);
+    fork.guarding = sibling.guarding.for_fork();
+    fork.fork = Some((fork.head.id, seen.position()));
+    fork.pinned_from = sibling.pinned_from.clone();
+    fork.trail = sibling.trail.clone();
+    fork.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
+    fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));
+    if let Some(removal) = sibling.deletion() {
+        fork.note(NoteKind::DeleteMetEdit, removal.by);
+    }
+    object.branches.push(fork);
+    object.branches.last_mut().expect("just pushed")
+}
+
+/// Deleted ancestors count, because they are shown again as soon as something is in them.
+fn lies_in(
+    mut inner: ObjectId,
+    outer: ObjectId,
+    around: &mut impl Surroundings,
+) -> Result<bool, Inapplicable> {
+    let mut ascent = Ascent::default();
+    while inner != outer && inner != ObjectId::ROOT {
+        inner = around.parent_of(ascent.pass(inner)).ok_or(Inapplicable::Unknown)?;
+    }
+    Ok(inner == outer)
+}
+
+struct Move<'a> {
+    from: &'a Place,
+    to: &'a Place,
+    pin: bool,
+    passage: &'a Passage,
+    cycle: bool,
+}
+
+fn relocate(branch: &mut Branch, Move { from, to, pin, passage, cycle }: Move, context: &Context) -> Outcome {
+    let removal = branch.deletion();
+    if from == to {
+        // Sent by a site that works in a directory which is shown only for what is in it.
+        let Some(removal) = removal else { return Outcome::AlreadyDone };
+        branch.undelete();
+        branch.note(NoteKind::DeleteMetContents, removal.by);
+        return Outcome::RevivedByMove;
+    }
+    if branch.place == *to {
+        return Outcome::AlreadyDone;
+    }
+    let changes_directory = branch.place.parent != to.parent;
+    let would_expose = changes_directory && !branch.guarding.admits(passage);
+    if would_expose || removal.is_none() && branch.place != *from {
+        // Nobody asked for a pin, so nobody needs to hear that it was skipped.
+        if !pin {
+            branch.note(NoteKind::MoveMetMove(to.clone()), context.arrival.by);
+        }
+        return Outcome::MoveMetMove;
+    }
+    if let Some(removal) = removal {
+        branch.undelete();
+        branch.note(NoteKind::DeleteMetMove, removal.by);
+    }
+    if cycle {
+        branch.note(NoteKind::MoveMetCycle(to.clone()), context.arrival.by);
+        return Outcome::MoveMetCycle;
+    }
+    if changes_directory {
+        branch.guarding.move_through(passage, context.arrival.lamport);
+    }
+    branch.go_to(to.clone(), context.arrival);
+    branch.pinned_from = pin.then(|| from.name.clone());
+    if removal.is_some() { Outcome::RevivedByMove } else { Outcome::Applied }
+}
+
+/// Call it when a file is where somebody who saw the version `seen` has moved it `from` another place.
+fn leave_trail(branch: &mut Branch, from: &Place, seen: VersionId) {
+    let mut trail = branch.trail.take().map_or(Trail { from: from.clone(), has_strayed: false }, |it| *it);
+    // To move it on from where it has strayed to is no sign of having noticed it.
+    trail.has_strayed = branch.head.id != seen || trail.has_strayed && trail.from != *from;
+    branch.trail = (trail.from != branch.place).then(|| trail.into());
+}
+
+/// See [`crate::Guarding`]. `is_inside` tells whether a directory lies in the thing that is guarded.
+fn guard(
+    branch: &mut Branch,
+    (place, since, passage): (&Place, Lamport, &Passage),
+    mut is_inside: impl FnMut(ObjectId) -> Result<bool, Inapplicable>,
+    context: &Context,
+) -> Result<Outcome, Inapplicable> {
+    if branch.place.parent == place.parent {
+        branch.guarding.rely_on(passage);
+        return Ok(Outcome::Applied);
+    }
+    if branch.guarding.honours(&passage.entered, since) {
+        return Ok(Outcome::AlreadyDone);
+    }
+    let (by, mover) = (context.arrival.by, branch.arrival.by);
+    let (to, outcome) = if branch.guarding.admits(passage) && !is_inside(place.parent)? {
+        let entering = Passage { left: Default::default(), ..passage.clone() };
+        branch.guarding.move_through(&entering, context.arrival.lamport);
+        branch.notes.retain(|note| note.by.site != by.site || !matches!(note.kind, NoteKind::MoveMetMove(_)));
+        (place.clone(), Outcome::TakenBack)
+    } else if branch.place.parent == ObjectId::QUARANTINE || is_inside(ObjectId::QUARANTINE)? {
+        branch.guarding.rely_on(passage);
+        return Ok(Outcome::AlreadyDone);
+    } else {
+        branch.note(NoteKind::MoveMetMove(place.clone()), by);
+        (Place { parent: ObjectId::QUARANTINE, name: branch.place.name.clone() }, Outcome::Quarantined)
+    };
+    branch.guarding.rely_on(passage);
+    let was_at = branch.go_to(to, context.arrival);
+    if mover.site != by.site {
+        branch.note(NoteKind::MoveMetMove(was_at), mover);
+    }
+    branch.pinned_from = None;
+    Ok(outcome)
+}
+
+fn delete(branch: &mut Branch, from: &Place, seen: &Version, context: &Context) -> Outcome {
+    let by = context.arrival.by;
+    branch.keepers.retain(|keeper| keeper.site != by.site);
+    if branch.removal().is_some() {
+        return Outcome::AlreadyDone;
+    }
+    if branch.place != *from {
+        // A restored site seals a rename to a backup's name as a delete and an equal file, and may have sealed it as a move.
+        if branch.arrival.by.site != by.site || !is_backup_of(&from.name, &branch.place.name) {
+            branch.note(NoteKind::DeleteMetMove, by);
+        }
+        return Outcome::DeleteMetMove;
+    }
+    if branch.head.id == seen.id && !branch.keepers.is_empty() {
+        branch.note(NoteKind::DeleteMetKeep, by);
+        return Outcome::DeleteMetKeep;
+    }
+    if branch.dismissed.is_none_or(|earlier| earlier.depth < seen.depth) {
+        branch.dismissed = Some(Dismissal::new(seen.depth, &context.arrival));
+    }
+    if branch.head.id != seen.id {
+        branch.note(NoteKind::DeleteMetEdit, by);
+        return Outcome::DeleteMetEdit;
+    }
+    Outcome::Applied
+}
+
+/// Undoes the delete of a file, if there has been one. It comes back as a newcomer, with a record of that `kind`.
+fn revive(branch: &mut Branch, kind: NoteKind, context: &Context) -> Outcome {
+    let Some(removal) = branch.deletion() else { return Outcome::Applied };
+    branch.undelete();
+    branch.arrival = context.arrival;
+    branch.note(kind, removal.by);
+    Outcome::Revived
+}
+
+/// Like the save that it stands for, it finds its version wherever that has gone.
+fn absorb(branch: &mut Branch, seen: &Version, context: &Context) -> Outcome {
+    let earlier = branch.dismissed.filter(|earlier| earlier.depth >= seen.depth);
+    let mut dismissal = earlier.unwrap_or(Dismissal::new(seen.depth, &context.arrival));
+    dismissal.absorbed |= dismissal.depth == seen.depth;
+    branch.dismissed = Some(dismissal);
+    Outcome::Applied
+}
+
+/// Leaves a record if the author of a change had not seen that another site put a new file in this one's place.
+fn note_if_set_aside(branch: &mut Branch, seen: &Version, context: &Context) {
+    let is_unseen = |aside: &Aside| seen.depth <= aside.depth && aside.by.site != context.arrival.by.site;
+    if let Some(aside) = branch.aside.as_deref().filter(|aside| is_unseen(aside)) {
+        branch.note(NoteKind::ChangeMetReplace(aside.to.clone()), aside.by);
+    }
+}
+
+/// A change is for the version seen, and for those made from it that have the same owner. So it survives
+/// a concurrent edit, and does not reach a file that another user has put in its place.
+fn set_attrs(object: &mut Object, changes: &[AttrChange], seen: &OldVersion, mut attrs: Attrs) -> Outcome {
+    let branch = &mut object.branches[seen.branch];
+    if branch.head.id == seen.version.id {
+        branch.head.mtime = branch.attrs.apply_all(changes).unwrap_or(branch.head.mtime);
+        return Outcome::Applied;
+    }
+    let owner = attrs.uid;
+    if let Some(mtime) = attrs.apply_all(changes) {
+        object.branches[seen.branch].late_touch = Some((seen.version.id, mtime));
+    }
+    let changes: Vec<_> = changes.iter().filter(|it| !matches!(it, AttrChange::Mtime(_))).cloned().collect();
+    for index in 0..object.branches.len() {
+        let head = Position { branch: index, depth: object.branches[index].head.depth };
+        if changes.is_empty() || !object.descends(head, seen.position()) {
+            continue;
+        }
+        let branch = &mut object.branches[index];
+        if branch.attrs.uid == owner {
+            branch.attrs.apply_all(&changes);
+        }
+        let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
+        note_late_change(branch, LateChange { depths, owner, changes: changes.clone().into() });
+    }
+    Outcome::ChangedLate
+}
+
+/// A site that goes on changing the version that it shows adds to its one change.
+fn note_late_change(branch: &mut Branch, new: LateChange) {
+    let is_alike = |last: &&mut LateChange| {
+        let changes_owner = last.changes.iter().any(|change| matches!(change, AttrChange::Uid(_)));
+        (&last.depths, last.owner) == (&new.depths, new.owner) && !changes_owner
+    };
+    if let Some(last) = branch.late_changes.last_mut().filter(is_alike) {
+        last.changes.retain(|old| !new.changes.iter().any(|change| change.is_of_same_field(old)));
+        last.changes.extend_from_slice(&new.changes);
+    } else if !new.depths.is_empty() {
+        branch.late_changes.push(new);
+    }
+}

@@ -1,0 +1,233 @@
+//! What files used to be, and what has been deleted.
+//!
+//! The rules keep superseded versions and deleted objects for their own purposes, so history adds only
+//! a way to find the deleted ones by name. A file that has not been deleted costs nothing more.
+
+pub(crate) mod discard;
+pub(crate) mod retention;
+pub(crate) mod versions;
+
+use std::collections::BTreeMap;
+
+use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
+use hawser_rules::{Branch, Position, Stamp, Version};
+
+use crate::local::sketch::Before;
+use crate::shown::index::name_key;
+use crate::shown::record::Record;
+use crate::storage::{Key, Table, decode_row, load};
+use crate::{Tree, View};
+
+/// The most versions of one file that are listed. The oldest are left out.
+const MAX_VERSIONS: usize = 10_000;
+
+const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
+const SEARCH: u16 = 0o1;
+
+/// Somebody who asks about the past.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader<'a> {
+    /// The user. Nothing is kept from 0.
+    pub uid: u32,
+    /// All of their groups.
+    pub groups: &'a [u32],
+}
+
+impl Reader<'_> {
+    /// Whether they may have the bytes that a file with `attrs` used to hold. Being able to read it is not
+    /// enough, since what was taken out of a file before it was shared was not meant for its readers.
+    /// `involved` are the users who saved or deleted those bytes.
+    pub fn may_recover(&self, attrs: &Attrs, involved: &[u32]) -> bool {
+        self.uid == attrs.uid
+            || self.may(attrs, READ) && (self.may(attrs, WRITE) || involved.contains(&self.uid))
+    }
+
+    fn may(&self, attrs: &Attrs, rights: u16) -> bool {
+        self.uid == 0 || attrs.grants(self.uid, self.groups, rights)
+    }
+}
+
+/// One version of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PastVersion {
+    /// The version.
+    pub version: Version,
+    /// The last attributes that it had.
+    pub attrs: Attrs,
+    /// Whoever asked may have its bytes.
+    pub is_readable: bool,
+    /// What has become of it.
+    pub standing: Standing,
+}
+
+/// What has become of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is the newest, and its bytes are on their way.
+    Incoming,
+    /// It is shown.
+    Current,
+    /// Somebody has saved over it.
+    Superseded,
+    /// It was the newest when the file was deleted.
+    Deleted(Stamp),
+}
+
+/// A file or directory that has been deleted. A directory may still be shown, for what is in it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remains {
+    /// Its last version.
+    pub seen: Seen,
+    /// All that it was.
+    pub branch: Branch,
+    /// Who deleted it.
+    pub by: Stamp,
+}
+
+impl Remains {
+    /// Sorts what was deleted later after what was deleted earlier, whatever the clocks said.
+    pub fn order(&self) -> impl Ord + use<> {
+        (self.branch.removal().map(|removal| removal.lamport), self.branch.head.lamport)
+    }
+
+    /// The name that it had, or was a conflict copy of.
+    pub fn name(&self) -> &Name {
+        self.branch.pinned_from.as_ref().unwrap_or(&self.branch.place.name)
+    }
+}
+
+impl View<'_> {
+    /// The version in the log that the draft `seen` was made from. `None` if it is no draft, or is a new file.
+    pub fn base_of_draft(&self, seen: Seen) -> Option<Seen> {
+        let slots = self.record(seen.object).sketch?.slots;
+        let base = match slots
+            .into_iter()
+            .find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == seen))?
+            .before
+        {
+            Before::New => None,
+            Before::Shown(face) => Some(face.seen),
+            Before::Unshown(version) => Some(Seen { version, ..seen }),
+        };
+        base.filter(|base| *base != seen)
+    }
+
+    /// The newest version on the branch of `seen`, and all that it was made from, newest first.
+    ///
+    /// A reader is told only of versions that they own, or could read
+    /// in the directory that they were in. What was closed to them later hides all that came before it too.
+    pub fn versions(&self, seen: Seen, reader: Reader) -> Vec<PastVersion> {
+        let record = self.record(seen.object);
+        let Some(object) = &record.object else { return Vec::new() };
+        let Some(found) = self.find(object, seen) else { return Vec::new() };
+        let branch = &object.branches[found.branch];
+        let head = Position { branch: found.branch, depth: branch.head.depth };
+
+        let mut line = BTreeMap::from([(head.depth, object.head(found.branch))]);
+        for old in self.superseded(seen.object).filter_map(|old| self.find(object, old)) {
+            if object.descends(head, old.position()) {
+                line.insert(old.version.depth, old);
+            }
+            if line.len() > MAX_VERSIONS {
+                line.pop_first();
+            }
+        }
+        let faces = record.faces(seen.object);
+        let standing = |version: &Version| match branch.removal() {
+            Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
+            None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
+            None if version.depth == head.depth && !record.has_reached(head) => Standing::Incoming,
+            _ => Standing::Superseded,
+        };
+        let mut reachable = BTreeMap::new();
+        let (mut versions, mut read_all_since, mut wrote_all_since) = (Vec::new(), true, true);
+        for old in line.into_values().rev() {
+            let (attrs, standing) = (object.attrs_of(&old), standing(&old.version));
+            read_all_since &= reader.may(&attrs, READ) || reader.uid == attrs.uid;
+            wrote_all_since &= reader.may_recover(&attrs, &[]);
+            let is_reachable = *reachable
+                .entry(old.parent)
+                .or_insert_with(|| self.attrs_above(old.parent).all(|dir| reader.may(&dir, SEARCH)));
+            let is_involved = old.version.by.uid == reader.uid
+                || matches!(standing, Standing::Deleted(by) if by.uid == reader.uid);
+            let is_owner = reader.uid == attrs.uid;
+            let is_readable = is_owner
+                || wrote_all_since
+                || is_involved
+                || matches!(standing, Standing::Current | Standing::Incoming);
+            let directory = if standing == Standing::Current { branch.place.parent } else { old.parent };
+            let is_readable = is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
+            if is_reachable && (is_owner || read_all_since) {
+                versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
+            }
+        }
+        versions
+    }
+
+    /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy
+    /// counts under the name that it was a copy of. A delete that is still a draft does not count yet.
+    pub fn remains(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
+        let rules = self.header.names;
+        let prefix = name.map_or_else(|| Key::of(dir), |name| place_prefix(rules, dir, name));
+        self.rows.scan(Table::Deleted, prefix.as_ref(), prefix.as_ref()).flat_map(move |(key, _)| {
+            let name_and_object = Key::split_object(&key).1;
+            let end = name_and_object.iter().position(|byte| *byte == 0).expect("a name is terminated");
+            let object = Key::split_object(&name_and_object[end + 1..]).0;
+            // Those directories only begin as deleted ones.
+            let real = self.object(object).filter(|_| !object.is_shown_on_demand());
+            let branches = real.into_iter().flat_map(|object| object.branches);
+            branches.filter_map(move |branch| {
+                let by = branch.removal()?.by;
+                let seen = Seen { object, version: branch.head.id };
+                (row_key(rules, object, &branch).as_ref() == key).then_some(Remains { seen, branch, by })
+            })
+        })
+    }
+
+    /// The objects whose drafts have taken a name out of a directory object.
+    pub fn left_dir(&self, dir: ObjectId) -> impl Iterator<Item = ObjectId> {
+        let prefix = Key::of(dir);
+        let rows = self.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref());
+        rows.flat_map(|(_, row)| decode_row::<Vec<ObjectId>>(Table::Vacancies, &row))
+    }
+
+    /// The objects whose drafts have taken this name out of a directory object.
+    pub fn vacated_by(&self, dir: ObjectId, name: &Name) -> Vec<ObjectId> {
+        load(self.rows, Table::Vacancies, name_key(dir, &self.key(name))).unwrap_or_default()
+    }
+
+    /// Where an object is shown, is to be, or was deleted.
+    pub fn places_of(&self, id: ObjectId) -> Vec<Place> {
+        let record = self.record(id);
+        let shown = record.faces(id).into_iter().map(|face| face.place);
+        shown.chain(record.object.into_iter().flat_map(|object| object.branches).map(|it| it.place)).collect()
+    }
+}
+
+impl Tree<'_> {
+    pub(crate) fn index_remains(&mut self, id: ObjectId, old: &Record, new: &Record) {
+        // It only counts as deleted, and there is nothing to restore.
+        if id.is_shown_on_demand() {
+            return;
+        }
+        let rules = self.header.names;
+        let keys = |record: &Record| -> Vec<Key> {
+            let branches = record.object.iter().flat_map(|object| &object.branches);
+            branches.filter(|it| it.removal().is_some()).map(|it| row_key(rules, id, it)).collect()
+        };
+        let (was, is) = (keys(old), keys(new));
+        was.iter().filter(|key| !is.contains(key)).for_each(|key| self.txn.delete(Table::Deleted, key));
+        is.iter().filter(|key| !was.contains(key)).for_each(|key| self.txn.put(Table::Deleted, key, &()));
+    }
+}
+
+/// No name holds a zero.
+fn place_prefix(rules: NameRules, dir: ObjectId, name: &Name) -> Key {
+    name_key(dir, &rules.key(name.as_bytes())).bytes(&[0])
+}
+
+fn row_key(rules: NameRules, id: ObjectId, branch: &Branch) -> Key {
+    let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
+    place_prefix(rules, branch.place.parent, name).version(id.0)
+}

@@ -1,0 +1,66 @@
+//! Saving again what a site shows, when the entries that made it can no longer be passed on.
+//!
+//! Each thing becomes a new one at its old place, with its old protection. If the fleet has something else
+//! there, the usual rules for a contested name keep both.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Action, Attrs, Barriers, Lamport, ObjectId, Op, Origin, Passage, Place, Seen};
+
+use crate::shown::face::Face;
+use crate::{Journal, Tree, View};
+
+/// What is to be saved again, each directory before what is in it, with the barriers that it was behind.
+pub struct Rescued(pub(crate) Vec<(Barriers, Face)>);
+
+impl View<'_> {
+    /// The shown versions of `objects` that were saved after the fleet's `latest` entry of their origin.
+    pub fn rescue(&self, objects: Vec<ObjectId>, latest: impl Fn(Origin) -> Lamport) -> Rescued {
+        let faces = BTreeSet::from_iter(objects).into_iter().flat_map(|id| self.record(id).faces(id));
+        let mut faces: Vec<Face> =
+            faces.filter(|face| face.saved_at > latest(face.seen.version.origin)).collect();
+        faces.sort_by_cached_key(|face| self.path(face.ino).map(|path| path.len()));
+        Rescued(faces.into_iter().map(|face| (self.barriers(face.place.parent), face)).collect())
+    }
+}
+
+impl Tree<'_> {
+    /// Seals all drafts, as if every program had closed its files.
+    pub fn seal_open_files(&mut self, journal: &mut dyn Journal) {
+        let view = self.view();
+        let objects = view.drafts().into_iter().flat_map(|draft| draft.objects);
+        let slots = objects.flat_map(|object| view.record(object).sketch).flat_map(|sketch| sketch.slots);
+        let holders = slots.flat_map(|slot| slot.hold).flat_map(|hold| hold.holders);
+        for node in BTreeSet::from_iter(holders.map(|(node, _)| node)) {
+            self.node_gone(node, journal);
+        }
+        self.seal_all(journal);
+    }
+
+    /// Logs `rescued` as new files and directories. Each keeps its inode number.
+    pub fn save_again(&mut self, Rescued(faces): Rescued, journal: &mut dyn Journal) {
+        let mut directories = BTreeMap::new();
+        for (barriers, Face { seen: old, ino, place, body, mtime, mut attrs, author, pinned_from, .. }) in
+            faces
+        {
+            let object = ObjectId(self.header.next_version());
+            let place =
+                Place { parent: directories.get(&place.parent).copied().unwrap_or(place.parent), ..place };
+            directories.extend(body.is_directory().then_some((old.object, object)));
+            // What made a directory above it private may be among the entries that are gone.
+            if !barriers.is_subset(&self.view().barriers(place.parent)) {
+                attrs = Attrs::new(attrs.mode & 0o700, attrs.uid, attrs.gid);
+            }
+            self.guard_directory(author.uid, place.parent, journal);
+            let seen = Seen { object, version: object.0 };
+            // A copy first goes where it wanted to be and is then pinned, so that it has a record.
+            let from = Place { name: pinned_from.unwrap_or(place.name.clone()), ..place };
+            let mut actions = vec![Action::Create { place: from.clone(), body, mtime, attrs }];
+            if from != place {
+                actions.push(Action::Move { from, to: place, pin: true, passage: Passage::default() });
+            }
+            journal.append(self, author.uid, actions.into_iter().map(|action| Op { seen, action }).collect());
+            self.land_as(seen, Some(ino));
+        }
+    }
+}

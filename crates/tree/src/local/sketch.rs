@@ -1,0 +1,241 @@
+//! One object's part in a draft.
+//!
+//! A draft does not store operations. It stores each face before and now, and the operations are
+//! worked out when it is sealed. So any sequence of calls collapses to its net effect, and other
+//! sites' changes cannot come between the steps of a save by replacement.
+
+use std::collections::BTreeSet;
+
+use hawser_model::{
+    Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, ObjectId, Seen, Time, VersionId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::local::Unseen;
+use crate::shown::face::Face;
+use crate::view::Directory;
+use crate::{Fate, Ino, NO_NODE, Writing};
+
+/// Names a draft within its site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DraftId(pub u64);
+
+/// The faces of an object that is in a draft.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sketch {
+    /// `None` during the call that begins the sketch, and while it only holds the object back.
+    pub draft: Option<DraftId>,
+    pub slots: Vec<Slot>,
+}
+
+/// One face, before and now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub before: Before,
+    /// `None` once it has been removed.
+    pub now: Option<Face>,
+    pub hold: Option<Hold>,
+    /// The names that it has left, oldest first.
+    pub vacancies: Vec<Vacancy>,
+    /// The barriers that it has been moved out of, as they were at the time of each call.
+    pub left: Barriers,
+    /// It was not removed by a user, but left out of a save on the forks that it had merged with.
+    pub absorbed: bool,
+    /// The files that its earlier content went on as, when a new file took its name.
+    pub backups: BTreeSet<Ino>,
+    /// The other sides of its conflict that were left when it was last removed. They are in the same draft.
+    pub in_favour_of: Vec<Seen>,
+    /// For a new file whose id has been reissued, the one that it had in the life that last changed its draft.
+    pub former_id: Option<ObjectId>,
+}
+
+/// What the log knows of a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Before {
+    /// Nothing: the object is new.
+    New,
+    /// It was shown like this.
+    Shown(Box<Face>),
+    /// It was made from this version, which was no longer shown: a stale editor saved it.
+    Unshown(VersionId),
+}
+
+/// The file is open, and its content may be half-written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    /// The nodes that have yet to close it, each with the number by which it will release it. Merging
+    /// can carry a hold to a file that has another number.
+    pub holders: Vec<(NodeId, Ino)>,
+    /// The last content that other sites may see, if it has had any.
+    pub public: Option<(Body, Time)>,
+    /// The attributes that those bytes had, if they have been changed since the bytes were overwritten.
+    pub public_attrs: Option<Attrs>,
+    /// A program has been told that it is durable. Otherwise it has only been created.
+    pub saved: bool,
+    /// As its latest save said.
+    pub writing: Writing,
+    pub last_close: LastClose,
+    /// The nodes whose latest saves have said that they are half-way through a rewrite.
+    pub rewriters: Vec<NodeId>,
+}
+
+/// Where the bytes are that a program last saved by a close, after which the file stayed open. They may be a whole version or
+/// only half of one. So they get no name of their own, and are not given up either until the next close.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LastClose {
+    #[default]
+    None,
+    /// The file still has them, and perhaps more at its end.
+    Present,
+    /// Writes that nobody has closed have replaced them. This is the file as it was before.
+    Overwritten(Box<Unseen>),
+}
+
+/// A name that a file has just left. If the same user puts a new file there, the file has been saved by replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vacancy {
+    /// That user, or `None` once another file has left the name too.
+    pub uid: Option<u32>,
+    /// The file as it was under that name.
+    pub face: Face,
+    /// Its last whole version then, if it had one. That is `face`, unless a program was still writing it.
+    pub whole: Option<Face>,
+    /// It was deleted from there or given a backup's name, and no node has died since. So a crash may bring it back.
+    pub makes_way: bool,
+}
+
+impl Sketch {
+    /// Keeps `faces` as they are.
+    pub fn frozen(faces: Vec<Face>) -> Self {
+        let unchanged = |face: Face| Slot::new(Before::Shown(Box::new(face.clone())), face);
+        Self { draft: None, slots: faces.into_iter().map(unchanged).collect() }
+    }
+}
+
+impl Hold {
+    /// The hold of one node, with nothing public.
+    pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
+        let (public, public_attrs, writing, last_close, rewriters) = Default::default();
+        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing, last_close, rewriters }
+    }
+
+    /// Notes what the latest save says. It speaks only for its own `node`'s programs.
+    pub fn after_save(mut self, node: NodeId, mut writing: Writing) -> Self {
+        self.rewriters.retain(|other| *other != node && self.holders.iter().any(|(by, _)| by == other));
+        let joins_rewrite = !self.rewriters.is_empty() && !writing.is_unasked;
+        self.rewriters.extend((writing.fate == Fate::SetAside).then_some(node));
+        if !self.rewriters.is_empty() && matches!(writing.fate, Fate::Sealed | Fate::Unfinished) {
+            writing.fate = Fate::SetAside;
+        }
+        writing.includes_save |=
+            writing.fate == Fate::SetAside && (joins_rewrite || self.writing.includes_save);
+        writing.is_finished &= self.holders.iter().all(|(by, _)| *by == node);
+        let last_close = if writing.is_unasked { self.last_close } else { LastClose::Present };
+        Self { saved: true, writing, last_close, ..self }
+    }
+
+    /// See [`LastClose::Overwritten`].
+    pub fn overwritten_close(&self) -> Option<&Unseen> {
+        if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
+    }
+
+    /// A file that has only been created is to outlive its node as it is.
+    pub fn call_saved(&mut self) {
+        if !std::mem::replace(&mut self.saved, true) {
+            self.writing.fate = Fate::Sealed;
+        }
+    }
+
+    /// Whether it keeps a program's save from other sites.
+    pub fn is_awaited(&self) -> bool {
+        self.saved && (!self.writing.is_unasked || self.writing.includes_save)
+    }
+
+    pub fn is_by(&self, node: NodeId) -> bool {
+        self.holders.iter().any(|&(holder, _)| holder == node)
+    }
+}
+
+impl Vacancy {
+    pub fn is_at(&self, rules: NameRules, dir: &Directory, name: &Name) -> bool {
+        dir.members.contains(&self.face.place.parent) && rules.same(&self.face.place.name, name)
+    }
+}
+
+impl Slot {
+    pub fn new(before: Before, now: Face) -> Self {
+        Self {
+            before,
+            now: Some(now),
+            hold: None,
+            vacancies: Vec::new(),
+            left: Barriers::new(),
+            absorbed: false,
+            backups: BTreeSet::new(),
+            in_favour_of: Vec::new(),
+            former_id: None,
+        }
+    }
+
+    pub fn shown_before(&self) -> Option<&Face> {
+        match &self.before {
+            Before::Shown(face) => Some(face),
+            Before::New | Before::Unshown(_) => None,
+        }
+    }
+
+    /// The face as other sites may see it. It differs from `now` only in content that is held, and the rights to that.
+    pub fn public(&self) -> Option<Face> {
+        let now = self.now.clone()?;
+        match (self.hold.as_ref().map(|hold| hold.public.clone()), self.shown_before()) {
+            (None, _) => Some(now),
+            (Some(Some((body, mtime))), _) => {
+                let earlier = self.hold.as_ref().and_then(|hold| hold.public_attrs.as_ref());
+                let attrs = earlier.map_or(now.attrs.clone(), |earlier| now.attrs.no_wider_than(earlier));
+                Some(Face { body, mtime, attrs, ..now })
+            }
+            (Some(None), Some(before)) => Some(Face {
+                body: before.body.clone(),
+                mtime: before.mtime,
+                attrs: before.attrs.clone(),
+                ..now
+            }),
+            (Some(None), None) => None,
+        }
+    }
+
+    /// Call it before the attributes change. New rights are for the new bytes, not for those that others still see.
+    pub fn keep_attrs_of_public_bytes(&mut self) {
+        if let (Some(hold), Some(now)) = (&mut self.hold, &self.now)
+            && hold.public.as_ref().is_some_and(|(body, _)| *body != now.body)
+            // A database stays held for as long as it is in use, and what others see of it is no older version.
+            && hold.writing.fate != Fate::Kept
+        {
+            hold.public_attrs.get_or_insert_with(|| now.attrs.clone());
+        }
+    }
+
+    /// The version that other sites see, if its bytes have been written over here by a program that has yet to let go.
+    pub fn being_overwritten(&self) -> Option<&Face> {
+        self.hold.as_ref().filter(|hold| hold.is_awaited() || hold.writing.fate == Fate::SetAside)?;
+        self.shown_before().filter(|before| self.now.as_ref().is_some_and(|now| now.body != before.body))
+    }
+
+    /// See [`crate::Fate::Kept`].
+    pub fn hold_for_no_node(&mut self, hold: Hold) {
+        let Some(face) = &mut self.now else { return };
+        // These rows may be a backup, and the database must not take the name from its own future.
+        face.claim = Lamport(0);
+        let writing = Writing { is_unasked: false, ..hold.writing };
+        self.hold = Some(Hold { holders: vec![(NO_NODE, face.ino)], writing, ..hold });
+    }
+
+    /// Whether sealing would tell other sites anything.
+    pub fn is_ripe(&self) -> bool {
+        match (self.shown_before(), self.public()) {
+            (Some(before), Some(public)) if self.hold.is_some() => !before.looks_like(&public),
+            (Some(before), Some(public)) => *before != public,
+            (before, public) => before.is_some() || public.is_some(),
+        }
+    }
+}

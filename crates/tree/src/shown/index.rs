@@ -1,0 +1,389 @@
+//! The tables that are derived from records. They change only here, by the difference between a
+//! record's old and new state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::{HashSet, HashSetExt};
+use hawser_model::{Kind, Name, ObjectId, Place};
+use hawser_rules::Branch;
+use serde::{Deserialize, Serialize};
+
+use crate::local::{confined_key, stray_key};
+use crate::shown::depth::parent_of;
+use crate::shown::face::Face;
+use crate::shown::record::{Landed, Record};
+use crate::storage::{Forked, Key, Table, load};
+use crate::{At, Digest, Event, Forsaken, Ino, Totals, Tree, View, shown::conflict_name};
+
+/// One of the faces that want a place: enough to list it without reading its record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenant {
+    pub object: ObjectId,
+    pub ino: Ino,
+    pub kind: Kind,
+    /// Its name, if that is not the same bytes as the row's key.
+    pub spelling: Option<Name>,
+}
+
+impl Tree<'_> {
+    /// Writes a record, and all that follows from it.
+    pub(crate) fn store(&mut self, id: ObjectId, record: Record) {
+        self.exchange(id, self.view().record(id), record);
+    }
+
+    /// Like [`Self::store`], for a caller that has just read the `old` record.
+    pub(crate) fn exchange(&mut self, id: ObjectId, old: Record, new: Record) {
+        // Showing or hiding something can show or hide a whole chain of removed directories above it.
+        let mut parents = self.store_one(id, old, new);
+        while let Some((parent, row)) = parents.pop() {
+            let record = self.view().record(parent);
+            // From the first name on, a scan would step over the tombstone of each that has been deleted.
+            let holds_anything = || {
+                let mut from_row = self.rows().scan(Table::Names, Key::of(parent).as_ref(), row.as_ref());
+                from_row.next().is_some() || self.view().holds_anything(parent)
+            };
+            if record.is_removed_directory() && record.occupied != holds_anything() {
+                let flipped = Record { occupied: !record.occupied, ..record.clone() };
+                parents.extend(self.store_one(parent, record, flipped));
+            }
+        }
+    }
+
+    /// Returns the directories whose listing changed, each with the row that did.
+    fn store_one(&mut self, id: ObjectId, old: Record, mut new: Record) -> Vec<(ObjectId, Key)> {
+        if old == new {
+            return Vec::new();
+        }
+        // A draft shows what it has, and the object is frozen anew when that is sealed.
+        new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
+        let (was, is) = (old.faces(id), new.faces(id));
+        // Most entries change nothing that is shown until their bytes land, and the others one fork of many.
+        let (gone, come) = (without(&was, &is), without(&is, &was));
+        let differs =
+            |face: &Face, others: &[Face]| !others.iter().any(|o| o.ino == face.ino && o.looks_like(face));
+        for face in gone
+            .iter()
+            .filter(|face| differs(face, &is))
+            .chain(come.iter().filter(|face| differs(face, &was)))
+        {
+            self.touched.add(Event::Inode(face.ino));
+            new.ctime = self.now;
+        }
+        if let ([was], [is]) = (&was[..], &is[..])
+            && is.is_directory()
+            && was.mtime != is.mtime
+        {
+            self.txn.delete(Table::Listed, Key::of(id));
+        }
+        self.index_inodes(id, &was, &is);
+        let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
+        self.index_vacancies(id, &old, &new);
+        self.index_remains(id, &old, &new);
+        self.touched.awaited.exchange(&old, &new);
+        self.touched.forsaken.extend(new.forsaken(id, &was));
+
+        let (old_share, new_share) = (share(id, &old, &gone), share(id, &new, &come));
+        self.header.totals.exchange(&old_share, &new_share);
+        let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
+        self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
+        self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
+        self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
+        self.touched.conflicts |= noted(&was) || noted(&is);
+        self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
+        let confined = |record: &Record| record.confined().next().is_some();
+        self.flag(Table::Meta, &confined_key(id), confined(&old), confined(&new));
+        self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
+        let doubted = |record: &Record| record.doubted(&self.view()).next().is_some();
+        self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
+        let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
+        let version = |landed: &Landed| landed.version;
+        // An earlier version may land by another way than the one that is fetching it.
+        let has_new_base = new.incoming().next().is_some()
+            && !old.landed.iter().map(version).eq(new.landed.iter().map(version));
+        if has_new_base
+            || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
+            || !old.owed_fallbacks().eq(new.owed_fallbacks())
+        {
+            self.touched.add(Event::Wants(id));
+        } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
+            self.touched.add(Event::Ashore(id));
+        }
+        if new.incoming().any(|branch| !branch.former_places.is_empty()) {
+            self.touched.moved_ahead.insert(id);
+        }
+        if new.draft().is_some() {
+            self.touched.files.remove(&id);
+        } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
+            self.touched.files.entry(id).or_insert_with(|| was.clone());
+        }
+
+        let is_needed = new.object.is_some()
+            || new.sketch.is_some()
+            || new.frozen.is_some()
+            || new.unseen.is_some()
+            || new.tentative;
+        let forked = Forked { before: old.has_forked(), after: new.has_forked() };
+        self.txn.set_object_row(Table::Objects, id, is_needed.then_some(&new), forked);
+        if parent_of(&was) != parent_of(&is) {
+            self.count_height(id, &was, false);
+            self.count_height(id, &is, true);
+        }
+        parents
+    }
+
+    fn flag(&mut self, table: Table, key: &Key, was: bool, is: bool) {
+        match (was, is) {
+            (false, true) => self.txn.put(table, key, &()),
+            (true, false) => self.txn.delete(table, key),
+            _ => {}
+        }
+    }
+
+    fn index_inodes(&mut self, id: ObjectId, was: &[Face], is: &[Face]) {
+        let lacks = |faces: &[Face], face: &Face| faces.iter().all(|other| other.ino != face.ino);
+        for face in was.iter().filter(|face| lacks(is, face)) {
+            // A rename over another file hands the number to that object, which may be stored first.
+            let key = Key::new().number(face.ino.0);
+            if !self.txn.changes(Table::Inodes, key.as_ref()) || self.view().owner_of(face.ino) == Some(id) {
+                self.txn.delete(Table::Inodes, key);
+            }
+        }
+        for face in is.iter().filter(|face| lacks(was, face)) {
+            self.txn.put(Table::Inodes, Key::new().number(face.ino.0), &id);
+        }
+    }
+
+    fn index_names(&mut self, id: ObjectId, was: &[Face], is: &[Face]) -> Vec<(ObjectId, Key)> {
+        let rules = self.header.names;
+        let key_of = |face: &Face| name_key(face.place.parent, &rules.key(face.place.name.as_bytes()));
+        let changed =
+            was.iter().filter(|face| !is.contains(face)).chain(is.iter().filter(|face| !was.contains(face)));
+        let rows: BTreeMap<Key, &Face> = changed.map(|face| (key_of(face), face)).collect();
+
+        if let [was] = was
+            && was.is_directory()
+            && is.iter().all(|is| is.place != was.place)
+        {
+            self.touched.depart(
+                rules.key(was.place.name.as_bytes()).into(),
+                id,
+                self.header.shared_places > 0,
+            );
+        }
+
+        let mut parents = Vec::new();
+        for (key, changed) in rows {
+            let old: Vec<Tenant> = load(&self.txn, Table::Names, &key).unwrap_or_default();
+            let mut new: Vec<Tenant> = old.iter().filter(|tenant| tenant.object != id).cloned().collect();
+            new.extend(is.iter().filter(|face| key_of(face) == key).map(|face| {
+                let name = &face.place.name;
+                let spelling = (*rules.key(name.as_bytes()) != *name.as_bytes()).then(|| name.clone());
+                Tenant { object: id, ino: face.ino, kind: face.body.kind(), spelling }
+            }));
+            new.sort_by_key(|tenant| tenant.ino);
+            self.touched.place(changed, old != new, old.len().max(new.len()) > 1);
+            if old == new {
+                continue;
+            }
+            let shared =
+                |row: &[Tenant]| row.iter().filter(|tenant| tenant.kind == Kind::Directory).count() > 1;
+            self.header.shared_places =
+                self.header.shared_places + u64::from(shared(&new)) - u64::from(shared(&old));
+            self.flag(Table::Contested, &key, old.len() > 1, new.len() > 1);
+            self.put_list(Table::Names, &key, &new);
+            self.txn.put(Table::Listed, Key::of(changed.place.parent), &self.now);
+            parents.push((changed.place.parent, key));
+        }
+        parents
+    }
+
+    fn index_vacancies(&mut self, id: ObjectId, old: &Record, new: &Record) {
+        let rules = self.header.names;
+        let keys = |record: &Record| -> Vec<Key> {
+            let slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);
+            let places = slots.flat_map(|slot| &slot.vacancies).map(|vacancy| &vacancy.face.place);
+            places.map(|place| name_key(place.parent, &rules.key(place.name.as_bytes()))).collect()
+        };
+        let (was, is) = (keys(old), keys(new));
+        for key in was.iter().chain(&is).filter(|key| was.contains(key) != is.contains(key)) {
+            let mut objects: Vec<ObjectId> = load(&self.txn, Table::Vacancies, key).unwrap_or_default();
+            objects.retain(|object| *object != id);
+            objects.extend(is.contains(key).then_some(id));
+            self.put_list(Table::Vacancies, key, &objects);
+        }
+    }
+
+    fn put_list<T: Serialize>(&mut self, table: Table, key: &Key, list: &[T]) {
+        if list.is_empty() { self.txn.delete(table, key) } else { self.txn.put(table, key, &list) }
+    }
+}
+
+/// The key of a place, given the key of its name.
+pub(crate) fn name_key(parent: ObjectId, name: &[u8]) -> Key {
+    Key::of(parent).bytes(name)
+}
+
+/// The `faces` that are not among `others`.
+fn without<'a>(faces: &'a [Face], others: &[Face]) -> Vec<&'a Face> {
+    faces.iter().filter(|face| !others.contains(face)).collect()
+}
+
+/// One object's part of the totals, with only `faces` shown.
+fn share(id: ObjectId, record: &Record, faces: &[&Face]) -> Totals {
+    let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
+    let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));
+    Totals {
+        digest: Digest(faces.iter().map(|face| face.hash()).fold(0, u128::wrapping_add)),
+        items: faces.len() as u64,
+        incoming_files: record.incoming().count() as u64,
+        incoming_bytes: record.incoming().map(size).fold(0, u64::wrapping_add),
+        unstored_files: record.unstored().count() as u64,
+        outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
+        owed_files: record.owed().count() as u64,
+        timed_drafts: 0,
+        drafts_in_doubt: 0,
+        locked_files: 0,
+        left_databases: 0,
+        frozen: 0,
+        conflict_changes: 0,
+        hiding: u64::from(!record.hidden_bodies(id).is_empty()),
+    }
+}
+
+/// What a command has changed so far. Places become events only at its end, because the tree need
+/// not be whole while replay is half-way through it.
+#[derive(Default)]
+pub(crate) struct Touched {
+    events: Vec<Event>,
+    places: BTreeMap<ObjectId, BTreeMap<Name, PlaceChange>>,
+    /// Directories that have left a name which they may have shared, by the key of that name.
+    departed: BTreeMap<Vec<u8>, ObjectId>,
+    pub awaited: crate::shown::awaited::Difference,
+    /// It may have changed the open conflicts.
+    conflicts: bool,
+    /// The last draft that it sealed was under a lock.
+    pub sealed_under_lock: bool,
+    /// It has made a call, or dealt with what a dead node had open.
+    pub has_local_change: bool,
+    /// Files that the log has changed, with the faces that they had.
+    pub files: BTreeMap<ObjectId, Vec<Face>>,
+    /// Files that it has changed which have been moved, and whose bytes are still on their way.
+    pub moved_ahead: BTreeSet<ObjectId>,
+    pub forsaken: Vec<Forsaken>,
+}
+
+#[derive(Default)]
+struct PlaceChange {
+    tenants_changed: bool,
+    contested: bool,
+    directories: Vec<ObjectId>,
+}
+
+impl PlaceChange {
+    /// Whether it gives no event, unless its directory is a merged one.
+    fn is_idle(&self, view: &View, name: &Name) -> bool {
+        let is_plain = !self.tenants_changed && !self.contested && self.directories.is_empty();
+        is_plain && conflict_name::parse(&view.key(name)).is_none()
+    }
+}
+
+impl Touched {
+    pub fn add(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter()
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        let places = self.places.iter();
+        places.flat_map(|(&parent, names)| names.keys().map(move |name| Place { parent, name: name.clone() }))
+    }
+
+    /// The places, by the keys of their names, where a conflict name may have come, gone or changed.
+    pub fn places_with_rivals(&self, view: &View, any_merged: bool) -> Vec<(ObjectId, Vec<u8>)> {
+        let mut places = Vec::new();
+        for (&parent, names) in &self.places {
+            for (name, change) in names {
+                let key = view.key(name).into_owned();
+                // A real name of this form makes a copy of another place take its second choice.
+                let dir = conflict_name::parse(&key).and_then(|_| view.directory_of(parent));
+                places.extend(dir.and_then(|dir| Some((parent, view.original_of(&dir, &key)?))));
+                places.extend((change.contested || any_merged).then_some((parent, key)));
+            }
+        }
+        places
+    }
+
+    pub fn has_changed_directories(&self) -> bool {
+        self.places.values().flat_map(BTreeMap::values).any(|change| !change.directories.is_empty())
+    }
+
+    /// Adds what a [`crate::Part`] has touched, which is no place and no face.
+    pub fn absorb(&mut self, part: Self) {
+        debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
+        self.events.extend(part.events);
+        self.moved_ahead.extend(part.moved_ahead);
+        self.forsaken.extend(part.forsaken);
+        self.conflicts |= part.conflicts;
+        self.awaited.absorb(part.awaited);
+    }
+
+    /// If all members of a merged directory leave at once, no place shows afterwards that they parted.
+    fn depart(&mut self, name: Vec<u8>, directory: ObjectId, any_merged: bool) {
+        if self.departed.get(&name).is_some_and(|other| *other != directory) {
+            self.add(Event::Reshuffled);
+        } else if any_merged {
+            self.departed.insert(name, directory);
+        }
+    }
+
+    fn place(&mut self, face: &Face, tenants_changed: bool, contested: bool) {
+        let Place { parent, name } = face.place.clone();
+        let change = self.places.entry(parent).or_default().entry(name).or_default();
+        change.tenants_changed |= tenants_changed;
+        change.contested |= contested;
+        self.conflicts |= contested;
+        change.directories.extend(face.is_directory().then_some(face.seen.object));
+    }
+
+    /// Also says whether the open conflicts may have changed.
+    pub fn into_events(self, view: &View) -> (Vec<Event>, bool) {
+        let (mut events, mut conflicts) = (self.events, self.conflicts);
+        for (parent, names) in self.places {
+            if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name))
+            {
+                continue;
+            }
+            let Some(dir) = view.directory_of(parent) else { continue };
+            conflicts |= dir.is_merged();
+            for (name, change) in names {
+                let key = view.key(&name);
+                let tenants = if change.contested || dir.is_merged() {
+                    view.tenants(&dir.members, &key)
+                } else {
+                    Vec::new()
+                };
+                if change.contested || dir.is_merged() || conflict_name::parse(&key).is_some() {
+                    events.push(Event::Listing(dir.ino));
+                    events.extend(tenants.iter().map(|tenant| Event::Inode(tenant.ino)));
+                }
+                let mut directories = change.directories;
+                if !directories.is_empty() {
+                    directories
+                        .extend(tenants.iter().filter(|t| t.kind == Kind::Directory).map(|t| t.object));
+                    events.extend(
+                        directories.iter().any(|other| *other != directories[0]).then_some(Event::Reshuffled),
+                    );
+                }
+                events.extend(
+                    change.tenants_changed.then_some(Event::Name(At { dir: dir.ino, name: name.clone() })),
+                );
+            }
+        }
+        let mut seen = HashSet::with_capacity(events.len());
+        events.retain(|event| seen.insert(event.clone()));
+        (events, conflicts)
+    }
+}

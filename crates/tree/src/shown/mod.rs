@@ -1,0 +1,16 @@
+//! What this site shows of the replicated objects. That depends on whose bytes are here and on local locks,
+//! so it may differ between sites, and between releases. What may not is in [`hawser_rules`].
+
+pub(crate) mod abandon;
+pub(crate) mod awaited;
+pub(crate) mod choice;
+pub(crate) mod companion;
+pub(crate) mod conflict_name;
+pub(crate) mod depth;
+pub(crate) mod face;
+pub(crate) mod frozen;
+pub(crate) mod guard;
+pub(crate) mod index;
+pub(crate) mod locked_names;
+pub(crate) mod record;
+pub(crate) mod renamed;

@@ -1,0 +1,359 @@
+//! Brings the saves of nodes that have been superseded into the fleet.
+//!
+//! An old disk cannot know that it is old, so it confirms saves until it is told. From then on it takes in
+//! nothing, but *delivers* its entries and their bytes to any node that is in force. They have origins of their
+//! own, so they meet the fleet's like those of any site that was away, and delivering twice changes nothing.
+//!
+//! Bytes go before the entries that name them. Otherwise the site's present nodes would hear of a save of
+//! their own that nobody has, and have it given up.
+
+use std::collections::HashSet;
+use std::io;
+use std::time::{Duration, Instant};
+
+use hawser_content::{Assembly, Blob, BlobId, Error, Pin, Purpose};
+use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
+use hawser_net::Delivery;
+use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
+use hawser_site::{BytesError, Site, View};
+use hawser_tree::{DraftId, DraftInDoubt, Forgotten, Want};
+use hawser_trust::Peer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::{Wan, links::gateway, wait::mark};
+
+const BLOBS_AT_ONCE: usize = 256;
+const BYTES_AT_ONCE: u64 = 1 << 20;
+const FILES_AT_ONCE: usize = 256;
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(20);
+/// How long a receiver may be silent. It doubles after each round in which one was, since that may be the link's way.
+const FIRST_PATIENCE: Duration = Duration::from_secs(8);
+const LAST_PATIENCE: Duration = Duration::from_secs(300);
+/// How long the receiver waits for saves that are on their way to it, before it takes them for ones that may be lost.
+const BYTES_IN_TRANSIT: Duration = Duration::from_secs(15);
+/// Longer than an election takes.
+const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// How far a superseded site has come with that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivered {
+    /// Why not, for people.
+    NotYet(String),
+    /// The site that has all of its entries.
+    To(String),
+}
+
+/// How the last attempt ended: with a site and all that it then had, or with a reason.
+pub(crate) type Attempt = Result<(String, Leftovers), String>;
+
+pub(crate) const UNDER_WAY: &str = "it is under way";
+
+/// What the receiver says. It leads, and the sender answers.
+#[derive(Serialize, Deserialize)]
+enum Ask {
+    /// Comes first, with the entries that it holds, and has no answer.
+    Begin(Vector),
+    /// For the drafts that may have been sealed in a future which the sender has forgotten.
+    Doubts,
+    /// These of them have not, or their bytes may be needed. The answer comes once they are sealed.
+    Seal(Vec<DraftId>),
+    /// For the next batch, if there is one.
+    Entries,
+    /// Whether the sender has each of these.
+    Holds(Vec<(Seen, Content)>),
+    /// For these. There are none if one of them is damaged on all of the sender's nodes.
+    Blobs(Content, Vec<BlobId>),
+    /// The batch moves or keeps these in vain. The answer comes once the sender has saved them again.
+    SaveForgotten(Vec<Forgotten>),
+    /// All is durable at its site, or why it gives up.
+    End(Result<(), String>),
+}
+
+async fn send(to: &mut Delivery, message: &impl Serialize) -> io::Result<()> {
+    to.send(&codec::encode(message)).await
+}
+
+async fn ask<T: DeserializeOwned>(sender: &mut Delivery, question: Ask) -> io::Result<T> {
+    send(sender, &question).await?;
+    codec::decode(&sender.recv().await?).map_err(io::Error::other)
+}
+
+/// Refuses whom a link would be refused.
+fn check(site: &Site, peer: Peer) -> io::Result<()> {
+    let rows = site.view();
+    if rows.tree().is_retired(peer.site) || peer.generation < rows.tree().key_generation(peer.site) {
+        return Err(io::Error::other("the site has been retired, or these keys of its are revoked"));
+    }
+    Ok(())
+}
+
+impl Wan {
+    /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
+    pub(crate) async fn deliver(&self) {
+        let (site, mut pause, mut patience) = (&self.0.site, FIRST_RETRY, FIRST_PATIENCE);
+        mark::await_sealed(site, |draft| draft.timed).await;
+        loop {
+            let attempt = self.deliver_to_any(&mut patience).await;
+            match &attempt {
+                Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
+                Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
+            }
+            pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
+            *self.0.delivery.lock() = attempt;
+            tokio::time::sleep(pause).await;
+            while self.0.delivery.lock().as_ref().is_ok_and(|(_, sent)| sent.are_sent(&site.view().log())) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
+    /// Goes by what this node shows now.
+    pub(crate) fn judge_delivery(&self) -> Delivered {
+        let rows = self.0.site.view();
+        match &*self.0.delivery.lock() {
+            Err(why) => Delivered::NotYet(why.clone()),
+            Ok((_, sent)) if !sent.are_sent(&rows.log()) => Delivered::NotYet(UNDER_WAY.to_owned()),
+            // The receiver had those that are still in doubt.
+            Ok(_) if rows.tree().drafts().iter().any(|draft| !draft.is_in_doubt) => {
+                Delivered::NotYet("files are still open".to_owned())
+            }
+            Ok((site, _)) => Delivered::To(site.clone()),
+        }
+    }
+
+    /// Tries the site's own later nodes, then the primary, and then the rest. Says what stopped the first that answered.
+    async fn deliver_to_any(&self, patience: &mut Duration) -> Attempt {
+        let (site, config) = (&self.0.site, &self.0.config);
+        let mut routes = gateway::routes(site, &config.first_contact(), &config.other_sites);
+        routes.sort_by_key(|route| !route.vital);
+        let neighbours = (self.0.net.site(), site.log().outdated_by().unwrap_or_default());
+        let sites = [neighbours].into_iter().chain(routes.into_iter().map(|it| (it.site, it.addresses)));
+        let (mut failure, mut met_silence) = (None, false);
+        for (id, addresses) in sites {
+            for address in addresses {
+                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address, *patience).await else {
+                    continue;
+                };
+                let name = gateway::name(site, id);
+                match self.answer_receiver(peer, receiver).await {
+                    Ok(leftovers) => return Ok((name, leftovers)),
+                    Err(error) => {
+                        met_silence |= error.kind() == io::ErrorKind::TimedOut;
+                        failure.get_or_insert(format!("{name}: {error}"));
+                    }
+                }
+            }
+        }
+        if met_silence {
+            *patience = LAST_PATIENCE.min(*patience * 2);
+        }
+        Err(failure.unwrap_or_else(|| "no node of the fleet answers".to_owned()))
+    }
+
+    async fn answer_receiver(&self, peer: Peer, mut receiver: Delivery) -> io::Result<Leftovers> {
+        let (site, config) = (&self.0.site, &self.0.config);
+        check(site, peer)?;
+        let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
+        let keys = Keys { site: &key, authority: authority.as_ref() };
+        let mut leftovers = Leftovers::new(Vector::default());
+        let mut question = receiver.recv().await?;
+        loop {
+            let answer = match codec::decode(&question).map_err(io::Error::other)? {
+                Ask::Begin(held) => {
+                    leftovers = Leftovers::new(held);
+                    question = receiver.recv().await?;
+                    continue;
+                }
+                Ask::Doubts => codec::encode(&block_in_place(|| site.view().tree().doubts())),
+                Ask::Seal(drafts) => {
+                    for draft in drafts {
+                        site.execute(Command::SealDraft(draft)).await.map_err(io::Error::other)?;
+                    }
+                    codec::encode(&())
+                }
+                Ask::Entries => {
+                    let batch = block_in_place(|| leftovers.next_batch(&site.view().log(), keys));
+                    codec::encode(&batch.map_err(io::Error::other)?)
+                }
+                Ask::Holds(versions) => {
+                    let mut held = Vec::new();
+                    for (seen, content) in versions {
+                        held.push(holds(site, seen, content).await?);
+                    }
+                    codec::encode(&held)
+                }
+                Ask::Blobs(content, ids) => codec::encode(&read_blobs(site, content, &ids).await?),
+                Ask::SaveForgotten(versions) => {
+                    site.execute(Command::SaveForgotten(versions)).await.map_err(io::Error::other)?;
+                    codec::encode(&())
+                }
+                Ask::End(outcome) => return outcome.map(|()| leftovers).map_err(io::Error::other),
+            };
+            question = receiver.exchange(&answer).await?;
+            if let Some(rate) = config.max_rate {
+                tokio::time::sleep(Duration::from_secs_f64(answer.len() as f64 / rate.get() as f64)).await;
+            }
+        }
+    }
+}
+
+/// Whether this node has the bytes of a version, once it has asked its neighbours.
+async fn holds(site: &Site, seen: Seen, content: Content) -> io::Result<bool> {
+    if !block_in_place(|| site.view().tree().has_landed(seen)) {
+        return Ok(false);
+    }
+    match site.hold(content).await {
+        Ok(()) => Ok(true),
+        Err(BytesError::Lost) => Ok(false),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+/// Some blobs of `content`, unless one is damaged and no neighbour has a sound copy.
+async fn read_blobs(site: &Site, content: Content, ids: &[BlobId]) -> io::Result<Option<Vec<Blob>>> {
+    for _ in 0..=ids.len().min(BLOBS_AT_ONCE) {
+        let blobs = ids.iter().take(BLOBS_AT_ONCE).map(|id| site.content().get(*id));
+        let damaged = match block_in_place(|| blobs.collect()) {
+            Ok(blobs) => return Ok(Some(blobs)),
+            Err(Error::Damaged(id) | Error::Missing(id)) => id,
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        _ = site.hold(content).await;
+        if block_in_place(|| site.content().get(damaged)).is_err() {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+/// Takes one delivery in.
+pub(crate) async fn receive(site: Site, peer: Peer, mut sender: Delivery) {
+    let outcome = tokio::select! {
+        outcome = take_in(&site, peer, &mut sender) => outcome.map_err(|error| error.to_string()),
+        // The sender would wait here, although another site may be able to take its saves.
+        () = until_without_majority(&site) => Err("that node cannot reach a majority of its site".to_owned()),
+    };
+    if let Err(error) = &outcome {
+        let site = gateway::name(&site, peer.site);
+        tracing::warn!(site, error, "cannot take in what superseded nodes of a site have saved");
+    }
+    let _ = send(&mut sender, &Ask::End(outcome)).await;
+}
+
+async fn until_without_majority(site: &Site) {
+    while tokio::time::timeout(MAJORITY_LIMIT, site.fresh()).await.is_ok() {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<()> {
+    let held = site.fresh().await.log().held();
+    check(site, peer)?;
+    if site.is_superseded().await {
+        return Err(io::Error::other("that node has been superseded too"));
+    }
+    send(sender, &Ask::Begin(held)).await?;
+    let doubts: Vec<DraftInDoubt> = ask(sender, Ask::Doubts).await?;
+    ask::<()>(sender, Ask::Seal(needed(site, peer.site, &doubts).await)).await?;
+    while let Some(batch) = ask::<Option<Batch>>(sender, Ask::Entries).await? {
+        let ops = Vec::from_iter(batch.entries().flat_map(|entry| &entry.ops));
+        // First, since a batch that has been taken in is never sent again.
+        for versions in block_in_place(|| site.view().tree().forgotten_among(&ops)).chunks(FILES_AT_ONCE) {
+            ask::<()>(sender, Ask::SaveForgotten(versions.to_vec())).await?;
+        }
+        let files = Vec::from_iter(ops.into_iter().filter_map(file_made));
+        let (versions, _pins) = fetch(site, sender, &files).await?;
+        site.ingest(&[batch]).await.map_err(io::Error::other)?;
+        site.land(&versions).await.map_err(io::Error::other)?;
+    }
+    for files in block_in_place(|| awaited_from(site, peer.site)).chunks(FILES_AT_ONCE) {
+        let (versions, _pins) = fetch(site, sender, files).await?;
+        for seen in versions {
+            site.execute_remote(Command::LandDelivered(seen)).await.map_err(io::Error::other)?;
+        }
+    }
+    Ok(())
+}
+
+/// Those of `author`'s drafts that this site cannot do without.
+async fn needed(site: &Site, author: SiteId, doubts: &[DraftInDoubt]) -> Vec<DraftId> {
+    // A save that may have come of a draft is not safe until its bytes are somewhere else.
+    let may_follow =
+        |want: &Want| want.author == author || doubts.iter().any(|it| it.objects.contains(&want.seen.object));
+    let at_risk = |rows: &View| {
+        HashSet::<_>::from_iter(
+            rows.tree()
+                .wants(None)
+                .filter(|want| !want.stored && may_follow(want))
+                .map(|want| want.seen.object),
+        )
+    };
+    let (deadline, mut rows) = (Instant::now() + BYTES_IN_TRANSIT, site.view());
+    let mut unsafe_files = block_in_place(|| at_risk(&rows));
+    while doubts.iter().any(|it| it.has_bytes) && !unsafe_files.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(LOOK_EVERY).await;
+        rows = site.view();
+        unsafe_files = &unsafe_files & &block_in_place(|| at_risk(&rows));
+    }
+    let (log, is_safe) = (rows.log(), unsafe_files.is_empty());
+    let hindsight = block_in_place(|| log.hindsight(author));
+    // Half-way through an adoption the log is ahead of the objects.
+    let can_spare =
+        |it: &&DraftInDoubt| !log.is_adopting() && hindsight.can_spare(it) && (is_safe || !it.has_bytes);
+    doubts.iter().filter(|it| !can_spare(it)).map(|doubt| doubt.id).collect()
+}
+
+fn file_made(op: &Op) -> Option<(Seen, Content)> {
+    match &op.action {
+        Action::Create { body, .. } | Action::Write { body, .. } => op.made().zip(body.bytes_apart()),
+        _ => None,
+    }
+}
+
+/// The saves of `author` whose entries have come without their bytes.
+fn awaited_from(site: &Site, author: SiteId) -> Vec<(Seen, Content)> {
+    let rows = site.view();
+    let view = rows.tree();
+    let wants = view.wants(None).filter(|want| want.author == author && !want.stored);
+    wants.map(|want| (want.seen, want.content)).collect()
+}
+
+/// Makes those of `files` durable that the sender has whole, and returns them.
+async fn fetch(
+    site: &Site,
+    sender: &mut Delivery,
+    files: &[(Seen, Content)],
+) -> io::Result<(Vec<Seen>, Vec<Pin>)> {
+    let held: Vec<bool> = ask(sender, Ask::Holds(files.to_vec())).await?;
+    let (mut versions, mut contents, mut pins) = (Vec::new(), Vec::new(), Vec::new());
+    for (&(seen, content), _) in files.iter().zip(held).filter(|(_, is_held)| *is_held) {
+        if let Some(pin) = fetch_one(site, sender, content).await? {
+            versions.push(seen);
+            contents.push(content);
+            pins.push(pin);
+        }
+    }
+    site.secure_all(&contents, Purpose::Incoming).await.map_err(io::Error::other)?;
+    Ok((versions, pins))
+}
+
+/// Returns nothing for a file that is damaged there. The fleet gives that up like any lost save, with a record.
+async fn fetch_one(site: &Site, sender: &mut Delivery, content: Content) -> io::Result<Option<Pin>> {
+    let assembly = block_in_place(|| Assembly::new(site.content(), content, Purpose::Incoming));
+    let mut assembly = assembly.map_err(io::Error::other)?;
+    while !assembly.is_complete() {
+        let ids = assembly.request(BLOBS_AT_ONCE, BYTES_AT_ONCE);
+        if ids.is_empty() {
+            return Err(io::Error::other("some of a file's bytes were not sent"));
+        }
+        let Some(blobs) = ask::<Option<Vec<Blob>>>(sender, Ask::Blobs(content, ids)).await? else {
+            return Ok(None);
+        };
+        block_in_place(|| blobs.iter().try_for_each(|it| assembly.accept(it))).map_err(io::Error::other)?;
+    }
+    Ok(Some(assembly.finish()))
+}

@@ -1,0 +1,7 @@
+//! Which node speaks for a site, and the links that it holds to the others.
+
+pub(crate) mod delivery;
+pub(crate) mod founding;
+pub(crate) mod gateway;
+pub(crate) mod twins;
+pub(crate) mod uplink;

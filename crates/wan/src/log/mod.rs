@@ -1,0 +1,290 @@
+//! Drives anti-entropy over links. Every decision is [`Exchange`]'s; this supplies the clock, the
+//! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
+
+pub(crate) mod transfer;
+pub mod wire;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use hawser_model::{SiteId, codec};
+use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
+use hawser_replica::{Command, EFFORT, Exchange, Impasse, Log, Message, Refusal};
+use hawser_site::{Site, Sort};
+use hawser_tree::CallError;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::LinkError;
+use crate::links::founding::Said;
+use crate::log::transfer::Inbox;
+use crate::log::wire::{Decoder, Encoder};
+
+/// How often the exchange is told the time.
+const TICK: Duration = Duration::from_millis(100);
+
+/// While some batches are ingested, more are decoded until they pass this. They then go in together.
+const AHEAD_BYTES: usize = 512 << 10;
+
+/// A batch costs a signature and a packet, several times what an entry does. So once a distant peer has
+/// all there is, what comes within this time of the last batch goes together.
+const GATHER_FOR: Duration = Duration::from_millis(300);
+
+/// How long batches from a peer are ignored after one that was poison, unless an administrator clears that.
+const PAUSE_FOR: Duration = Duration::from_secs(600);
+
+pub(crate) struct Trader {
+    pub(crate) site: Site,
+    exchange: Mutex<Exchange>,
+    started: Instant,
+    /// Fires when the exchange may have something new to send.
+    stirred: watch::Sender<()>,
+    /// Written during a transfer, which other sites' entries would overtake. They are taken in under a read lock.
+    pub(crate) transferring: tokio::sync::RwLock<()>,
+    /// Held while a state is read, for a transfer or an audit.
+    pub(crate) reading: std::sync::Arc<tokio::sync::Mutex<()>>,
+    /// What the last audit of each site found to differ.
+    pub(crate) differing: Mutex<BTreeMap<SiteId, Vec<String>>>,
+}
+
+impl Trader {
+    pub(crate) fn new(site: Site, exchange: Exchange) -> Self {
+        let (transferring, reading, differing) = Default::default();
+        Self {
+            site,
+            exchange: exchange.into(),
+            started: Instant::now(),
+            stirred: watch::Sender::new(()),
+            transferring,
+            reading,
+            differing,
+        }
+    }
+
+    pub(crate) fn is_transferring(&self) -> bool {
+        self.with(|exchange, _, log| exchange.is_giving_way(log) || log.is_adopting())
+    }
+
+    /// Has every link look for something to send.
+    pub(crate) fn stir(&self) {
+        self.stirred.send_replace(());
+    }
+
+    pub(crate) fn impasses(&self) -> BTreeMap<SiteId, Impasse> {
+        self.exchange.lock().impasses(self.started.elapsed())
+    }
+
+    /// The sites that show another tree after the same commits, each with what is known to differ.
+    pub(crate) fn diverged(&self) -> BTreeMap<SiteId, Vec<String>> {
+        let (sites, differing) =
+            (self.with(|exchange, _, log| exchange.diverged(log)), self.differing.lock());
+        sites.into_iter().map(|site| (site, differing.get(&site).cloned().unwrap_or_default())).collect()
+    }
+
+    pub(crate) fn arrears(&self, peer: SiteId) -> Option<hawser_replica::Arrears> {
+        self.with(|exchange, _, log| exchange.arrears(log, peer))
+    }
+
+    pub(crate) fn set_primary_lag(&self, lags: bool) {
+        self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
+        self.stirred.send_replace(());
+    }
+
+    /// Resolves when [`Exchange::is_outdated`].
+    pub(crate) async fn outdated(&self) {
+        while !self.with(|exchange, _, log| exchange.is_outdated(log)) {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    /// Passes on the time and the growth of the log, and has the site do what the exchange asks.
+    pub(crate) async fn run(&self) {
+        let stir = async {
+            let mut positions = self.site.positions();
+            while !matches!(tokio::time::timeout(TICK, positions.changed()).await, Ok(Err(_))) {
+                self.stirred.send_replace(());
+            }
+        };
+        let duties = async {
+            loop {
+                let duty = self.with(|exchange, now, log| exchange.duty(now, log, EFFORT));
+                let Some(duty) = duty.filter(|duty| !self.is_premature(duty)) else {
+                    tokio::time::sleep(TICK).await;
+                    continue;
+                };
+                if let Err(refusal) = self.site.execute_remote(duty).await {
+                    tracing::error!(%refusal, "the primary cannot resume committing");
+                    tokio::time::sleep(Duration::from_secs(10)).await;
+                }
+            }
+        };
+        tokio::select! {
+            () = stir => {}
+            () = duties => {}
+        }
+    }
+
+    /// An heir says by its rows that it holds every committed file, and those may claim bytes that went with a node.
+    /// Nor may it accept without the key, as when the fleet's authority was replaced before it had heard of the handover.
+    fn is_premature(&self, duty: &Command) -> bool {
+        let is_heir = |view: hawser_tree::View| view.regime().heir == Some(view.site());
+        let lacks_key = || self.with(|exchange, _, log| exchange.authority(log).is_none());
+        matches!(duty, Command::Tend)
+            && is_heir(self.site.view().tree())
+            && (self.site.may_have_lost_bytes() || lacks_key())
+    }
+
+    /// Trades entries with `peer` until the link ends. The previous call for it must have been dropped.
+    pub(crate) async fn link(
+        &self,
+        peer: SiteId,
+        said: Said,
+        round_trip: Duration,
+        Lane { tx, rx }: Lane,
+    ) -> Result<(), LinkError> {
+        struct Connected<'a>(&'a Trader, SiteId);
+        impl Drop for Connected<'_> {
+            fn drop(&mut self) {
+                self.0.exchange.lock().handle_disconnected(self.1);
+                self.0.stirred.send_replace(());
+            }
+        }
+        self.with(|exchange, now, _| exchange.handle_connected(now, peer));
+        let _connected = Connected(self, peer);
+        let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
+        let (inbox, outgoing, conversing) = transfer::converse(self, peer);
+        let outcome = tokio::try_join!(
+            self.send(peer, said.clone(), gather, outgoing, tx),
+            self.receive(peer, said, inbox, rx),
+            conversing
+        );
+        if let Err(error @ (LinkError::Decode(_) | LinkError::Exchange(_) | LinkError::Refused(_))) = &outcome
+        {
+            self.exchange.lock().handle_refusal(self.started.elapsed(), peer, error.to_string());
+        }
+        outcome.map(drop)
+    }
+
+    async fn send(
+        &self,
+        peer: SiteId,
+        mut said: Said,
+        gather: Duration,
+        mut outgoing: mpsc::Receiver<Message>,
+        lane: LaneSender,
+    ) -> Result<(), LinkError> {
+        let (mut encoder, mut stirred) = (Encoder::new()?, self.stirred.subscribe());
+        let mut next_batch_at = Instant::now();
+        loop {
+            let slot = lane.ready().await?;
+            stirred.mark_unchanged();
+            let poll = || self.with(|exchange, now, log| exchange.poll_message(now, log, peer));
+            match outgoing.try_recv().ok().or_else(poll) {
+                Some(message) => {
+                    if !matches!(message, Message::Status(_)) {
+                        said.check(&self.site, peer).await?;
+                    }
+                    if let Message::Batch(_) = message {
+                        next_batch_at = Instant::now() + gather;
+                    }
+                    slot.send(encoder.encode(&message)?);
+                }
+                None => {
+                    let _ = stirred.changed().await;
+                    if next_batch_at > Instant::now() {
+                        tokio::time::sleep_until(next_batch_at.into()).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn receive(
+        &self,
+        peer: SiteId,
+        mut said: Said,
+        inbox: Inbox,
+        mut lane: LaneReceiver,
+    ) -> Result<(), LinkError> {
+        let (mut decoder, mut ahead) = (Decoder::new()?, VecDeque::new());
+        let mut decode = |bytes: &[u8]| {
+            let message = decoder.decode(bytes)?;
+            Ok::<_, LinkError>((codec::encode(&message).len(), message))
+        };
+        // After a batch that is poison the link stays up for all else, until it is time to try again.
+        let mut paused_at: Option<Instant> = None;
+        loop {
+            if ahead.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = self.end_of_pause(paused_at) => return Err(LinkError::Refused(CallError::Poison.into())),
+                    next = lane.recv() => ahead.push_back(decode(&next?)?),
+                }
+            }
+            said.check(&self.site, peer).await?;
+            if paused_at.is_some() && ahead.pop_front_if(|(_, it)| matches!(it, Message::Batch(_))).is_some()
+            {
+                continue;
+            }
+            // A peer that is ahead of the primary has forked, unless this node has been deposed and does not know it.
+            if let Some((_, Message::Status(status))) = ahead.front()
+                && self.with(|_, _, log| log.is_committing() && status.csn > log.csn())
+            {
+                self.site.confirmed().await;
+            }
+            let together =
+                ahead.iter().take_while(|(_, message)| matches!(message, Message::Batch(_))).count();
+            let batches: Vec<_> = self.with(|exchange, _, log| {
+                let messages = ahead.drain(..together.max(1));
+                let handled = messages.map(|(_, message)| match inbox.take(message)? {
+                    Some(message) => exchange.handle_message(log, peer, message),
+                    None => Ok(None),
+                });
+                handled.filter_map(Result::transpose).collect::<Result<_, _>>()
+            })?;
+            let ingest = async {
+                let _no_transfer =
+                    if batches.is_empty() { None } else { Some(self.transferring.read().await) };
+                self.site.ingest(&batches).await
+            };
+            let (mut ingest, mut bytes) =
+                (pin!(ingest), ahead.iter().map(|(length, _)| length).sum::<usize>());
+            loop {
+                tokio::select! {
+                    biased;
+                    outcome = &mut ingest => match outcome {
+                        Err(refusal @ Refusal::Call(CallError::Poison)) => {
+                            self.exchange.lock().handle_pause(self.started.elapsed(), peer, refusal.to_string());
+                            paused_at = Some(Instant::now());
+                            break;
+                        }
+                        outcome => break outcome.map_err(LinkError::Refused)?,
+                    },
+                    next = lane.recv(), if bytes < AHEAD_BYTES => {
+                        let (length, message) = decode(&next?)?;
+                        bytes += length;
+                        ahead.push_back((length, message));
+                    }
+                }
+            }
+            self.stirred.send_replace(());
+        }
+    }
+
+    /// Never resolves if there is no pause.
+    async fn end_of_pause(&self, began: Option<Instant>) {
+        let Some(began) = began else { return std::future::pending().await };
+        while began.elapsed() < PAUSE_FOR && self.site.suspects(Sort::Intake) {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    /// The view is taken under the lock, so that the exchange never sees the log go backwards.
+    pub(crate) fn with<T>(&self, step: impl FnOnce(&mut Exchange, Duration, &Log) -> T) -> T {
+        tokio::task::block_in_place(|| {
+            let mut exchange = self.exchange.lock();
+            step(&mut exchange, self.started.elapsed(), &self.site.view().log())
+        })
+    }
+}

@@ -1,0 +1,295 @@
+//! Asks other sites what they have, or what they lack.
+//!
+//! A site's *mark* is the version vector of all entries that it holds, taken once its drafts are sealed. Other sites'
+//! entries count, since their authors may have been lost, or restored from a backup. Two sites
+//! may have no link of their own (two vessels, each behind a NAT), so others relay the question, and the
+//! answer is signed so that they cannot make it smaller.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use futures_util::future::join_all;
+use hawser_model::codec::{self, DecodeError};
+use hawser_model::{Content, Seen, SiteId};
+use hawser_net::Lane;
+use hawser_replica::{Lacking, Vector};
+use hawser_site::Site;
+use hawser_tree::{DraftInfo, Ino};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use crate::{LinkError, Wait};
+
+/// How many copies of a question relays may make in all. A chain of sites is followed for this many
+/// hops, while in a well-connected fleet the first relay either has a link to the site or drops it.
+const COPIES: usize = 8;
+/// Messages that wait for one link. More are dropped, and the asker asks again.
+const QUEUED_MESSAGES: usize = 128;
+/// Questions from one link that are being answered. More are dropped likewise.
+const OPEN_QUESTIONS: usize = 64;
+/// Room for the mark of a fleet that has had some 50,000 leaders. Relays queue messages, so they must be small.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const LAST_RETRY: Duration = Duration::from_secs(10);
+
+/// What a site is asked to report.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    /// Its mark, as a [`Vector`].
+    Saved,
+    /// A [`Lacking`].
+    Lacking,
+    /// For each of these versions, whether it has landed there, as a `Vec<bool>`.
+    Landed(Vec<Seen>),
+    /// For each of these, whether it can supply all the bytes, likewise.
+    Holds(Vec<Content>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Message {
+    /// `path` lists the sites that it has come through, without the one that sends it.
+    Ask {
+        nonce: u64,
+        site: SiteId,
+        topic: Topic,
+        path: Vec<SiteId>,
+        copies: usize,
+    },
+    /// Goes back along `path`, from its end.
+    /// What the sender is waiting for. See [`crate::wait::progress`].
+    Waiting(Wait),
+    Tell {
+        nonce: u64,
+        path: Vec<SiteId>,
+        report: Vec<u8>,
+        signature: Signature,
+    },
+}
+
+impl Message {
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let is_bounded = |message: &Self| match message {
+            Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
+            Self::Waiting(_) => true,
+        };
+        let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
+        message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
+    }
+}
+
+type Asking = (SiteId, Topic, oneshot::Sender<Vec<u8>>);
+
+pub(crate) struct Marks {
+    site: Site,
+    me: SiteId,
+    key: SigningKey,
+    links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
+    waits: Mutex<HashMap<SiteId, Wait>>,
+    asking: Mutex<HashMap<u64, Asking>>,
+}
+
+/// Names all that this site had saved or received when this was called.
+pub(crate) async fn take(site: &Site) -> Vector {
+    // A file that was closed is saved, but it has no entry until its last handle has gone too.
+    let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
+    // A busy database's log always has more. But the second version from now was begun later, so it has all that is there now.
+    let is_awaited = |&(file, _): &(Ino, _)| {
+        let mut shared = shared.lock();
+        let versions = shared.entry(file).or_default();
+        versions.insert(site.view().tree().last_shared(file));
+        versions.len() <= 2
+    };
+    await_sealed(site, |draft| {
+        draft.timed || draft.is_stuck || draft.is_in_doubt || draft.held_saves.iter().any(is_awaited)
+    })
+    .await;
+    site.view().log().held()
+}
+
+/// Waits for the drafts that `matter` now to be sealed in their own time. Sealing them early could
+/// cut a save by replacement in two, and other sites would see the file vanish for a while.
+pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> bool) {
+    let mut positions = site.positions();
+    let ids =
+        |rows: hawser_site::View| rows.tree().drafts().into_iter().filter(&matter).map(|draft| draft.id);
+    let Some(newest) = ids(site.fresh().await).max() else { return };
+    // Drafts that join go on under the oldest one's id.
+    while ids(site.view()).any(|id| id <= newest) {
+        crate::wait::next_change(&mut positions).await;
+    }
+}
+
+impl Marks {
+    pub(crate) fn new(site: Site, me: SiteId, key: SigningKey) -> Self {
+        Self {
+            site,
+            me,
+            key,
+            links: watch::Sender::default(),
+            asking: Mutex::default(),
+            waits: Mutex::default(),
+        }
+    }
+
+    /// What `peer` last said that it is waiting for, while there is a link to it.
+    pub(crate) fn wait_of(&self, peer: SiteId) -> Option<Wait> {
+        self.links.borrow().get(&peer).filter(|queue| !queue.is_closed())?;
+        Some(self.waits.lock().get(&peer).copied().unwrap_or_default())
+    }
+
+    /// Returns whether there was a link with room for it.
+    pub(crate) fn tell_wait(&self, peer: SiteId, wait: Wait) -> bool {
+        self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(Message::Waiting(wait)).is_ok())
+    }
+
+    /// Asks until `site` answers, and returns its report, encoded.
+    pub(crate) async fn ask(&self, site: SiteId, topic: Topic) -> Vec<u8> {
+        let (nonce, (reply_to, mut reply)) = (rand::random(), oneshot::channel());
+        self.asking.lock().retain(|_, (.., reply_to)| !reply_to.is_closed());
+        self.asking.lock().insert(nonce, (site, topic.clone(), reply_to));
+        let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
+        loop {
+            self.pass_on(nonce, site, &topic, Vec::new(), COPIES);
+            tokio::select! {
+                report = &mut reply => return report.expect("a question stays listed until it is answered"),
+                _ = links.changed() => pause = FIRST_RETRY,
+                () = tokio::time::sleep(pause) => pause = (pause * 2).min(LAST_RETRY),
+            }
+        }
+    }
+
+    /// Asks, answers and relays over one link until it ends.
+    pub(crate) async fn link(self: Arc<Self>, peer: SiteId, mut lane: Lane) -> Result<(), LinkError> {
+        let (queue, mut queued) = mpsc::channel(QUEUED_MESSAGES);
+        self.waits.lock().remove(&peer);
+        self.links.send_modify(|links| drop(links.insert(peer, queue)));
+        let send = async {
+            while let Some(message) = queued.recv().await {
+                lane.tx.send(codec::encode(&message).into()).await?;
+            }
+            Ok::<(), LinkError>(())
+        };
+        let receive = async {
+            let mut answers = JoinSet::new();
+            loop {
+                match Message::decode(&lane.rx.recv().await?)? {
+                    Message::Ask { nonce, site, topic, mut path, copies } => {
+                        path.push(peer);
+                        while answers.try_join_next().is_some() {}
+                        if site != self.me {
+                            self.pass_on(nonce, site, &topic, path, copies.min(COPIES));
+                        } else if answers.len() < OPEN_QUESTIONS {
+                            answers.spawn(tokio::time::timeout(
+                                ANSWER_LIMIT,
+                                self.clone().answer(nonce, topic, path),
+                            ));
+                        }
+                    }
+                    Message::Tell { nonce, path, report, signature } => {
+                        self.pass_back(nonce, path, report, signature)
+                    }
+                    Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
+                }
+            }
+        };
+        tokio::select! {
+            ended = send => ended,
+            ended = receive => ended,
+        }
+    }
+
+    fn pass_on(&self, nonce: u64, site: SiteId, topic: &Topic, path: Vec<SiteId>, copies: usize) {
+        let links = self.links.borrow();
+        let open = links.iter().filter(|(peer, queue)| !queue.is_closed() && !path.contains(peer));
+        let (direct, relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
+        let next = if !direct.is_empty() {
+            direct
+        } else if path.is_empty() || relays.len() <= copies {
+            relays
+        } else {
+            return;
+        };
+        let copies = copies.saturating_sub(next.len()) / next.len().max(1);
+        for (_, queue) in next {
+            let _ = queue.try_send(Message::Ask {
+                nonce,
+                site,
+                topic: topic.clone(),
+                path: path.clone(),
+                copies,
+            });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
+        let site = self.site.clone();
+        let report = match topic.clone() {
+            Topic::Saved => codec::encode(&take(&site).await),
+            Topic::Lacking => {
+                hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
+            }
+            Topic::Landed(versions) => {
+                let rows = site.fresh().await;
+                let landed =
+                    move || Vec::from_iter(versions.into_iter().map(|it| rows.tree().has_landed(it)));
+                codec::encode(&hawser_site::blocking(landed).await)
+            }
+            Topic::Holds(contents) => {
+                codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
+            }
+        };
+        let signature = self.key.sign(&statement(nonce, &topic, &report));
+        self.pass_back(nonce, path, report, signature);
+    }
+
+    fn pass_back(&self, nonce: u64, mut path: Vec<SiteId>, report: Vec<u8>, signature: Signature) {
+        if let Some(next) = path.pop() {
+            if let Some(queue) = self.links.borrow().get(&next) {
+                let _ = queue.try_send(Message::Tell { nonce, path, report, signature });
+            }
+            return;
+        }
+        let Some((site, topic)) =
+            self.asking.lock().get(&nonce).map(|(site, topic, _)| (*site, topic.clone()))
+        else {
+            return;
+        };
+        let member = self.site.view().tree().member(site);
+        let key = member.and_then(|member| VerifyingKey::from_bytes(&member.key.0).ok());
+        if key.is_none_or(|key| key.verify_strict(&statement(nonce, &topic, &report), &signature).is_err()) {
+            tracing::error!(%site, "ignored an answer that does not bear that site's signature");
+        } else if let Some((.., reply_to)) = self.asking.lock().remove(&nonce) {
+            let _ = reply_to.send(report);
+        }
+    }
+}
+
+/// The label keeps this apart from everything else that a site's key signs.
+fn statement(nonce: u64, topic: &Topic, report: &[u8]) -> Vec<u8> {
+    codec::encode(&("hawser mark", nonce, topic, report))
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{EntryId, Origin};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_takes_no_endless_path_or_mark() {
+        let is_taken = |hops: usize, origins: u32| {
+            let head = |nonce| EntryId { origin: Origin { site: SiteId(u32::MAX), nonce }, seq: 1 };
+            let (path, report) =
+                (vec![SiteId(1); hops], codec::encode(&Vector::from_iter((0..origins).map(head))));
+            let tell = Message::Tell { nonce: 0, path, report, signature: Signature::from_bytes(&[0; 64]) };
+            Message::decode(&codec::encode(&tell)).is_ok()
+        };
+        assert!(is_taken(COPIES, 50_000));
+        assert!(!is_taken(1000, 1) && !is_taken(1, 200_000));
+    }
+}

@@ -1,0 +1,340 @@
+//! `hawser wait`: until what some sites had saved is here.
+//!
+//! It goes in three steps: learn each site's mark, wait for the log to pass the marks, then wait for
+//! the bytes that those sites' entries name. Each step waits on a list that is fixed when it begins,
+//! so it ends however busy the fleet stays.
+
+pub(crate) mod drain;
+pub(crate) mod mark;
+pub(crate) mod progress;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use hawser_content::Purpose;
+use hawser_model::{Content, Member, ObjectId, Seen, SiteId, SiteName};
+use hawser_replica::Vector;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, block_in_place};
+
+use crate::Wan;
+use crate::wait::mark::Topic;
+
+const VERSIONS_PER_QUESTION: usize = 4096;
+const FETCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// How far the saves must have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goal {
+    /// They can be read here.
+    Readable,
+    /// They are also committed, and the primary site holds their bytes.
+    Committed,
+}
+
+/// What a wait is held up by.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Waiting {
+    /// This site's nodes.
+    #[default]
+    Majority,
+    /// What follows from a change of this site's nodes, in words.
+    Nodes(String),
+    /// These sites have not said what they have saved.
+    Answers(Vec<SiteName>),
+    /// Entries that are on their way.
+    Entries,
+    /// The primary's commit order.
+    Commits,
+    /// The bytes of this many files, on their way here.
+    Incoming(usize),
+    /// The bytes of this many files, on their way to the primary.
+    Outgoing(usize),
+    /// Programs at this site, which keep other sites' changes to this many files from being shown.
+    Programs(usize),
+    /// The history of a site that is to be retired, of which this many versions have come.
+    History(usize),
+    /// One of the others, with the locks that may be holding it up, in words.
+    Because(Box<Self>, String),
+    /// Files that have been put before all others.
+    Fetching {
+        /// How many are left.
+        files: usize,
+        /// How much is here, whether or not it had to be sent.
+        done_bytes: u64,
+        /// Their size together.
+        total_bytes: u64,
+    },
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Majority => write!(f, "a majority of this site's nodes"),
+            Self::Nodes(what) => f.write_str(what),
+            Self::Answers(sites) => {
+                let sites = sites.iter().map(SiteName::as_str).collect::<Vec<_>>().join(", ");
+                write!(f, "{sites} (unreachable, or a file saved there is still open for writing)")
+            }
+            Self::Entries => write!(f, "other sites' changes to arrive"),
+            Self::Commits => write!(f, "the primary site to commit"),
+            Self::Incoming(files) => write!(f, "the content of {files} file(s) to arrive"),
+            Self::Outgoing(files) => write!(f, "the content of {files} file(s) to reach the primary site"),
+            Self::Programs(files) => {
+                write!(f, "programs here to let go of {files} file(s) that changed elsewhere")
+            }
+            Self::History(done) => write!(f, "its old versions and deleted files to arrive ({done} so far)"),
+            Self::Because(waiting, locks) => write!(f, "{waiting}: {locks}"),
+            Self::Fetching { files, done_bytes, total_bytes } => {
+                const WIDTH: usize = 24;
+                let [done, total] = [done_bytes, total_bytes].map(|&bytes| bytes as f64 / 1e6);
+                let bar = "#".repeat((done / total * WIDTH as f64) as usize);
+                write!(f, "{files} file(s) [{bar:WIDTH$}] {done:.1} of {total:.1} MB")
+            }
+        }
+    }
+}
+
+/// No member of the fleet has that name.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the fleet has no site called `{0}`: `hawser status` lists its sites")]
+pub struct UnknownSite(pub SiteName);
+
+impl Wan {
+    /// Returns once all that this site and `names` (or, if there are none, all members) had saved when
+    /// it was called has reached `goal`. It keeps `progress` up to date meanwhile.
+    pub async fn wait(
+        &self,
+        names: &[SiteName],
+        goal: Goal,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<(), UnknownSite> {
+        let rows = self.0.site.fresh().await;
+        let me = rows.tree().site();
+        drop(rows);
+        let search = || Waiting::Nodes("this site to find out whether files went with a node".to_owned());
+        self.until(progress, |_| self.0.site.may_have_lost_bytes().then(search)).await;
+        // A site that has just joined may know of no member but the founder, which may be gone.
+        self.until(progress, |rows| {
+            rows.tree().member(rows.tree().primary()).is_none().then_some(Waiting::Entries)
+        })
+        .await;
+        let members = || self.0.site.view().tree().members();
+        let names = BTreeSet::from_iter(names);
+        let unknown = || {
+            let members = members();
+            names.iter().copied().find(|name| members.iter().all(|member| member.name != **name))
+        };
+        if unknown().is_some() {
+            // It may have been admitted while this site was away.
+            let primary = self.0.site.view().tree().primary();
+            self.await_entries(
+                members().into_iter().filter(|member| member.id == primary).collect(),
+                Goal::Readable,
+                progress,
+            )
+            .await;
+            unknown().map_or(Ok(()), |name| Err(UnknownSite(name.clone())))?;
+        }
+
+        // The entries that arrive may admit sites which were members already when this was called.
+        let mut sites = BTreeSet::new();
+        loop {
+            let wanted =
+                |member: &Member| member.id == me || names.is_empty() || names.contains(&member.name);
+            let more: Vec<_> = members().into_iter().filter(|m| wanted(m) && sites.insert(m.id)).collect();
+            if more.is_empty() {
+                break;
+            }
+            self.await_entries(more, goal, progress).await;
+        }
+        let mut relayed = Vec::new();
+        if goal == Goal::Committed {
+            for site in members().into_iter().filter(|member| names.contains(&member.name)) {
+                relayed.extend(self.relayed_by(site, &sites, progress).await);
+            }
+        }
+        self.await_bytes(&sites, relayed, names.is_empty(), goal, progress).await;
+
+        // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
+        if sites.len() > 1 {
+            self.await_programs(progress).await;
+        }
+        self.0.site.settle().await;
+        Ok(())
+    }
+
+    async fn await_programs(&self, progress: &watch::Sender<Waiting>) {
+        let hidden = |rows: &hawser_site::View| -> BTreeSet<ObjectId> {
+            let view = rows.tree();
+            let masked =
+                view.drafts().into_iter().filter(|draft| draft.masking).flat_map(|draft| draft.objects);
+            masked.chain(view.frozen().into_iter().map(|frozen| frozen.object)).collect()
+        };
+        let rows = self.0.site.fresh().await;
+        let mut awaited = block_in_place(|| hidden(&rows));
+        drop(rows);
+        self.until(progress, |rows| {
+            awaited = &awaited & &hidden(rows);
+            (!awaited.is_empty()).then_some(Waiting::Programs(awaited.len()))
+        })
+        .await;
+    }
+
+    async fn await_entries(&self, sites: Vec<Member>, goal: Goal, progress: &watch::Sender<Waiting>) {
+        let mut silent: BTreeMap<_, _> = sites.into_iter().map(|member| (member.id, member.name)).collect();
+        let ask = |&site: &SiteId| {
+            let wan = self.clone();
+            async move {
+                tokio::select! {
+                    mark = wan.mark_of(site) => (site, mark),
+                    () = wan.retirement_of(site) => (site, Vector::default()),
+                }
+            }
+        };
+        let (mut answers, mut marks) = (silent.keys().map(ask).collect::<JoinSet<_>>(), BTreeMap::new());
+        progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
+        while let Some(answer) = answers.join_next().await {
+            let (site, mark) = answer.expect("asking is neither cancelled nor expected to panic");
+            marks.insert(site, mark);
+            silent.remove(&site);
+            progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
+        }
+        self.until(progress, |rows| {
+            // A site that was restored may have asked one that it has since found to be retired.
+            let (log, retired) = (rows.log(), rows.tree().retired());
+            let due = marks.iter().filter(|(site, _)| !retired.contains(site));
+            let marks: Vector = due.flat_map(|(_, mark)| mark.heads()).collect();
+            if !log.held().covers(&marks) || log.is_adopting() {
+                return Some(Waiting::Entries);
+            }
+            // A primary that was restored has yet to say which of the bytes that are called stored it lacks.
+            let is_unsure = rows.may_give_way() || log.is_primary() && rows.tree().totals().owed_files > 0;
+            (goal == Goal::Committed && (!log.committed().covers(&marks) || is_unsure))
+                .then_some(Waiting::Commits)
+        })
+        .await;
+    }
+
+    /// The versions that `site` has and the primary lacks, other than those of `authors`. It may have the only copy.
+    async fn relayed_by(
+        &self,
+        site: Member,
+        authors: &BTreeSet<SiteId>,
+        progress: &watch::Sender<Waiting>,
+    ) -> Vec<Seen> {
+        let rows = self.0.site.view();
+        if site.id == rows.tree().primary() {
+            return Vec::new();
+        }
+        let (mut unstored, mut earlier) = (Vec::new(), BTreeMap::new());
+        block_in_place(|| {
+            let view = rows.tree();
+            for newest in view.unstored() {
+                // The primary asks only for the newest, which may be at sea. So only a wait there can bring an earlier one.
+                let older = if view.is_primary() { view.earlier_versions(newest) } else { Vec::new() };
+                unstored.extend([newest].into_iter().chain(older.iter().map(|(seen, _)| *seen)));
+                earlier.extend(older);
+            }
+            unstored.retain(|it| !authors.contains(&it.version.origin.site) && !view.is_stored(*it));
+        });
+        if site.id == rows.tree().site() {
+            block_in_place(|| unstored.retain(|seen| rows.tree().has_landed(*seen)));
+            return unstored;
+        }
+        drop(rows);
+        let mut landed = Vec::new();
+        for versions in unstored.chunks(VERSIONS_PER_QUESTION) {
+            progress.send_replace(Waiting::Answers(vec![site.name.clone()]));
+            tokio::select! {
+                more = self.which_at(site.id, versions, Topic::Landed) => landed.extend(more),
+                () = self.retirement_of(site.id) => break,
+            }
+        }
+        for (seen, content) in landed.iter().filter_map(|seen| Some((*seen, *earlier.get(seen)?))) {
+            let is_safe = || {
+                let rows = self.0.site.view();
+                rows.tree().has_landed(seen) || rows.tree().is_stored(seen)
+            };
+            while !block_in_place(is_safe) && self.land_earlier(seen, content, progress).await.is_none() {
+                tokio::time::sleep(FETCH_AGAIN_AFTER).await;
+            }
+        }
+        landed
+    }
+
+    async fn land_earlier(
+        &self,
+        seen: Seen,
+        content: Content,
+        progress: &watch::Sender<Waiting>,
+    ) -> Option<()> {
+        let _pin = self.recall(content, progress).await.ok()?;
+        self.0.site.secure_all(&[content], Purpose::Incoming).await.ok()?;
+        self.0.site.land(&[seen]).await.ok()
+    }
+
+    /// Only the bytes of `sites`, and what they have `relayed`: those of other sites may be out of reach for weeks.
+    /// What retired sites saved counts if `sites` are the whole fleet, and as the primary's if that holds it.
+    async fn await_bytes(
+        &self,
+        sites: &BTreeSet<SiteId>,
+        relayed: Vec<Seen>,
+        is_fleet: bool,
+        goal: Goal,
+        progress: &watch::Sender<Waiting>,
+    ) {
+        let (mut incoming, mut outgoing) = block_in_place(|| {
+            let rows = self.0.site.view();
+            let view = rows.tree();
+            let (retired, has_primary) = (view.retired(), sites.contains(&view.primary()));
+            let theirs = |seen: &Seen| {
+                let author = seen.version.origin.site;
+                sites.contains(&author)
+                    || retired.contains(&author) && (is_fleet || has_primary && view.is_stored(*seen))
+            };
+            // One of their versions may lie under another site's, and is then sent only as that.
+            let theirs_in = |newest: Seen| match theirs(&newest) {
+                true => vec![newest],
+                false => view.superseded(newest.object).filter(theirs).collect(),
+            };
+            let incoming: Vec<_> = view.wants(None).map(|want| want.seen).flat_map(theirs_in).collect();
+            let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
+            (incoming, unstored.flat_map(theirs_in).chain(relayed).collect::<Vec<_>>())
+        });
+        self.until(progress, |rows| {
+            // Stopping at the first that is missing keeps each look cheap, with a million files to come.
+            let view = rows.tree();
+            while incoming.pop_if(|seen| view.is_readable(*seen)).is_some() {}
+            while outgoing.pop_if(|seen| view.is_stored(*seen)).is_some() {}
+            match (incoming.len(), outgoing.len()) {
+                (0, 0) => None,
+                (0, files) => Some(Waiting::Outgoing(files.min(view.totals().unstored_files as usize))),
+                (files, _) => Some(Waiting::Incoming(files.min(view.totals().incoming_files as usize))),
+            }
+        })
+        .await;
+    }
+
+    async fn until(
+        &self,
+        progress: &watch::Sender<Waiting>,
+        mut obstacle: impl FnMut(&hawser_site::View) -> Option<Waiting>,
+    ) {
+        let mut positions = self.0.site.positions();
+        while let Some(waiting) = block_in_place(|| obstacle(&self.0.site.view())) {
+            progress.send_replace(waiting);
+            next_change(&mut positions).await;
+        }
+    }
+}
+
+/// Waits until the site has applied something, and a little longer so that a busy one is not polled hot.
+pub(crate) async fn next_change<T>(positions: &mut watch::Receiver<T>) {
+    if positions.changed().await.is_err() {
+        std::future::pending::<()>().await;
+    }
+    tokio::time::sleep(Duration::from_millis(5)).await;
+}
