@@ -14,7 +14,8 @@ use std::sync::{Arc, OnceLock};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::{self, DecodeError};
+use crate::added::{put_record, take_record};
+use crate::codec::DecodeError;
 
 /// A value that encodes to no more than this stays in its record.
 const MOST_BYTES_INLINE: usize = 256;
@@ -53,14 +54,14 @@ thread_local! {
     static PARTS: RefCell<Option<Parts>> = const { RefCell::new(None) };
 }
 
-/// Encodes `record` as a [field](codec::put_field), without its large values, and returns those too.
+/// Encodes `record` without its label and its large values, and returns those values too.
 pub fn split<T: Serialize>(record: &T) -> (Vec<u8>, Parts) {
     with_parts(Parts::new(), || encode(record))
 }
 
 /// Undoes [`split`]. The parts are trusted, so they must not come from a peer.
-pub fn join<T: DeserializeOwned>(mut bytes: &[u8], parts: Parts) -> Result<T, DecodeError> {
-    with_parts(parts, || codec::take_field(&mut bytes)).0
+pub fn join<T: DeserializeOwned>(bytes: &[u8], parts: Parts) -> Result<T, DecodeError> {
+    with_parts(parts, || take_record(bytes)).0
 }
 
 fn with_parts<T>(parts: Parts, work: impl FnOnce() -> T) -> (T, Parts) {
@@ -82,7 +83,7 @@ fn is_in_parts() -> bool {
 
 fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
-    codec::put_field(&mut bytes, value);
+    put_record(&mut bytes, value);
     bytes
 }
 
@@ -127,9 +128,9 @@ impl<T: DeserializeOwned> Deref for Bulky<T> {
     fn deref(&self) -> &T {
         match &self.0 {
             Form::Plain(value) => value,
-            Form::Part(part) => part
-                .value
-                .get_or_init(|| codec::take_field(&mut &*part.bytes).expect("this program wrote it")),
+            Form::Part(part) => {
+                part.value.get_or_init(|| take_record(&part.bytes).expect("this program wrote it"))
+            }
         }
     }
 }
@@ -182,6 +183,7 @@ impl<T: DeserializeOwned + Debug> Debug for Bulky<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec;
 
     type Record = Vec<Bulky<Vec<u8>>>;
 

@@ -1,6 +1,7 @@
-//! The encoding of every record, on disk and on the wire: a version byte, then postcard.
+//! The encoding of every record, on disk and on the wire: a fixed label, then postcard.
 //!
-//! Postcard cannot skip a field that it does not know, so any change of shape needs a new version.
+//! These bytes are stored, hashed and signed, so a value's encoding never changes. A type grows by a variant at its end
+//! or by an [added field](crate::Added). See `docs/formats.md`.
 
 use std::cell::Cell;
 use std::fmt::Display;
@@ -8,15 +9,17 @@ use std::fmt::Display;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The version that this program writes, and the newest that it reads.
-pub const VERSION: u8 = 41;
+use crate::added;
+
+/// The first byte of every record. It was once a version. Hashes and signatures cover it, so it never changes again.
+pub const LABEL: u8 = 41;
 
 /// Why some bytes are not the record that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// Written by another version of Hawser, or not by Hawser.
-    #[error("the record has format version {0}, and this program reads version {VERSION}")]
-    Version(u8),
+    /// Written before data format 55, or not by Hawser.
+    #[error("the record begins with {0}, not {LABEL}: it is from before data format 55, or is not Hawser's")]
+    Label(u8),
     /// Cut short, too long, or with an impossible value.
     #[error("the record is malformed: {0}")]
     Malformed(String),
@@ -25,25 +28,29 @@ pub enum DecodeError {
 /// Encodes `record`.
 pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    bytes.push(VERSION);
-    put_field(&mut bytes, record);
+    bytes.push(LABEL);
+    added::put_record(&mut bytes, record);
     bytes
+}
+
+/// Whether any [added field](crate::Added) in `record` is set, so that [`put_field`] cannot carry it.
+pub fn has_added_fields<T: Serialize + ?Sized>(record: &T) -> bool {
+    added::put_record(&mut Vec::new(), record)
 }
 
 /// Decodes exactly one record. Safe on hostile input: it allocates in proportion to `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    let malformed = |reason: &str| DecodeError::Malformed(reason.to_owned());
     match bytes.split_first() {
-        None => Err(malformed("it is empty")),
-        Some((&VERSION, mut rest)) => {
-            let record = take_field(&mut rest)?;
-            if rest.is_empty() { Ok(record) } else { Err(malformed("bytes follow its end")) }
-        }
-        Some((&version, _)) => Err(DecodeError::Version(version)),
+        None => Err(DecodeError::Malformed("it is empty".to_owned())),
+        Some((&LABEL, rest)) => added::take_record(rest),
+        Some((&label, _)) => Err(DecodeError::Label(label)),
     }
 }
 
 /// Appends part of a record, for a format that lays its fields out by itself.
+///
+/// # Panics
+/// If it [has added fields](has_added_fields).
 pub fn put_field<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, field: &T) {
     postcard::serialize_with_flavor(field, Append(bytes))
         .expect("lengths are known, and a Vec cannot fill up");

@@ -5,6 +5,7 @@
 
 mod access_change;
 mod acl;
+mod added;
 mod attrs;
 mod barrier;
 mod body;
@@ -22,6 +23,7 @@ mod time;
 
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
+pub use added::Added;
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
 pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use crate::error::{Error, at};
 
-/// Raise it with any change to what is stored: rows, the site log and its commands, packs, staged writes, the identity.
+/// It rises only with a migration from every earlier one. Types grow without that: see `docs/formats.md`.
 pub(crate) const CURRENT: u32 = 55;
 
 pub(crate) const FILE: &str = "format";

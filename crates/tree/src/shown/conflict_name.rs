@@ -19,7 +19,7 @@ const MAX_GIT_DEPTH: usize = 16;
 /// So much of a stem is left in any conflict name, however long the site's name and the extension are.
 const NEVER_CUT_BYTES: usize = 150;
 
-/// Stands for [`codec::VERSION`] in what a tag is made from, so that a new format renames no copy.
+/// Stands for [`codec::LABEL`] in what a tag is made from. Another value would rename every copy.
 const TAG_FORMAT: u8 = 4;
 const HASH_DIGITS: usize = 13;
 const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";

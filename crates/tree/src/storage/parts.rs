@@ -94,9 +94,9 @@ impl Txn<'_> {
     }
 }
 
-/// The list that follows a row's version, and the rest of the row.
+/// The list that follows a row's label, and the rest of the row.
 fn take_list(table: Table, row: &[u8]) -> (List, &[u8]) {
-    let mut rest = row.strip_prefix(&[codec::VERSION]).unwrap_or_default();
+    let mut rest = row.strip_prefix(&[codec::LABEL]).unwrap_or_default();
     let list = codec::take_field(&mut rest);
     (list.unwrap_or_else(|error| panic!("a row of {table:?} cannot be read: {error}")), rest)
 }

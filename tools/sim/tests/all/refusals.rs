@@ -108,8 +108,8 @@ fn a_message_that_is_cut_short_padded_or_of_another_version_does_not_decode() {
     assert!((0..message.len()).all(|length| codec::decode::<Message>(&message[..length]).is_err()));
     assert!(codec::decode::<Message>(&[&message[..], &[0]].concat()).is_err());
     assert_eq!(
-        codec::decode::<Message>(&[&[codec::VERSION + 1], &message[1..]].concat()),
-        Err(codec::DecodeError::Version(codec::VERSION + 1))
+        codec::decode::<Message>(&[&[codec::LABEL + 1], &message[1..]].concat()),
+        Err(codec::DecodeError::Label(codec::LABEL + 1))
     );
 }
 

@@ -21,8 +21,8 @@ use hawser_replica::{MAX_MESSAGE_BYTES, Message};
 use compress::{Packer, Unpacker};
 use recent::Recent;
 
-/// Starts a batch in columns. Any other message is an ordinary record, which starts with its version.
-const COLUMNS: u8 = 0x80 | codec::VERSION;
+/// Starts a batch in columns. Any other message is an ordinary record, which starts with its label.
+const COLUMNS: u8 = 0x80 | codec::LABEL;
 
 /// The sending end of one link's log lane.
 pub struct Encoder {
@@ -45,7 +45,8 @@ impl Encoder {
     /// The bytes for the next message.
     pub fn encode(&mut self, message: &Message) -> io::Result<Bytes> {
         match message {
-            Message::Batch(batch) => {
+            // Columns have no place for added fields. One that most batches set needs a column of its own.
+            Message::Batch(batch) if !codec::has_added_fields(batch) => {
                 self.packer.pack(&write::batch(batch, &mut self.recent).into_parts(COLUMNS))
             }
             other => self.packer.pack(&[codec::encode(other)]),

@@ -1,0 +1,46 @@
+# Formats that only grow
+
+## The problem
+
+The data format's number went from 2 to 55, and no program read any number but its own. Converting rows would not have helped: `codec::encode` put the
+version in front of every record, and entry chains, commit signatures, the state's hash and the tree's digest all cover that byte.
+
+The byte is now a label, fixed at 41. That changes no stored byte. What remained was to let types grow, and to notice when one does anything else.
+
+## Adding a field
+
+Postcard marks no ends, and most stored structs lie inside others: a `Version` in a `Branch` in an `Object` in a `Record`.
+
+| Option | Verdict |
+|---|---|
+| End each struct in a list of extras | An empty list is a byte, which format 55 does not have. Every hash would change once more |
+| Read a missing last field as its default | Works only for the outermost struct |
+| Use a spare value of an existing `bool` or `Option` as an escape | Needs such a field, and changes its type wherever it is used |
+| A self-describing encoding | Needs a pass over all rows, and the old encoding for ever, to check old signatures |
+| **A trailer after the record** | Chosen. One attribute on an ordinary field, at any depth |
+
+Only the last was built. A trailer's items could have been keyed by byte offset, with no number for each field. But when an inner struct ends where its outer
+one does, and gains a field later, an old item would go to the wrong one. So the key is a number, and the count of that field's occurrences.
+
+A record with a trailer is decoded twice, since only decoding shows where the trailer begins. A header would spare that, but needs another label, and the parts
+of `bulky` have none. An unknown field is refused rather than skipped: to skip it would change the record's hash.
+
+## The snapshot
+
+`serde-reflection` traces types that it is handed. Of some 340 that are encoded, many are private, and each crate would need a list that somebody keeps
+complete. Reading the source with `syn` finds them all, and compiles none of the product. It sees only text, though. A first version took an alias called
+`Stamp` in one crate for the struct of that name in another, so aliases now count only within their crate, or from `model`.
+
+A snapshot that must be updated with every new variant would be a place for branches to conflict, and would freeze types that no release has written.
+So growth passes, and is frozen once for each release.
+
+## The kept data
+
+`tests/kept/55/make.sh` played one story on the release build of 7106f08. A count of the operations in its logs showed that the first version of the story
+had missed four kinds:
+
+- `Absorb` needs five equal forks of one file. Five equal new files will not do.
+- `Keep`, and so `Overrule`, came from deleting a conflict copy with `rm`, and not from `hawser resolve`.
+- `Addresses` was there only before the log was truncated.
+
+Nor had any store been large enough to leave its journal, so fjall's tables were not covered. The second fleet rewrites a large row until they are.
