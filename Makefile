@@ -1,16 +1,25 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup test audit campaign bench package demo demo-stop
+.PHONY: setup lint schema test audit campaign bench package demo demo-stop
 
 setup:
 	scripts/setup
 
-test: setup
-	scripts/install-test-tools
+lint:
+	scripts/setup --for check
 	tests/defects/run --lists
-	python3 tests/audit/selftest.py
+	scripts/lint
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+	cargo run --quiet --bin hawser-formats
+
+# Freezes what stored and sent types have gained. Run it before each release.
+schema:
+	cargo run --quiet --bin hawser-formats -- --accept
+
+test: setup lint
+	scripts/install-test-tools
+	python3 tests/audit/selftest.py
 	cargo test --workspace --doc
 	scripts/run-tests
 	cargo build --workspace --bins
@@ -32,7 +41,8 @@ bench: setup
 package:
 	scripts/package
 
-demo: setup
+demo:
+	scripts/setup --for demo
 	cargo build --release --bin hawser
 	@scripts/demo
 
