@@ -1,8 +1,8 @@
 # `restore --version` overwrites a program that is running
-Status: open
+Status: fixed
 
 **How it showed.** Found by a tester of the fixes. The program crashed.
 **Cause.** `replace` in `node/src/restore/mod.rs` saves into the same inode, and asks only about writers and locks.
-**Fix.** None was tried. It could make a new file, as it does for one with other rights.
-**Test.** `tests/defects/history/restore-overwrites-running-program.sh`, which is expected to fail.
-**Cost.** None.
+**Fix.** It [claims the file for writing](../excluding-nodes.md), and makes a new file if that is refused.
+**Test.** `tests/defects/history/restore-overwrites-running-program.sh` failed before, and passes.
+**Cost.** Such a restore takes a second longer, and needs the right to replace the file.

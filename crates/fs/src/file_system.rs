@@ -20,6 +20,7 @@ use crate::editors::deputies::AskForReaders;
 use crate::editors::links::Links;
 use crate::editors::removals::{copy_strayed_edits, let_go_of_removals};
 use crate::error::Cause;
+use crate::locks::claims::{AskForUses, Claims};
 use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
 use crate::names::listing::{DirHandle, ListingMemory};
@@ -64,6 +65,8 @@ pub(crate) struct Shared {
     pub site: Site,
     pub staging: StagingSpace,
     pub files: OpenFiles,
+    pub claims: Claims,
+    pub ask_for_uses: OnceLock<AskForUses>,
     /// Shared by the calls that have created a file and have yet to give it a handle.
     pub creating: Arc<RwLock<()>>,
     /// Shared by the writes that are under way.
@@ -123,6 +126,8 @@ impl FileSystem {
             staging: staging_space(&site),
             site,
             files,
+            claims: Claims::default(),
+            ask_for_uses: OnceLock::new(),
             creating,
             refresh: OnceLock::new(),
             write_back: OnceLock::new(),

@@ -30,6 +30,7 @@ pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use hawser_tree::UNFINISHED_XATTR;
 pub use locks::LockRequest;
+pub use locks::claims::{AskForUses, Claim, Use};
 pub use names::listing::{DirItem, Listing};
 pub use open::autosave::WritesPaused;
 pub use open::handles::{Access, HandleId, Opened, Seek};

@@ -65,6 +65,8 @@ enum Question {
     EarlierSightings(Vec<u8>),
     /// A file is about to leave a name, or come to it. The answer is a list of witnesses, where all others are one of files.
     Readers(WhoHasRead),
+    /// What have your programs claimed this file for? The answer is a list of uses.
+    Uses(Ino),
 }
 
 /// What a neighbour has yet to be told of Samba's users.
@@ -82,6 +84,14 @@ impl Node {
     pub(crate) fn answer_neighbours(self: &Arc<Self>, fs: &FileSystem) {
         let fs = self.fs.get_or_init(|| fs.clone()).clone();
         let (node, leaving) = (Arc::downgrade(self), Arc::<Leaving>::default());
+        let asker = node.clone();
+        fs.ask_for_uses_by(Box::new(move |ino| {
+            let node = asker.upgrade();
+            Box::pin(async move {
+                let Some(node) = node else { return HashMap::new() };
+                node.ask_neighbours(Question::Uses(ino), ANSWER_LIMIT).await
+            })
+        }));
         let asker = node.clone();
         fs.ask_neighbours_by(Box::new(move |ino| {
             let node = asker.upgrade();
@@ -114,6 +124,7 @@ impl Node {
                         node.save_before_majority_goes(&fs, &leaving).await;
                         Vec::new()
                     }
+                    (Ok(Question::Uses(ino)), _) => return codec::encode(&fs.uses_of(ino).await).into(),
                     (Ok(Question::SaveRewrites(ino)), _) => {
                         // In a task of its own, since a save must run to its end.
                         let saved = tokio::spawn(async move { fs.save_rewrites(ino).await });

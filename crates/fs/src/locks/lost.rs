@@ -15,7 +15,7 @@ use hawser_tree::{At, Call, CallError, Ino, Item};
 
 use crate::callers::dead_files::{DeadFile, dead_files};
 use crate::callers::inquiry::Inquiry;
-use crate::callers::process::{has_ended, lineage};
+use crate::callers::process::{Process, has_ended, lineage};
 use crate::error::broken;
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
@@ -37,6 +37,10 @@ impl From<Caller> for Program {
 }
 
 impl Program {
+    pub fn of(uid: u32, process: Option<Process>) -> Self {
+        Self { uid, id: process.map_or(0, Process::pid) }
+    }
+
     /// This node itself, acting for a user.
     pub fn node(uid: u32) -> Self {
         Self { uid, id: std::process::id() }
@@ -204,7 +208,9 @@ impl FileSystem {
     }
 
     fn holders_of_lost_locks(&self) -> Vec<Holder> {
-        let mut holders = Vec::new();
+        let claims = self.lost_claims().into_iter();
+        let mut holders =
+            Vec::from_iter(claims.map(|(program, file)| Holder { program, file, shared: None }));
         for lost in self.0.site.lost_locks().into_iter().filter(|lost| lost.family != Family::Unsaved) {
             // An `fcntl` lock that outlives its process is of the kind that belongs to a descriptor.
             let through =

@@ -3,10 +3,10 @@
 //! A lock is also how programs on different nodes hand a file over: taking one refreshes the file,
 //! and giving one up saves it.
 
+pub(crate) mod claims;
 pub(crate) mod lock_files;
 pub(crate) mod lost;
 pub(crate) mod mappings;
-pub(crate) mod running;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;

@@ -13,6 +13,7 @@ use crate::attributes::SET_GID;
 use crate::callers::process::{Process, groups_of};
 use crate::editors::{Address, Editor, Moved};
 use crate::error::Cause;
+use crate::locks::claims::Use;
 use crate::locks::lock_files::is_lock_name;
 use crate::locks::lost::Maker;
 use crate::open::handles::Way;
@@ -107,6 +108,10 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
+        let wanted = Use::of(access, process);
+        if let Some(wanted) = wanted {
+            self.announce_if_samba(wanted).await;
+        }
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
@@ -120,6 +125,7 @@ impl FileSystem {
         // Creating a file writes it, whatever the handle may do later.
         let handle =
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
+        *handle.claim.lock() = wanted.map(|wanted| self.0.claims.record(file.ino, wanted, handle.opener()));
         state.holders.push(handle.id);
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
@@ -225,6 +231,7 @@ impl FileSystem {
         if !is_lock_name(&at.name) && self.deletes_earlier_version(caller, &at).await {
             return Ok(());
         }
+        let _claim = self.claim_for_removal(caller, &at).await?;
         self.admit_rewrite_at(caller, &at).await?;
         self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
@@ -286,6 +293,8 @@ impl FileSystem {
         found: Option<Found>,
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
+        let _claims =
+            [self.claim_for_removal(caller, &from).await?, self.claim_for_removal(caller, &to).await?];
         // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
         let is_reversed = mode == RenameMode::Exchange
             && !self.has_just_closed(caller, &from)

@@ -43,8 +43,6 @@ pub(crate) struct OpenFile {
     pub has_pages: AtomicBool,
     /// Each is closed when such a read ends.
     page_reads: parking_lot::Mutex<Vec<watch::Receiver<()>>>,
-    /// It has been opened to be run.
-    pub was_run: AtomicBool,
     /// SQLite has locked it as a database.
     pub is_database: AtomicBool,
     /// Since when this node has left its index to another, though that was free.
@@ -200,7 +198,6 @@ impl OpenFile {
             refreshing: Mutex::new(()),
             has_pages: has_pages.into(),
             page_reads: Default::default(),
-            was_run: false.into(),
             is_database: false.into(),
             giving_way: Default::default(),
             is_autosaving: false.into(),

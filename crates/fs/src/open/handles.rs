@@ -17,8 +17,8 @@ use crate::callers::process::Process;
 use crate::editors::{Address, Editor};
 use crate::error::Cause;
 use crate::file_system::now;
+use crate::locks::claims::{Claim, Use};
 use crate::locks::lost::Program;
-use crate::locks::running::Running;
 use crate::open::appends::Habit;
 use crate::open::file::{OpenFile, State, Unsaved};
 use crate::open::page_copies::TwinsOf;
@@ -33,9 +33,6 @@ pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
 
 /// How long a close waits to learn which descriptors a process has.
 pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
-
-/// The kernel tells of a handle's end only after its program has gone on.
-pub(crate) const LAST_RELEASE_WITHIN: Duration = Duration::from_secs(1);
 
 /// One open of a file or directory, however many descriptors share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -114,7 +111,7 @@ pub(crate) struct Handle {
     pub file: Arc<OpenFile>,
     pub uid: u32,
     pub access: Access,
-    running: Mutex<Option<Running>>,
+    pub claim: Mutex<Option<Claim>>,
     pub process: Option<Process>,
     /// Who last wrote through it. It may have been handed on to any number of processes.
     writer: Mutex<Program>,
@@ -194,10 +191,9 @@ impl FileSystem {
             },
         };
         let process = self.0.threads.process_of(caller.thread);
-        self.check_not_busy(&file, access).await?;
-        let running = match access.execute && self.has_neighbours() {
-            true => Some(self.announce_running(ino, caller.uid).await),
-            false => None,
+        let claim = match Use::of(access, process) {
+            Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
+            None => None,
         };
         if access.truncate || !file.state.lock().await.pages.is_current() {
             file.outwait_page_reads().await;
@@ -258,7 +254,7 @@ impl FileSystem {
         // A read from the kernel's cache would go unnoticed.
         let unchanged = state.pages.is_current() && !way.unread;
         let handle = self.add_handle(caller, process, &file, &state, access, way);
-        *handle.running.lock() = running;
+        *handle.claim.lock() = claim;
         if access.truncate {
             self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
         }
@@ -281,7 +277,7 @@ impl FileSystem {
             uid: caller.uid,
             access,
             process,
-            writer: Mutex::new(Program { uid: caller.uid, id: process.map_or(0, Process::pid) }),
+            writer: Mutex::new(Program::of(caller.uid, process)),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),
             read_before,
@@ -294,7 +290,7 @@ impl FileSystem {
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),
             backoff: Mutex::default(),
-            running: Mutex::default(),
+            claim: Mutex::default(),
             wrote_back: false.into(),
             closed_since_lock: AtomicBool::new(false),
             dropping_pages: state.pages.changes.into(),
@@ -766,6 +762,8 @@ impl FileSystem {
                 "a file was closed, and its last writes could not be saved: {error}"
             );
         }
+        // Writes that are still staged must be thrown away before their claim goes.
+        let _claim = handle.claim.lock().take().filter(|_| saved.is_err());
         self.close_document(&handle);
         self.let_go_of_name(&handle).await;
         if handle.may_have_written() {
@@ -847,7 +845,7 @@ impl Handle {
     }
 
     pub fn opener(&self) -> Program {
-        Program { uid: self.uid, id: self.process.map_or(0, Process::pid) }
+        Program::of(self.uid, self.process)
     }
 
     pub fn editor(&self) -> Option<Editor> {

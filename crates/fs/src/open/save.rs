@@ -134,7 +134,7 @@ impl FileSystem {
         }
         let attrs_bytes = state.item.attrs.xattr_bytes();
         site.admit_rewrite(uid, attrs_bytes, attrs_bytes).await.map_err(Cause::errno)?;
-        let built_on = state.base();
+        let (built_on, mode) = (state.base(), state.item.attrs.mode);
         let (base, tail) = match spared {
             Spared::Tail(from) => (built_on, from),
             _ if stage.replaces_all() => (Content::EMPTY, 0),
@@ -167,6 +167,8 @@ impl FileSystem {
             };
             secured.map_err(Cause::errno)?;
         }
+
+        self.check_not_started(file.ino, mode).await?;
 
         // Held until the answer is in: a reader must not find the new base with the old stage on top.
         let mut state = file.state.lock().await;

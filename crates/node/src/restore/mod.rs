@@ -208,7 +208,13 @@ impl Restorer<'_> {
         let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, shown.place.parent));
         // Saved in place, the old bytes would be open to whoever may read the present file.
         let is_as_private = admits_no_more(&shown.attrs, &attrs);
-        if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, is_as_private) {
+        // And a program that runs from the file would go on in another's code.
+        let claim = match self.node.fs.get() {
+            Some(fs) => Some(fs.claim_for_writing(shown.ino).await),
+            None => None,
+        };
+        let in_place = is_as_private && claim.as_ref().is_none_or(Option::is_some);
+        if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, in_place) {
             let changes = self.caller.toll_for_writing(&shown.attrs);
             plan.calls.push(Call::overwrite(shown.ino, *content, mtime));
             plan.calls.extend((!changes.is_empty()).then_some(Call::SetAttrs {

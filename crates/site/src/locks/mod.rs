@@ -43,6 +43,7 @@ pub enum Family {
     /// A node that is given up may still save those, so this lasts until it stops or starts.
     Overwrite,
     /// Taken by no program, and only ever shared: the file is being run, so other nodes do not open it for writing.
+    /// On the root, it says that Samba runs on the node.
     Running,
 }
 
@@ -219,7 +220,7 @@ impl Site {
 
     /// Whether another node has a lock of that family on `file`, as far as this node knows.
     pub fn is_locked_elsewhere(&self, file: Ino, family: Family) -> bool {
-        table::nodes_holding(&self.view(), file, family).iter().any(|node| *node != self.node())
+        self.view().nodes_holding(file, family).iter().any(|node| *node != self.node())
     }
 
     /// Whether any program on this node has, or is taking, a lock on `file`.

@@ -85,10 +85,6 @@ fn entries(rows: &dyn Rows, file: Ino) -> Vec<Entry> {
     load(rows, Table::Host, Row::Locks.key().number(file.0)).unwrap_or_default()
 }
 
-pub(super) fn nodes_holding(rows: &dyn Rows, file: Ino, family: Family) -> Vec<NodeId> {
-    entries(rows, file).iter().filter(|it| it.holding.family == family).map(|it| it.holding.node).collect()
-}
-
 /// Returns whether any program holds a lock on the file.
 fn write(txn: &mut Txn, file: Ino, entries: &[Entry]) -> bool {
     match entries {
@@ -194,9 +190,18 @@ pub(crate) fn release(txn: &mut Txn, node: NodeId, of: impl Fn(Family) -> bool) 
 }
 
 impl crate::View {
+    /// The node of each lock of that family on `file`.
+    pub fn nodes_holding(&self, file: Ino, family: Family) -> Vec<NodeId> {
+        entries(self, file)
+            .iter()
+            .filter(|it| it.holding.family == family)
+            .map(|it| it.holding.node)
+            .collect()
+    }
+
     /// The node whose `fcntl` lock on `file` has gone unchanged for longest.
     pub fn first_to_lock(&self, file: Ino) -> Option<NodeId> {
-        entries(self, file).iter().find(|it| it.holding.family == Family::Posix).map(|it| it.holding.node)
+        self.nodes_holding(file, Family::Posix).first().copied()
     }
 
     /// The files that have a [`Family::Overwrite`], and on which node.

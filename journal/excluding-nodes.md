@@ -1,0 +1,40 @@
+# A site's nodes exclude each other
+
+**The problem.** Three scripts showed one node not knowing what another had open. Two Windows clients on two Samba servers both wrote a drawing that
+each had opened denying writes, and one save was left only in the history. A program started beside another node's writer, and crashed. `restore` wrote over a running program.
+Ordinary opens and saves were not to gain a round.
+
+## Where opens are recorded
+
+| Option | Outcome |
+|---|---|
+| Every open for writing is a lock in the site log | Two more rounds for each save. Not built |
+| Only one node may serve the share | Exact share modes, but it helps Samba alone, and shares that exist would need a new `smb.conf`. Not built |
+| **Each node keeps its own claims in memory. The rare side takes a lock, and then asks** | Chosen: `fs/src/locks/claims.rs` |
+
+A start already took a round for its lock, and now adds one question to each neighbour, which touches no disk. A node's first Samba open takes a round. Later ones take none,
+and ask the neighbours only if they write and another node has served Samba since it started. The lock on the root reuses `Family::Running`, so nothing stored has changed.
+
+## Learning Samba's share modes
+
+Tried with Samba 4.17 on three nodes. One client held a file for writing and shared it for reading.
+
+| Share | Its lock on the whole file | A second writer, on another node | An overwrite there |
+|---|---|---|---|
+| As it was | granted | **let in** | **let in** |
+| `kernel share modes = yes` | **the first open is itself refused** | | |
+| `fruit` with `fruit:locking = netatalk`, which turns modes into `fcntl` locks | **refused** | refused | refused, **after the file had been emptied** |
+| As it was, with claims | not touched | refused | refused |
+
+`fruit` was my first choice, since it needed no code. So the mount does not know the modes, and takes each open for the usual kind, which lets others only read.
+That refuses two writers who both share writing, and admits a reader whom one server would refuse. Neither writes over anything.
+Samba turns `ETXTBSY` into a sharing violation, and opens a file before it empties it, so the refusal comes in time.
+
+## A silent node
+
+- A start cannot wait for a minority. It goes ahead, and locks a second byte. The silent node's save sees that and fails. Going by the first byte would let
+  a start that is about to be refused fail the rightful writer's save. A save that was already on its way when its node fell silent is not stopped.
+- A Samba writer waits until the silent server is given up, as for any lock. That node's writers have then lost a lock, and are stopped by the same fence.
+  They are spared if no other node serves Samba, or every long pause would cost a one-server office its open files.
+
+Locks on directories never reach the node: see [directory-lock-holds-on-one-node](bugs/directory-lock-holds-on-one-node.md).
