@@ -25,7 +25,9 @@ fn git_clones_commits_and_checks_its_objects() {
     let sources = env!("CARGO_MANIFEST_DIR");
     sh(
         origin.path(),
-        &format!("{git}; cp -r '{sources}'/../{{model,fs}} .; git init -q; git add .; git commit -qm first"),
+        &format!(
+            "{git}; cp -r '{sources}'/../../crates/{{model,fs}} .; git init -q; git add .; git commit -qm first"
+        ),
     );
     let origin = origin.path().display();
     sh(
