@@ -204,8 +204,10 @@ fn a_disk_from_a_backup_that_starts_in_an_outage_loses_neither_old_files_nor_new
     store.offload().unwrap();
     drop(store);
 
+    fs::remove_dir_all(dir.path()).unwrap();
+    fs::rename(backup.path(), dir.path()).unwrap();
     *bucket.fault.lock() = Some(Fault::DoesNotList);
-    let store = open_on(backup.path(), &bucket);
+    let store = open_on(dir.path(), &bucket);
     let new = store.save(&noise(3, MIB)).unwrap().content;
     store.sync().unwrap();
     *bucket.fault.lock() = None;
@@ -213,11 +215,11 @@ fn a_disk_from_a_backup_that_starts_in_an_outage_loses_neither_old_files_nor_new
     drop(store);
 
     for _ in 0..2 {
-        let store = open_on(backup.path(), &bucket);
+        let store = open_on(dir.path(), &bucket);
         assert_reads(&store, old, &noise(1, MIB / 8));
         assert_reads(&store, new, &noise(3, MIB));
         store.offload().unwrap();
-        assert_eq!(pack_bytes(backup.path()), 0);
+        assert_eq!(pack_bytes(dir.path()), 0);
     }
     assert!(
         matches!(early, Err(Error::BucketDown)),
