@@ -1,7 +1,9 @@
 //! A bucket of an S3-compatible cluster, as a place for a node's packs.
 //!
 //! `rusty-s3` signs the requests and `ureq` sends them. Both suit a store whose calls all block.
-//! Nothing is tried twice here: the store knows which callers can wait.
+//! A request is sent again only if it was signed for the wrong time. Otherwise the store knows which callers can wait.
+
+mod listing;
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -12,10 +14,13 @@ use std::time::{Duration, SystemTime};
 
 use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Credentials, S3Action, UrlStyle};
-use ureq::http::{Method, Request, StatusCode, header};
+use ureq::http::{HeaderName, Method, Request, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
+
+/// A signature is dated this much earlier, since a server refuses one that is not yet valid.
+const BACKDATING_SECONDS: i64 = 60;
 
 /// A save may be waiting for a blob, and can do without it.
 const BLOB_DEADLINE: Duration = Duration::from_secs(5);
@@ -70,36 +75,44 @@ impl S3 {
         Ok(Self { bucket, credentials, agent: config.build().into(), skew_seconds: 0.into() })
     }
 
-    fn sign<'a>(&self, action: impl S3Action<'a>) -> String {
-        // From a little earlier, since a server refuses a signature that is not yet valid.
-        let ahead = SignedDuration::from_secs(self.skew_seconds.load(Relaxed) - 60);
-        let now = Timestamp::now().checked_add(ahead).unwrap_or_default();
-        action.sign_with_time(SIGNATURE_LIFE, &now).into()
-    }
-
     /// `None` if the bucket is there and the object is not.
-    fn send(
+    fn send<'a>(
         &self,
         method: Method,
-        url: String,
-        range: Option<Range<u64>>,
+        action: impl S3Action<'a>,
+        extra: Option<(HeaderName, String)>,
         body: Option<&[u8]>,
         deadline: Duration,
-    ) -> Result<Option<Vec<u8>>, ureq::Error> {
-        let mut request = Request::builder().method(method).uri(url);
-        if let Some(range) = &range {
-            request = request.header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+    ) -> io::Result<Option<Vec<u8>>> {
+        let attempt = |skew_seconds: i64| -> Result<_, ureq::Error> {
+            let ahead = SignedDuration::from_secs(skew_seconds - BACKDATING_SECONDS);
+            let now = Timestamp::now().checked_add(ahead).unwrap_or_default();
+            let url = String::from(action.sign_with_time(SIGNATURE_LIFE, &now));
+            let request = Request::builder().method(&method).uri(url);
+            let request = extra.iter().fold(request, |request, (name, value)| request.header(name, value));
+            let mut response = match body {
+                Some(body) => self.run(request.body(body)?, deadline),
+                None => self.run(request.body(())?, deadline),
+            }?;
+            let date = response.headers().get(header::DATE).and_then(|date| date.to_str().ok());
+            if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
+                self.skew_seconds.store(seconds(date) - seconds(SystemTime::now()), Relaxed);
+            }
+            Ok((response.status(), response.body_mut().with_config().limit(MAX_OBJECT_BYTES).read_to_vec()?))
+        };
+        let assumed = self.skew_seconds.load(Relaxed);
+        let (mut status, mut answer) = attempt(assumed).map_err(ureq::Error::into_io)?;
+        let learnt = self.skew_seconds.load(Relaxed);
+        if status.is_client_error() && (learnt - assumed).abs() > BACKDATING_SECONDS / 2 {
+            (status, answer) = attempt(learnt).map_err(ureq::Error::into_io)?;
         }
-        let mut response = match body {
-            Some(body) => self.run(request.body(body)?, deadline),
-            None => self.run(request.body(())?, deadline),
-        }?;
-        let date = response.headers().get(header::DATE).and_then(|date| date.to_str().ok());
-        if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
-            self.skew_seconds.store(seconds(date) - seconds(SystemTime::now()), Relaxed);
-        }
-        let body = response.body_mut().with_config().limit(MAX_OBJECT_BYTES).read_to_vec()?;
-        Ok(interpret(response.status(), range.is_some(), body)?)
+        interpret(status, extra.is_some_and(|(name, _)| name == header::RANGE), answer)
+    }
+
+    fn store(&self, key: &str, condition: Option<(HeaderName, String)>, bytes: &[u8]) -> io::Result<()> {
+        let action = self.bucket.put_object(Some(&self.credentials), key);
+        let stored = self.send(Method::PUT, action, condition, Some(bytes), PACK_DEADLINE)?;
+        stored.map(drop).ok_or_else(|| ErrorKind::NotFound.into())
     }
 
     fn run(
@@ -113,43 +126,38 @@ impl S3 {
 
 impl hawser_content::Bucket for S3 {
     fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
-        let url = self.sign(self.bucket.put_object(Some(&self.credentials), key));
-        let stored =
-            self.send(Method::PUT, url, None, Some(bytes), PACK_DEADLINE).map_err(ureq::Error::into_io)?;
-        stored.map(drop).ok_or_else(|| ErrorKind::NotFound.into())
+        self.store(key, None, bytes)
+    }
+
+    fn put_new(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        match self.store(key, Some((header::IF_NONE_MATCH, "*".to_owned())), bytes) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => self.put(key, bytes),
+            stored => stored,
+        }
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
-        let url = self.sign(self.bucket.get_object(Some(&self.credentials), key));
         let deadline = if range.is_some() { BLOB_DEADLINE } else { PACK_DEADLINE };
-        self.send(Method::GET, url, range, None, deadline).map_err(ureq::Error::into_io)
+        let range = range.map(|range| (header::RANGE, format!("bytes={}-{}", range.start, range.end - 1)));
+        self.send(Method::GET, self.bucket.get_object(Some(&self.credentials), key), range, None, deadline)
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
-        let mut objects: Vec<(String, u64)> = Vec::new();
-        loop {
+        listing::all(|token| {
             // The bucket itself, with these parameters, is `ListObjectsV2`.
             let mut action = self.bucket.get_object(Some(&self.credentials), "");
             action.query_mut().insert("list-type", "2");
             action.query_mut().insert("prefix", prefix);
-            if let Some((last, _)) = objects.last() {
-                action.query_mut().insert("start-after", last.clone());
+            if let Some(token) = token {
+                action.query_mut().insert("continuation-token", token);
             }
-            let page = self.send(Method::GET, self.sign(action), None, None, BLOB_DEADLINE);
-            let page = page.map_err(ureq::Error::into_io)?.unwrap_or_default();
-            let unreadable = || io::Error::other("the server's list of objects cannot be read");
-            let (found, has_more) = parse_list(&String::from_utf8_lossy(&page)).ok_or_else(unreadable)?;
-            let is_last = found.is_empty() || !has_more;
-            objects.extend(found);
-            if is_last {
-                return Ok(objects);
-            }
-        }
+            Ok(self.send(Method::GET, action, None, None, BLOB_DEADLINE)?.unwrap_or_default())
+        })
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        let url = self.sign(self.bucket.delete_object(Some(&self.credentials), key));
-        self.send(Method::DELETE, url, None, None, PACK_DEADLINE).map(drop).map_err(ureq::Error::into_io)
+        let action = self.bucket.delete_object(Some(&self.credentials), key);
+        self.send(Method::DELETE, action, None, None, PACK_DEADLINE).map(drop)
     }
 }
 
@@ -164,16 +172,9 @@ fn parse(address: &str, region: String) -> Option<rusty_s3::Bucket> {
     rusty_s3::Bucket::new(server.parse().ok()?, UrlStyle::Path, name.to_owned(), region).ok()
 }
 
-/// The text of the first such element. A node's keys have nothing that XML would escape.
+/// The text of the first such element in a refusal, which may be cut short, or no XML at all.
 fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
     Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
-}
-
-/// The objects in one page of a list, and whether another follows.
-fn parse_list(xml: &str) -> Option<(Vec<(String, u64)>, bool)> {
-    let object = |xml| Some((element(xml, "Key")?.to_owned(), element(xml, "Size")?.parse().ok()?));
-    let objects = xml.split("<Contents>").skip(1).map(object).collect::<Option<_>>()?;
-    Some((objects, element(xml, "IsTruncated")? == "true"))
 }
 
 fn seconds(time: SystemTime) -> i64 {
@@ -191,7 +192,11 @@ fn interpret(status: StatusCode, is_ranged: bool, body: Vec<u8>) -> io::Result<O
         return Ok(None);
     }
     let is_full = status == StatusCode::INSUFFICIENT_STORAGE || text.to_lowercase().contains("quota");
-    let kind = if is_full { ErrorKind::StorageFull } else { ErrorKind::Other };
+    let kind = match status {
+        StatusCode::NOT_IMPLEMENTED => ErrorKind::Unsupported,
+        _ if is_full => ErrorKind::StorageFull,
+        _ => ErrorKind::Other,
+    };
     Err(io::Error::new(kind, format!("the server answered {status} {code}")))
 }
 

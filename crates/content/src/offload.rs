@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::record::PackId;
-use crate::{BlobId, BucketState, Result, Store};
+use crate::{BlobId, BucketAccess, BucketState, Result, Store};
 
 /// While this exists, what is written after it was taken stays on the disk, as far as there is room.
 ///
@@ -64,17 +64,34 @@ impl Store {
         self.0.packs.remote.as_ref().map(|remote| remote.state())
     }
 
+    /// `None` without a bucket, and until that has answered.
+    pub fn bucket_access(&self) -> Option<BucketAccess> {
+        self.0.packs.remote.as_ref()?.fence.last_access()
+    }
+
+    /// Makes this store the [owner](BucketAccess::Owner) of its objects, in place of whichever was.
+    pub fn take_over_bucket(&self) -> Result<()> {
+        let Some(remote) = &self.0.packs.remote else { return Ok(()) };
+        remote.probe()?;
+        Ok(remote.fence.take_over()?)
+    }
+
     /// Whether room is on its way, as packs move from this disk to the bucket.
     pub fn is_offloading(&self) -> bool {
-        self.bucket_state() == Some(BucketState::Up) && !self.0.packs.local().is_empty()
+        self.bucket_state() == Some(BucketState::Up)
+            && self.bucket_access() != Some(BucketAccess::ReadOnly)
+            && !self.0.packs.local().is_empty()
     }
 
     /// Moves the packs that are due, and returns how many. Call it every second or so, from one thread.
     pub fn offload(&self) -> Result<usize> {
         let packs = &self.0.packs;
         let Some(remote) = &packs.remote else { return Ok(0) };
-        if remote.state() == BucketState::Down {
+        if remote.state() == BucketState::Down || self.bucket_access().is_none() {
             remote.probe()?;
+        }
+        if self.bucket_access() == Some(BucketAccess::ReadOnly) {
+            return Ok(0);
         }
         let is_hurried = self.0.stays.is_room_wanted.swap(false, Ordering::Relaxed);
         let mut room = if is_hurried { 0 } else { self.space()?.incoming_bytes };

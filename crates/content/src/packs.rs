@@ -97,7 +97,7 @@ impl Packs {
         let last = existing.last().map_or(used, |&last| last.max(used));
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
         Ok(Self {
-            remote: remote.map(|options| Remote::new(options, &dir, stubs)),
+            remote: remote.map(|options| Remote::new(options, &dir, stubs)).transpose()?,
             moving: Mutex::default(),
             dir,
             pack_bytes,

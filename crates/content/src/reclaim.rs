@@ -24,7 +24,7 @@ use crate::blob::Node;
 use crate::marks::{LEAVES_BYTES, Leaves, Marks};
 use crate::record::{self, Location, PackId, Position};
 use crate::store::Shared;
-use crate::{BlobId, Result, Store};
+use crate::{BlobId, BucketAccess, Result, Store};
 
 /// How much of the index is handled at a time, and so how long a pin can be kept waiting.
 const PAGE_ENTRIES: usize = 1024;
@@ -197,7 +197,9 @@ impl Store {
 
         let least_waste_percent = if effort == Effort::Thorough { 1 } else { 50 };
         let mut waste = Waste { blobs: removed, packs: Vec::new() };
-        for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack && !packs.is_unread(pack)) {
+        let is_copy = self.bucket_access().is_some_and(|access| access != BucketAccess::Owner);
+        let must_stay = |pack| packs.is_unread(pack) || is_copy && packs.is_remote(pack);
+        for pack in packs.list().into_iter().filter(|&pack| pack <= end.pack && !must_stay(pack)) {
             let length = packs.length(pack)?;
             let swept_bytes = if pack == end.pack { end.offset.into() } else { length };
             let dead_bytes = swept_bytes.saturating_sub(live_bytes.get(&pack).copied().unwrap_or(0));

@@ -13,7 +13,7 @@ use crate::index::Index;
 use crate::packs::Packs;
 use crate::record::{self, Location, PackId, Position};
 use crate::remote::Remote;
-use crate::{BlobId, Error, RemoteOptions, Result, forgotten, list};
+use crate::{BlobId, Error, RemoteOptions, Result, forgotten, list, mark_as_copy};
 
 /// More than the index's journal takes for one entry, or for the frame around a batch.
 const JOURNAL_BYTES_PER_ENTRY: u64 = 128;
@@ -59,7 +59,9 @@ impl Mended {
             Ok((first, index))
         });
         let knows_all = found.is_some_and(|found| {
-            let taken = forgotten::take_in(&found, &packs_dir, used);
+            // First, since afterwards nothing shows that another disk has written there.
+            let marked = if found.is_empty() { Ok(()) } else { mark_as_copy(dir) };
+            let taken = marked.and_then(|()| forgotten::take_in(&found, &packs_dir, used));
             taken.inspect_err(|error| tracing::error!(%error, "cannot take in the bucket's packs")).is_ok()
         });
         let packs = Packs::open(packs_dir, pack_bytes, used, remote)?;

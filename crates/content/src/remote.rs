@@ -15,14 +15,18 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 
+use crate::fence::{BucketAccess, Fence};
 use crate::forgotten;
 use crate::record::PackId;
 
 const RETRY: Duration = Duration::from_millis(500);
+
+/// Before a delete the bucket is listed again, unless it last was within so many times as long as that took.
+const LISTING_REST: u32 = 10;
 
 /// An object that is there for as long as any pack is. Without it, this is not the bucket that the
 /// packs went to, and their absence means nothing.
@@ -35,6 +39,10 @@ const RESTART: &str = "the bucket has content that this disk has forgotten: rest
 pub trait Bucket: Debug + Send + Sync {
     /// Durably stores an object. Fails with [`io::ErrorKind::StorageFull`] if there is no room.
     fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Like [`Self::put`], for a key that was just found free. A bucket that can tell fails if it is so no longer.
+    fn put_new(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        self.put(key, bytes)
+    }
     /// An object or a part of it, or `None` if there is no such thing.
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>>;
     /// The key and length of every object whose key begins with `prefix`.
@@ -67,7 +75,9 @@ pub enum BucketState {
 
 pub(crate) struct Remote {
     pub options: RemoteOptions,
+    pub fence: Fence,
     dir: PathBuf,
+    next_listing: Mutex<Instant>,
     lengths: RwLock<BTreeMap<PackId, u64>>,
     state: Mutex<BucketState>,
     /// Whether the bucket has [`forgotten`] packs that were not taken in at the start. `None` until it has been listed.
@@ -85,9 +95,17 @@ pub(crate) fn stub_path(dir: &Path, pack: PackId, length: u64) -> PathBuf {
 }
 
 impl Remote {
-    pub fn new(options: RemoteOptions, dir: &Path, lengths: BTreeMap<PackId, u64>) -> Self {
-        let (dir, lengths) = (dir.to_owned(), RwLock::new(lengths));
-        Self { options, dir, lengths, state: BucketState::Up.into(), has_forgotten: Mutex::default() }
+    /// For the packs in `dir`.
+    pub fn new(options: RemoteOptions, dir: &Path, lengths: BTreeMap<PackId, u64>) -> io::Result<Self> {
+        Ok(Self {
+            fence: Fence::new(options.clone(), dir.parent().unwrap_or(dir))?,
+            options,
+            dir: dir.to_owned(),
+            next_listing: Instant::now().into(),
+            lengths: lengths.into(),
+            state: BucketState::Up.into(),
+            has_forgotten: Mutex::default(),
+        })
     }
 
     /// Notes that the start has taken in all [`forgotten`] packs.
@@ -131,9 +149,9 @@ impl Remote {
         }
     }
 
-    /// Sees whether the bucket answers and is the right one.
-    pub fn probe(&self) -> io::Result<()> {
-        self.note(self.find_marker())
+    /// Sees whether the bucket answers and is the right one, and what this disk may do there.
+    pub fn probe(&self) -> io::Result<BucketAccess> {
+        self.note(self.find_marker().and_then(|()| self.fence.ask()))
     }
 
     /// Until this disk knows all packs, a missing object is no loss, and no number is known to be free.
@@ -163,15 +181,26 @@ impl Remote {
     /// On success the pack's file is needed no more, even after a power cut.
     pub fn put(&self, pack: PackId, bytes: &[u8]) -> io::Result<()> {
         let (bucket, key) = (&self.options.bucket, self.key(pack));
-        // What an earlier try garbled may be replaced, but no record that these bytes lack.
-        let there = self.note(self.find_marker().and_then(|()| bucket.get(&key, None)))?;
-        if there.is_some_and(|there| forgotten::has_more(pack, there, bytes)) {
+        let access = self.probe()?;
+        if access == BucketAccess::ReadOnly {
+            return Err(io::Error::other("this disk is a copy, and only reads the bucket"));
+        }
+        // The owner may replace what an earlier try garbled, but no record that these bytes lack.
+        let there = self.note(bucket.get(&key, None))?;
+        let may_replace = |there: &Vec<u8>| {
+            access == BucketAccess::Owner && !forgotten::has_more(pack, there.clone(), bytes)
+        };
+        if there.as_ref().is_some_and(|there| there != bytes && !may_replace(there)) {
             return Err(io::Error::other(format!(
                 "the bucket has other content as {key}, so that pack stays here"
             )));
         }
         let copy = || {
-            bucket.put(&key, bytes)?;
+            match &there {
+                None => bucket.put_new(&key, bytes)?,
+                Some(there) if there != bytes => bucket.put(&key, bytes)?,
+                Some(_) => return Ok(()),
+            }
             let is_intact = bucket.get(&key, None)?.is_some_and(|stored| stored == bytes);
             is_intact.then_some(()).ok_or_else(|| io::Error::other(format!("{key} does not read back")))
         };
@@ -187,9 +216,25 @@ impl Remote {
     /// The stub goes last, so that a crash leaves no object that nothing remembers.
     pub fn delete(&self, pack: PackId) -> io::Result<()> {
         let Some(stub) = self.stub(pack) else { return Ok(()) };
-        self.note(self.find_marker().and_then(|()| self.options.bucket.delete(&self.key(pack))))?;
+        self.note(self.look_for_another_writer())?;
+        if self.probe()? != BucketAccess::Owner {
+            return Err(io::Error::other("this disk is a copy, and deletes nothing from the bucket"));
+        }
+        self.note(self.options.bucket.delete(&self.key(pack)))?;
         self.lengths.write().remove(&pack);
         fs::remove_file(stub)
+    }
+
+    /// An image of this machine may be running too. No pack may be on its way to the bucket meanwhile.
+    fn look_for_another_writer(&self) -> io::Result<()> {
+        let (mut next, began) = (self.next_listing.lock(), Instant::now());
+        if began >= *next {
+            if !forgotten::find(&self.options, &self.dir)?.is_empty() {
+                self.fence.step_down()?;
+            }
+            *next = Instant::now() + began.elapsed() * LISTING_REST;
+        }
+        Ok(())
     }
 
     fn note<T>(&self, result: io::Result<T>) -> io::Result<T> {

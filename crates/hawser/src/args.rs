@@ -318,6 +318,8 @@ pub(crate) enum Node {
     List(ListNodes),
     /// Take a node out of its site for good, whether it is running or not
     Remove(RemoveNode),
+    /// Let a node that was restored or moved write to its bucket and delete there, in place of the original
+    TakeBucket(crate::bucket::TakeBucket),
 }
 
 #[derive(clap::Args)]

@@ -5,6 +5,7 @@
 
 mod args;
 mod ask;
+mod bucket;
 mod bundle;
 mod conflicts;
 mod escape;
@@ -67,6 +68,7 @@ fn main() -> ExitCode {
         Command::Verify(args) => verify::verify(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
+        Command::Node(args::Node::TakeBucket(args)) => bucket::take(args),
         Command::Primary(command) => fleet::primary(command),
         Command::Site(command) => fleet::site(command),
         Command::Rekey(args) => fleet::rekey(args),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_content::BucketState;
+use hawser_content::{BucketAccess, BucketState};
 use hawser_model::Name;
 use hawser_site::Damage;
 use hawser_tree::View;
@@ -66,6 +66,8 @@ pub enum AlarmKind {
     TreesDiffer,
     /// Another node of this site shows another tree after the same entries of the site log.
     NodesDiffer,
+    /// This node's data directory is a copy, and has not taken its bucket over.
+    BucketNotOwned,
 }
 
 impl AlarmKind {
@@ -108,6 +110,7 @@ impl Node {
             let message = "this node's bucket does not answer, so reads of the files in it may wait";
             alarms.push(AlarmKind::BucketDown.because(message));
         }
+        alarms.extend(self.site.content().bucket_access().and_then(bucket_alarm));
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
         }
@@ -183,6 +186,18 @@ impl Node {
             }
         }
     }
+}
+
+fn bucket_alarm(access: BucketAccess) -> Option<Alarm> {
+    let limit = match access {
+        BucketAccess::Owner => return None,
+        BucketAccess::AddOnly => "frees no room in its bucket",
+        BucketAccess::ReadOnly => "only reads its bucket, and new content stays on its disk",
+    };
+    Some(AlarmKind::BucketNotOwned.because(format!(
+        "this node's data has been copied, moved or restored, so it {limit}. Once no other copy of this node will \
+         run again, run `hawser node take-bucket` here"
+    )))
 }
 
 fn damage_alarms(caller: &Caller, view: &View, damage: Damage) -> Vec<Alarm> {

@@ -156,6 +156,15 @@ impl Node {
         let Identity { credentials, addresses, genesis, tenure, primary_addresses, other_sites, .. } =
             identity.clone();
         let (max_rate, prefix) = (options.max_rate, format!("{}/{}", credentials.site_name(), identity.node));
+        // A bucket that an earlier release has filled names no owner yet.
+        if options.bucket.is_some() && home.is_copy() {
+            match hawser_content::mark_as_copy(&home.dir().join(hawser_site::CONTENT_DIR)) {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                    return Err(hawser_content::Error::from(error).into());
+                }
+                _ => {}
+            }
+        }
         let config = hawser_site::Config {
             remote: options.bucket.clone().map(|(bucket, linger)| RemoteOptions { bucket, prefix, linger }),
             dir: home.dir().to_owned(),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_content::{Bucket, BucketState, Cutter, Effort, Error, Purpose, RemoteOptions};
+use hawser_content::{Bucket, BucketAccess, BucketState, Cutter, Effort, Error, Purpose, RemoteOptions};
 use parking_lot::Mutex;
 
 use super::*;
@@ -225,4 +225,68 @@ fn a_disk_from_a_backup_that_starts_in_an_outage_loses_neither_old_files_nor_new
         matches!(early, Err(Error::BucketDown)),
         "until it is taken in, it must not pass for lost: {early:?}"
     );
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+fn save_to_bucket(store: &Store, seed: u64) -> Content {
+    let content = store.save(&noise(seed, MIB)).unwrap().content;
+    store.offload().unwrap();
+    content
+}
+
+/// Reclaims as a node would whose tree names nothing. Returns whether any object was deleted or replaced.
+fn harms(store: &Store, bucket: &Map) -> bool {
+    let before = bucket.objects.lock().clone();
+    let mut waste = store.sweep(Effort::Thorough, |_| Ok(())).unwrap();
+    while !matches!(store.compact(&mut waste), Ok(None)) {}
+    before.iter().any(|(key, bytes)| bucket.objects.lock().get(key) != Some(bytes))
+}
+
+#[test]
+fn a_copy_elsewhere_only_reads_until_it_takes_over_and_then_the_original_does() {
+    let (dir, spare, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+    let old = save_to_bucket(&open_on(dir.path(), &bucket), 1);
+    copy_files(dir.path(), spare.path());
+    let [original, copy] = [&dir, &spare].map(|dir| open_on(dir.path(), &bucket));
+    let before = bucket.objects.lock().clone();
+    let new = save_to_bucket(&copy, 2);
+    assert_reads(&copy, old, &noise(1, MIB));
+    assert_reads(&copy, new, &noise(2, MIB));
+    assert!(!harms(&copy, &bucket) && *bucket.objects.lock() == before);
+
+    original.offload().unwrap();
+    copy.take_over_bucket().unwrap();
+    assert!(!harms(&original, &bucket));
+    assert_eq!(original.bucket_access(), Some(BucketAccess::ReadOnly));
+    assert!(harms(&copy, &bucket));
+}
+
+#[test]
+fn an_old_image_of_the_same_machine_adds_packs_and_deletes_none_however_often_it_starts() {
+    let (dir, image, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+    save_to_bucket(&open_on(dir.path(), &bucket), 1);
+    copy_files(dir.path(), image.path());
+    save_to_bucket(&open_on(dir.path(), &bucket), 2);
+    // The directory itself stays, so it has the owner's path and inode.
+    ["packs", "index"].iter().for_each(|name| fs::remove_dir_all(dir.path().join(name)).unwrap());
+    copy_files(image.path(), dir.path());
+    for seed in 3..5 {
+        let store = open_on(dir.path(), &bucket);
+        save_to_bucket(&store, seed);
+        assert!(pack_bytes(dir.path()) == 0 && !harms(&store, &bucket));
+    }
+    open_on(dir.path(), &bucket).take_over_bucket().unwrap();
+    assert!(harms(&open_on(dir.path(), &bucket), &bucket));
+}
+
+#[test]
+fn an_owner_that_finds_a_pack_of_its_twins_stops_deleting() {
+    let (dir, bucket) = (TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    save_to_bucket(&store, 1);
+    bucket.put("node/0000000900.pack", b"from a running image of this machine").unwrap();
+    assert!(!harms(&store, &bucket));
 }

@@ -94,6 +94,12 @@ pub(super) async fn answer(
         Request::Fleet { order, confirmed } => {
             serving()?.order_fleet(order, confirmed, progress).await.map(Response::Consequences)
         }
+        Request::TakeBucket => {
+            let store = opened()?.site.content().clone();
+            store.bucket_state().ok_or("this node keeps no content in a bucket")?;
+            let taken = hawser_site::blocking(move || store.take_over_bucket()).await;
+            taken.map(|()| Response::Done).map_err(text)
+        }
         Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(Response::Paths),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),

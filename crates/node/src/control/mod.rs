@@ -129,6 +129,8 @@ pub enum Request {
         /// The directory to import into.
         to: Vec<Name>,
     },
+    /// For administrators: makes this node's disk the one that may delete from its bucket.
+    TakeBucket,
 }
 
 /// What a node answers.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hawser_content::{BucketState, Effort, Space, Store, Waste};
+use hawser_content::{BucketAccess, BucketState, Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_replica::Command;
@@ -131,9 +131,10 @@ impl Site {
             if self.content().has_failed() {
                 self.hand_over_if_pressed().await;
             }
-            // History that is in a bucket takes no room here, so it gives way only when that is full too.
+            // History that is in a bucket takes no room here, so it gives way only when that takes no more.
             let bucket = self.content().bucket_state();
-            let can_make_room = bucket.is_none_or(|state| state == BucketState::Full);
+            let can_make_room = bucket.is_none_or(|state| state == BucketState::Full)
+                || self.content().bucket_access() == Some(BucketAccess::ReadOnly);
             if (is_wanted && !can_make_room) || bucket == Some(BucketState::Down) {
                 rounds.report(rounds.begin(), 0);
                 self.hand_over_if_pressed().await;
