@@ -44,3 +44,6 @@ had missed four kinds:
 - `Addresses` was there only before the log was truncated.
 
 Nor had any store been large enough to leave its journal, so fjall's tables were not covered. The second fleet rewrites a large row until they are.
+And a bundle from a fleet with a truncated log has only bytes, so one more was exported from the second fleet, to cover signed batches.
+
+What each site must show was recorded by 7106f08 as well. The scripts also hold with every node's clock 20 years ahead: certificates do not expire, and the retention is a century.
