@@ -156,7 +156,7 @@ pub(crate) struct Init {
     // among 100,000 names took 108 ms, against 3,708 ms with that search. Off because Linux programs expect
     // `Makefile` and `makefile` to be two files. Turn it on if Windows programs will ever use the tree. See
     // journal/samba.md.
-    /// Treat names that differ only by case or Unicode form as the same. It cannot be changed later
+    /// Treat names that differ only by case, as on Windows, or by Unicode form as the same. It cannot be changed later
     #[arg(long)]
     pub(crate) case_insensitive: bool,
 }

@@ -17,7 +17,7 @@ use crate::privileges::{become_owner_of, mount_and_become};
 
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
-    let names = if args.case_insensitive { NameRules::Folded } else { NameRules::Exact };
+    let names = if args.case_insensitive { NameRules::Windows } else { NameRules::Exact };
     let Prepared { site, .. } = hawser_node::init(&args.node.data, args.site, dialable(args.port), names)?;
     say!("Made a new fleet, with {site} as its primary site.");
     suggest_serving(&args.node.data);

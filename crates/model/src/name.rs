@@ -73,31 +73,52 @@ pub enum NameRules {
     /// Only equal bytes.
     #[default]
     Exact,
-    /// Also names that differ only by case or Unicode form. The spelling is kept.
+    /// As [`Self::Windows`], but by Unicode's full case folding, in which `ß` is `ss`. No new fleet has it.
     Folded,
+    /// Also names that differ only by Unicode form, or by case letter for letter, as on Windows. The spelling is kept.
+    Windows,
 }
 
 impl NameRules {
     /// Bytes that are equal exactly for names that are the same. Bytes that are not UTF-8 stay as they are.
     pub fn key(self, name: &[u8]) -> Cow<'_, [u8]> {
-        match self {
-            Self::Exact => Cow::Borrowed(name),
-            Self::Folded if name.is_ascii() => Cow::Owned(name.to_ascii_lowercase()),
-            Self::Folded => {
-                let mut key = Vec::with_capacity(name.len());
-                for chunk in name.utf8_chunks() {
-                    key.extend(chunk.valid().nfd().default_case_fold().nfd().collect::<String>().bytes());
-                    key.extend(chunk.invalid());
-                }
-                Cow::Owned(key)
-            }
+        let fold: fn(&str) -> String = match self {
+            Self::Exact => return Cow::Borrowed(name),
+            _ if name.is_ascii() => return Cow::Owned(name.to_ascii_lowercase()),
+            Self::Folded => |text| text.nfd().default_case_fold().nfd().collect(),
+            Self::Windows => fold_as_windows,
+        };
+        let mut key = Vec::with_capacity(name.len());
+        for chunk in name.utf8_chunks() {
+            key.extend(fold(chunk.valid()).bytes());
+            key.extend(chunk.invalid());
         }
+        Cow::Owned(key)
     }
 
     /// Whether `a` and `b` are the same name.
     pub fn same(self, a: &Name, b: &Name) -> bool {
         a == b || self.key(&a.0) == self.key(&b.0)
     }
+}
+
+fn fold_as_windows(text: &str) -> String {
+    // Decomposing would replace these by other characters, as the ohm sign by omega, and one kanji by another.
+    // No system does that to a name, and on Windows they are different names.
+    let stays =
+        |c| matches!(c, '\u{2000}'..='\u{2fff}' | '\u{f900}'..='\u{faff}' | '\u{2f800}'..='\u{2faff}');
+    let mut folded = String::with_capacity(text.len());
+    for piece in text.split_inclusive(stays) {
+        let before = piece.trim_end_matches(stays);
+        folded.extend(before.nfd().chain(piece[before.len()..].chars()).map(small_letter));
+    }
+    folded
+}
+
+/// Windows pairs two letters only if each is the other's one counterpart, and fits in 16 bits.
+fn small_letter(letter: char) -> char {
+    let is_its_pair = |small: &char| letter.len_utf16() == 1 && small.to_uppercase().eq([letter]);
+    letter.to_lowercase().next().filter(is_its_pair).unwrap_or(letter)
 }
 
 #[cfg(test)]
@@ -114,5 +135,38 @@ mod tests {
             assert!(!NameRules::Exact.same(&name(a), &name(b)));
         }
         assert!(!NameRules::Folded.same(&name("\u{e5}"), &name("a")));
+    }
+
+    #[test]
+    fn windows_compares_letter_for_letter() {
+        let same = |a: &str, b: &str| NameRules::Windows.same(&Name::new(a).unwrap(), &Name::new(b).unwrap());
+        for (a, b) in
+            [("Hull.DWG", "hull.dwg"), ("ÅLESUND", "a\u{30a}lesund"), ("Maße", "MAßE"), ("Ⅷ Киль", "ⅷ КИЛЬ")]
+        {
+            assert!(same(a, b), "{a} {b}");
+        }
+        for (a, b) in [
+            ("Maße", "Masse"),
+            ("ß", "ẞ"),
+            ("\u{fb01}n", "fin"),
+            ("sıra", "SIRA"),
+            ("İ", "i"),
+            ("5 \u{b5}m", "5 \u{3bc}m"),
+            ("\u{2126}", "\u{3c9}"),
+            ("\u{212a}", "k"),
+            ("\u{fa19}", "\u{795e}"),
+            ("\u{10400}", "\u{10428}"),
+        ] {
+            assert!(!same(a, b), "{a} {b}");
+        }
+    }
+
+    /// Keys are stored. If a newer compiler or Unicode library changes one, its file can no longer be found.
+    #[test]
+    fn no_characters_key_has_changed() {
+        let all = String::from_iter('\0'..=char::MAX);
+        let hashes = [NameRules::Folded, NameRules::Windows]
+            .map(|rules| blake3::hash(&rules.key(all.as_bytes())).to_hex()[..16].to_owned());
+        assert_eq!(hashes, ["91c0f530f32f9ed6", "a9c32d25d2b30147"]);
     }
 }

@@ -152,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_long_name_is_cut_between_characters_and_can_still_be_found() {
-        for rules in [NameRules::Exact, NameRules::Folded] {
+        for rules in [NameRules::Exact, NameRules::Folded, NameRules::Windows] {
             for name in
                 ["\u{c5}".repeat(125) + "x.dwg", "A\u{30a}\u{323}".repeat(51), "x~0123456789abc".to_owned()]
             {
