@@ -26,7 +26,7 @@ pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::locate::{Located, locate, overlaps};
-pub use fuse::{EarlyMount, Mount, MountError, MountOptions, mount};
+pub use fuse::{Covered, EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use hawser_tree::UNFINISHED_XATTR;
 pub use locks::LockRequest;

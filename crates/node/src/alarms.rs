@@ -68,6 +68,8 @@ pub enum AlarmKind {
     NodesDiffer,
     /// This node's data directory is a copy, and has not taken its bucket over.
     BucketNotOwned,
+    /// The directory beneath this node's mount has files, which are in no tree.
+    FilesUnderMount,
 }
 
 impl AlarmKind {
@@ -113,6 +115,13 @@ impl Node {
         alarms.extend(self.site.content().bucket_access().and_then(bucket_alarm));
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
+        }
+        if let Some(covered) = self.covered.get().filter(|covered| covered.has_files()) {
+            alarms.push(AlarmKind::FilesUnderMount.because(format!(
+                "the mount point {} hides files that were saved while this node was not running, and no site has them. \
+                 Stop the node, move them elsewhere, start it, and bring them in with `hawser import`",
+                covered.path.display()
+            )));
         }
         if let differing @ [_, ..] = &self.site.differing_nodes()[..] {
             let nodes = Vec::from_iter(differing.iter().map(|node| node.address.as_str())).join(", ");

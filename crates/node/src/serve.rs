@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub(crate) net: Net,
     /// Set once it is mounted.
     pub(crate) fs: OnceLock<FileSystem>,
+    /// The directory beneath the mount, once it is mounted.
+    pub(crate) covered: OnceLock<Arc<hawser_fs::Covered>>,
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
@@ -188,6 +190,7 @@ impl Node {
             site,
             net: net.clone(),
             fs: OnceLock::new(),
+            covered: OnceLock::new(),
             confined_tokens: Default::default(),
             owing_history: Default::default(),
             unfinished: Default::default(),
@@ -240,6 +243,7 @@ impl Node {
             Ok(mounted) => mount.insert(mounted),
             Err(error) => return error.into(),
         };
+        self.covered.get_or_init(|| mounted.covered());
         let serve = async {
             self.site.ready().await;
             self.answer_neighbours(mounted.file_system());

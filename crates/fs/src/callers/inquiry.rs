@@ -6,6 +6,7 @@ use hawser_model::{NameRules, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::callers::cached_size::cached_size;
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, mapped_for_writing, open_as,
 };
@@ -19,6 +20,7 @@ use crate::open::appends::WriteCall;
 pub(crate) enum Inquiry {
     WriteCall { thread: u32 },
     IsRespelling { thread: u32, rules: NameRules, name: Vec<u8> },
+    CachedSize { pid: u32, device: Device, inode: u64 },
     MappedForWriting { pid: u32, device: Device },
     HasOpen { pid: u32, device: Device, inode: u64 },
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
@@ -34,6 +36,7 @@ impl Inquiry {
         match self {
             Self::WriteCall { thread } => codec::encode(&WriteCall::of(thread)),
             Self::IsRespelling { thread, rules, name } => codec::encode(&is_respelling(thread, rules, &name)),
+            Self::CachedSize { pid, device, inode } => codec::encode(&cached_size(pid, device, inode)),
             Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
             Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),
             Self::FamilyHasOpen { pid, device, inode } => codec::encode(&family_has_open(pid, device, inode)),

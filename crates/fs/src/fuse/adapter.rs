@@ -26,6 +26,7 @@ use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
 use super::node_ids::{Answer, BY_NUMBER, Directories, Outcome, Place, ino};
+use crate::samba::long_names::LongNames;
 use crate::{Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek};
 
 /// The timeout of every name and attribute in the tree: see [`KernelCache`].
@@ -56,6 +57,7 @@ pub(super) struct Adapter {
     pub calls: Calls,
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
+    pub long_names: Arc<Mutex<LongNames>>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,
     /// The gate has been put up, or cannot be.
@@ -279,9 +281,11 @@ impl fuser::Filesystem for Adapter {
             cache.up_to_date(found.ino).await;
             Ok(found)
         };
+        let long_names = self.long_names.clone();
         self.calls.run(req, Query, work, drop, move |found| match found {
             Ok(metadata) => introduce(reply, &kernel, caller, place, &metadata),
             Err(error) => {
+                long_names.lock().note_miss(caller.thread, ino(parent), &place.1);
                 kernel.mover.directories.lock().found_none(caller.thread, place);
                 reply.fail(error)
             }
@@ -499,12 +503,12 @@ impl fuser::Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (fs, handle) = (self.fs.clone(), HandleId(fh.0));
+        let (fs, handle, caller) = (self.fs.clone(), HandleId(fh.0), caller(req));
         // The kernel names an owner only for a read or write that bypasses its cache.
         let work = async move {
             match owner {
                 Some(_) => fs.read(handle, offset, size as usize).await,
-                None => fs.read_pages(handle, offset, size as usize).await,
+                None => fs.read_pages_for(caller, handle, offset, size as usize).await,
             }
         };
         let nature = if owner.is_some() { Query } else { Paging };
@@ -615,7 +619,11 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Irrevocable, work, reply, done)
     }
 
-    fn opendir(&self, _: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let asks_in_vain = self.long_names.lock().is_about_to_ask(req.pid(), ino(id), flags.0);
+        if asks_in_vain && self.fs.is_samba(caller(req)) {
+            return reply.fail(Errno::OPNOTSUPP);
+        }
         reply.opened(FileHandle(self.fs.open_dir(ino(id)).0), FopenFlags::empty())
     }
 

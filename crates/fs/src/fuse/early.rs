@@ -1,14 +1,15 @@
 //! Mounting before the node starts, so that it can give up root before it reads anything.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::mount::MountFlags;
 
-use super::{MountError, clear_dead_mounts, read_ahead_setting};
+use super::{Covered, MountError, clear_dead_mounts, read_ahead_setting};
 use crate::callers::dead_files::{DeadFile, dead_files};
 use crate::editors::editors_file;
 use crate::fuse::locate::SUBTYPE;
@@ -17,6 +18,7 @@ use crate::fuse::locate::SUBTYPE;
 #[derive(Debug)]
 pub struct EarlyMount {
     device: File,
+    pub(super) covered: Arc<Covered>,
     /// It can be opened only by root, and set only once the mount is served.
     read_ahead: Option<File>,
     /// Only root can find other users'.
@@ -33,7 +35,7 @@ impl EarlyMount {
         let dead_files = Mutex::new(Some(dead_files()));
         let editors = Mutex::new(editors_file::Opened::new(mountpoint, &source).ok());
         let mount = || {
-            fs::create_dir_all(mountpoint)?;
+            let covered = Covered::open(mountpoint)?.into();
             let device = File::options().read(true).write(true).open("/dev/fuse")?;
             let fd = device.as_raw_fd();
             let options = format!(
@@ -42,7 +44,7 @@ impl EarlyMount {
             let flags = MountFlags::NOATIME | MountFlags::NOSUID | MountFlags::NODEV;
             let options = std::ffi::CString::new(options)?;
             rustix::mount::mount(&source, mountpoint, format!("fuse.{SUBTYPE}"), flags, Some(&*options))?;
-            Ok(Self { device, dead_files, editors, read_ahead: read_ahead_setting(mountpoint).ok() })
+            Ok(Self { device, covered, dead_files, editors, read_ahead: read_ahead_setting(mountpoint).ok() })
         };
         mount().map_err(|error| MountError::Mount(mountpoint.into(), error))
     }

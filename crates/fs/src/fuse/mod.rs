@@ -4,10 +4,12 @@ mod adapter;
 mod cache;
 mod calls;
 mod convert;
+mod covered;
 mod early;
 pub(crate) mod locate;
 mod moves;
 mod node_ids;
+mod short_reads;
 mod watchdog;
 
 use std::fs::File;
@@ -31,7 +33,9 @@ use self::adapter::Adapter;
 use self::cache::KernelCache;
 pub(crate) use self::cache::has_time;
 use self::calls::Calls;
+pub use self::covered::Covered;
 pub use self::early::EarlyMount;
+use crate::samba::long_names::LongNames;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
@@ -82,6 +86,7 @@ pub enum MountError {
 pub struct Mount {
     fs: FileSystem,
     cache: Arc<KernelCache>,
+    covered: Arc<Covered>,
     mountpoint: PathBuf,
     session: BackgroundSession,
     unmounter: SessionUnmounter,
@@ -128,6 +133,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         calls: Calls::new(fs.clone()),
         cache: cache.clone(),
         directories: cache.mover.directories.clone(),
+        long_names: Arc::new(LongNames::new().into()),
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {
@@ -144,13 +150,17 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         }
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         let config = config(&data_dir, early.is_some() || may_allow_others());
-        let session = match &early {
-            Some(early) => {
-                early.device().and_then(|device| Session::from_fd(adapter, device, config.acl, config))
-            }
+        let (covered, session) = match &early {
+            Some(early) => (
+                early.covered.clone(),
+                early.device().and_then(|device| Session::from_fd(adapter, device, config.acl, config)),
+            ),
             None => {
                 clear_dead_mounts(&mountpoint)?;
-                fs::create_dir_all(&mountpoint).and_then(|()| Session::new(adapter, &mountpoint, &config))
+                (
+                    Covered::open(&mountpoint).map_err(failed)?.into(),
+                    Session::new(adapter, &mountpoint, &config),
+                )
             }
         };
         let mut session = session.map_err(failed)?;
@@ -167,7 +177,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Err(error) = setting.and_then(|mut setting| setting.write_all(READ_AHEAD_KIB.as_bytes())) {
             tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
         }
-        Ok(Mount { fs, cache, mountpoint, session, unmounter, ended })
+        Ok(Mount { fs, cache, covered, mountpoint, session, unmounter, ended })
     });
     mounting.await.expect("mounting does not panic")
 }
@@ -186,6 +196,11 @@ impl Mount {
     /// The tree that is mounted.
     pub fn file_system(&self) -> &FileSystem {
         &self.fs
+    }
+
+    /// The directory beneath it.
+    pub fn covered(&self) -> Arc<Covered> {
+        self.covered.clone()
     }
 
     /// Saves all that programs have written, and takes no more: later writes wait until this process ends.

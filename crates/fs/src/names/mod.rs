@@ -295,6 +295,9 @@ impl FileSystem {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
         let _claims =
             [self.claim_for_removal(caller, &from).await?, self.claim_for_removal(caller, &to).await?];
+        if crate::samba::long_names::would_strand(&from.name, &to.name) && self.is_samba(caller) {
+            return Err(Errno::NAMETOOLONG);
+        }
         // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
         let is_reversed = mode == RenameMode::Exchange
             && !self.has_just_closed(caller, &from)

@@ -2,6 +2,7 @@
 //!
 //! One `smbd` process acts for one client machine: for all of its programs, and in its own idiom.
 
+pub(crate) mod long_names;
 pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
