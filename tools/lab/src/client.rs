@@ -1,6 +1,5 @@
 //! Asking nodes questions, through the `hawser` command line and nothing else.
 
-use std::net::SocketAddr;
 use std::process::{Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -94,7 +93,7 @@ pub struct Conflict {
 
 impl Status {
     /// The role of the node at `address`, if it is listed.
-    pub fn role_of(&self, address: SocketAddr) -> Option<&str> {
+    pub fn role_of(&self, address: impl ToString) -> Option<&str> {
         let listed = self.nodes.iter().filter(|node| node.address == address.to_string());
         // A node that was replaced may still be listed at the same address.
         listed.map(|node| node.role.as_str()).min_by_key(|role| *role == "down")
@@ -151,7 +150,7 @@ impl Lab {
             for witness in awake() {
                 views.extend(self.status(&witness.name));
                 let votes =
-                    |node: &Node| views.iter().filter(|v| v.role_of(node.address) == Some("leader")).count();
+                    |node: &Node| views.iter().filter(|v| v.role_of(&node.listen) == Some("leader")).count();
                 if let Some(leader) = awake().find(|node| 2 * votes(node) > awake().count()) {
                     return Ok(leader.name.clone());
                 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use crate::clock::Clock;
 use crate::error::{Error, Result};
 use crate::lab::{Lab, known};
-use crate::net::{Cut, Cuts, Network, Wire};
-use crate::topology::Link;
+use crate::net::{Cut, Cuts, Network, Wire, seed_of_site};
+use crate::{Link, Profile, Schedule};
 
 /// Links. A cut loses packets silently, those in flight too; nobody is told.
 impl Lab {
@@ -68,16 +68,31 @@ impl Lab {
     }
 
     /// Changes a site's link.
-    pub fn reshape(&self, site: &str, link: Link) -> Result<()> {
-        link.check()?;
-        self.network()?.shaper.wan().reshape(self.site(site)?, link);
+    pub fn reshape(&self, site: &str, link: impl Into<Schedule>) -> Result<()> {
+        let (schedule, shaper) = (link.into(), &self.network()?.shaper);
+        schedule.check()?;
+        shaper.wan().reshape(shaper.now(), self.site(site)?, schedule);
+        Ok(())
+    }
+
+    /// Gives a site one of the ready-made links.
+    pub fn set_profile(&self, site: &str, profile: Profile) -> Result<()> {
+        self.reshape(site, profile.schedule(seed_of_site(self.options.seed, self.site(site)?)))
+    }
+
+    /// Silences the name server, or lets it answer again. Needs `names`.
+    pub fn set_name_server(&self, is_up: bool) -> Result<()> {
+        let server = self.name_server.as_ref();
+        server.ok_or_else(|| Error::Invalid("set names = true in the topology first".into()))?.set_up(is_up);
         Ok(())
     }
 
     /// A site's link as it is now.
     pub fn link(&self, site: &str) -> Link {
         let site = known(self.site(site));
-        self.network.as_ref().map_or(Link::UNSHAPED, |network| network.shaper.wan().link(site))
+        self.network
+            .as_ref()
+            .map_or(Link::UNSHAPED, |network| network.shaper.wan().link(network.shaper.now(), site))
     }
 
     /// What a site has sent to and received from all other sites. All zero on loopback.
@@ -101,7 +116,7 @@ impl Lab {
         self.network()?.change_cuts(&self.launcher, change)
     }
 
-    fn network(&self) -> Result<&Network> {
+    pub(crate) fn network(&self) -> Result<&Network> {
         self.network.as_ref().ok_or(Error::Unshaped)
     }
 }

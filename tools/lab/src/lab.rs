@@ -12,7 +12,7 @@ use crate::disk::Disk;
 use crate::error::{Doing, Error, Result};
 use crate::janitor::Workspace;
 use crate::launcher::Launcher;
-use crate::net::{Group, Network};
+use crate::net::{Group, NameServer, Network, host_name};
 use crate::node::Node;
 use crate::topology::Topology;
 
@@ -30,7 +30,7 @@ pub struct Options {
     pub serve_args: Vec<String>,
     /// Further environment for everything that runs on a node.
     pub env: Vec<(String, String)>,
-    /// Decides which packets are lost.
+    /// Decides which packets are lost, and the rates in low orbit.
     pub seed: u64,
     // Gains, for root, the lab that a user without privileges gets; there is no figure for that. Off because
     // links can then be neither shaped nor cut. Turn it on to test that fallback. See journal/lab-shaping.md
@@ -61,6 +61,7 @@ pub struct Lab {
     pub(crate) nodes: Vec<Node>,
     /// `None` on loopback.
     pub(crate) network: Option<Network>,
+    pub(crate) name_server: Option<NameServer>,
     pub(crate) launcher: Launcher,
     pub(crate) s3_gateway: parking_lot::Mutex<Option<Child>>,
     workspace: Workspace,
@@ -90,6 +91,7 @@ impl Lab {
             options,
             nodes: vec![],
             network,
+            name_server: None,
             launcher,
             s3_gateway: None.into(),
             workspace,
@@ -98,6 +100,9 @@ impl Lab {
         };
         if let Some(network) = &lab.network {
             network.connect(&lab.launcher)?;
+        }
+        if lab.topology.names {
+            lab.name_server = Some(lab.network()?.start_name_server(&lab.launcher)?);
         }
         lab.nodes = lab.build_machines()?;
         lab.make_buckets()?;
@@ -126,11 +131,13 @@ impl Lab {
                     Some(network) => (network.machines[nodes.len()].address, PORT),
                     None => (Ipv4Addr::new(127, block, site as u8 + 1, index as u8 + 1), port),
                 };
+                let host = if self.topology.names { host_name(&name) } else { address.0.to_string() };
                 let (home, mount) = (homes.join(&name), self.dir().join("mnt").join(&name));
                 fs::create_dir_all(&mount).doing("make a mount point")?;
                 nodes.push(Node {
                     site,
                     address: address.into(),
+                    listen: format!("{host}:{}", address.1),
                     mount,
                     log: self.dir().join(format!("logs/{name}.log")),
                     disk: Disk::create(&home, plan.disk_mib, &self.launcher)?,
@@ -200,7 +207,7 @@ impl Lab {
         self.first(at).log.clone()
     }
 
-    /// A node's `--listen` address, which can be reached only from inside the lab.
+    /// A node's numeric address, which can be reached only from inside the lab.
     pub fn address(&self, at: &str) -> SocketAddr {
         self.first(at).address
     }

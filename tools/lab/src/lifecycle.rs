@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 impl Lab {
     pub(crate) fn found_fleet(&self) -> Result<()> {
         let (founder, primary) = (&self.nodes[0], &self.topology.sites[0].name);
-        let listen = founder.address.to_string();
+        let listen = founder.listen.clone();
         let data = founder.disk.data();
         let mut init = vec!["init", "--data", path_str(&data)?, "--site", primary, "--listen", &listen];
         init.extend(self.topology.case_insensitive.then_some("--case-insensitive"));
@@ -67,7 +67,7 @@ impl Lab {
             }
             answer
         })?;
-        let (data, listen) = (node.disk.data(), node.address.to_string());
+        let (data, listen) = (node.disk.data(), node.listen.clone());
         let mut join = vec!["join", "--data", path_str(&data)?, "--listen", &listen, "--token", token.trim()];
         let is_lost = self.nodes.iter().filter(|other| other.site == node.site).all(|it| it.disk.is_blank());
         join.extend(is_lost.then_some("--rebuild"));
@@ -87,7 +87,7 @@ impl Lab {
                 if node.pid().is_none() {
                     return Ok(Err(node.failure()));
                 }
-                match self.status(&node.name)?.role_of(node.address) {
+                match self.status(&node.name)?.role_of(&node.listen) {
                     Some("leader" | "follower") => Ok(Ok(())),
                     role => Err(Error::Invalid(format!("its role is {}", role.unwrap_or("not listed")))),
                 }

@@ -24,6 +24,8 @@ pub struct Node {
     pub name: String,
     pub site: usize,
     pub address: SocketAddr,
+    /// The address as other nodes know it, which may have a name.
+    pub listen: String,
     pub mount: PathBuf,
     pub log: PathBuf,
     pub disk: Disk,

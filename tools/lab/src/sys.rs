@@ -43,8 +43,8 @@ pub fn open_tun(name: &str) -> io::Result<File> {
 }
 
 /// Waits until some of the files can be read, and returns their positions; none at the timeout.
-pub fn wait_readable(files: &[File], timeout: Duration) -> Vec<usize> {
-    let watch = |file: &File| libc::pollfd { fd: file.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+pub fn wait_readable<F: AsRawFd>(files: &[F], timeout: Duration) -> Vec<usize> {
+    let watch = |file: &F| libc::pollfd { fd: file.as_raw_fd(), events: libc::POLLIN, revents: 0 };
     let mut watched: Vec<_> = files.iter().map(watch).collect();
     let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
     // SAFETY: the pointer and length describe `watched`. An interrupted call reports nothing ready.

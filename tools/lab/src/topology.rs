@@ -1,12 +1,13 @@
 //! Which sites a lab has, and what their links are like.
 
 use std::collections::HashSet;
-use std::fmt;
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::error::{Doing, Error, Result};
+use crate::link::Link;
+use crate::schedule::{Profile, Schedule};
 
 /// A site and a node each take one byte of an address.
 const MAX_PER_BYTE: usize = 250;
@@ -29,6 +30,11 @@ pub struct Topology {
     /// Allow [`Lab::set_clock`](crate::Lab::set_clock). Needs a C compiler.
     #[serde(default)]
     pub adjustable_clocks: bool,
+    // Gains a name server that can fail; there is no figure for that. Off because it needs root, and scripts go by
+    // the numeric addresses. Turn it on to test a fleet as the manual sets one up. See journal/lab-links.md.
+    /// Nodes know each other as `NODE.lab.test`, through a name server on the first machine.
+    #[serde(default)]
+    pub names: bool,
 }
 
 /// One office or vessel.
@@ -46,6 +52,10 @@ pub struct Site {
     /// Its one link to all other sites.
     #[serde(default)]
     pub link: Link,
+    /// A ready-made link, in place of `link`.
+    pub profile: Option<Profile>,
+    /// A link that changes, in place of `link`.
+    pub schedule: Option<Schedule>,
     /// Give each node its own ext4 file system of this size.
     pub disk_mib: Option<u64>,
     // Gains a real S3 server to test against; there is no figure for that. Off because Ceph must be started,
@@ -58,21 +68,6 @@ pub struct Site {
     pub serve_args: Vec<String>,
 }
 
-/// A site's wide-area link. A pair of sites sees the larger round trip and the larger loss.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
-#[serde(default, deny_unknown_fields)]
-pub struct Link {
-    /// Millions of IP bits a second in each direction, over all peers together; unlimited if absent
-    #[arg(long)]
-    pub rate_mbit: Option<f64>,
-    /// Round trip when idle, in milliseconds
-    #[arg(long, default_value_t = 0)]
-    pub round_trip_ms: u64,
-    /// Percentage of packets lost, each way
-    #[arg(long, default_value_t = 0.0)]
-    pub loss_percent: f64,
-}
-
 fn one() -> usize {
     1
 }
@@ -80,7 +75,12 @@ fn one() -> usize {
 impl Topology {
     /// A fleet of these sites, with default settings.
     pub fn new(sites: impl IntoIterator<Item = Site>) -> Self {
-        Self { sites: sites.into_iter().collect(), case_insensitive: false, adjustable_clocks: false }
+        Self {
+            sites: sites.into_iter().collect(),
+            case_insensitive: false,
+            adjustable_clocks: false,
+            names: false,
+        }
     }
 
     /// Reads a TOML file, as described in `docs/lab.md`.
@@ -110,7 +110,11 @@ impl Topology {
             if !(1..=MAX_PER_BYTE).contains(&site.machines()) {
                 return refuse(format!("site {} needs 1 to {MAX_PER_BYTE} nodes and spares", site.name));
             }
-            site.link.check()?;
+            let given = [site.link != Link::UNSHAPED, site.profile.is_some(), site.schedule.is_some()];
+            if given.iter().filter(|is_given| **is_given).count() > 1 {
+                return refuse(format!("site {}: give only one of link, profile and schedule", site.name));
+            }
+            site.link_schedule(0).check()?;
             for name in site.node_names().chain([site.name.clone()]) {
                 if !names.insert(name.clone()) {
                     return refuse(format!("the name {name} is used twice"));
@@ -129,6 +133,8 @@ impl Site {
             nodes: 1,
             spares: 0,
             link: Link::UNSHAPED,
+            profile: None,
+            schedule: None,
             disk_mib: None,
             bucket: false,
             serve_args: vec![],
@@ -160,43 +166,16 @@ impl Site {
         Self { bucket: true, ..self }
     }
 
+    pub(crate) fn link_schedule(&self, seed: u64) -> Schedule {
+        let profile = self.profile.map(|profile| profile.schedule(seed));
+        profile.or_else(|| self.schedule.clone()).unwrap_or_else(|| self.link.into())
+    }
+
     pub(crate) fn machines(&self) -> usize {
         self.nodes.saturating_add(self.spares)
     }
 
     pub(crate) fn node_names(&self) -> impl Iterator<Item = String> {
         (1..=self.machines()).map(|number| format!("{}-{number}", self.name))
-    }
-}
-
-impl Link {
-    /// No limit, delay or loss. It can still be cut, and its bytes are counted.
-    pub const UNSHAPED: Self = Self { rate_mbit: None, round_trip_ms: 0, loss_percent: 0.0 };
-
-    /// A link of limited rate.
-    pub const fn new(rate_mbit: f64, round_trip_ms: u64, loss_percent: f64) -> Self {
-        Self { rate_mbit: Some(rate_mbit), round_trip_ms, loss_percent }
-    }
-
-    pub(crate) fn check(&self) -> Result<()> {
-        let sane = self.rate_mbit.is_none_or(|rate| (0.001..=100_000.0).contains(&rate))
-            && self.round_trip_ms <= 60_000
-            && (0.0..=100.0).contains(&self.loss_percent);
-        if sane {
-            return Ok(());
-        }
-        Err(Error::Invalid(format!(
-            "impossible link ({self}): give 0.001 to 100000 Mbit/s, at most 60000 ms and 0 to 100% loss"
-        )))
-    }
-}
-
-impl fmt::Display for Link {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.rate_mbit {
-            Some(rate) => write!(f, "{rate} Mbit/s")?,
-            None => write!(f, "any rate")?,
-        }
-        write!(f, ", {} ms, {}% loss", self.round_trip_ms, self.loss_percent)
     }
 }

@@ -250,6 +250,12 @@ fn the_shipped_topologies_load_and_mistakes_are_named() {
         ("[[site]]\nname = 'a'\n[[site]]\nname = 'a-1'", "used twice"),
         ("[[site]]\nname = '../a'", "use letters"),
         ("[[site]]\nname = 'a'\nlink = { rate_mbit = 0 }", "impossible link"),
+        ("[[site]]\nname = 'a'\nlink = { mtu = 9000 }", "impossible link"),
+        ("[[site]]\nname = 'a'\nlink = { mtu = 1280 }\nprofile = 'port'", "only one of"),
+        ("[[site]]\nname = 'a'\nprofile = 'moon'", "low-orbit"),
+        ("[[site]]\nname = 'a'\nschedule = []", "a schedule has"),
+        ("[[site]]\nname = 'a'\nschedule = [{ seconds = nan, link = {} }]", "a schedule has"),
+        ("[[site]]\nname = 'a'\nschedule = [{ seconds = 1, link = { up_mbit = 0 } }]", "impossible link"),
         ("site = []", "primary"),
     ] {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -269,4 +275,20 @@ fn a_stalled_sync_returns_only_when_allowed() {
     assert_eq!(sync.try_wait().unwrap(), None);
     lab.stall_syncs("a", false).unwrap();
     assert!(sync.wait().unwrap().success());
+}
+
+#[test]
+fn names_are_found_only_while_the_name_server_runs_and_is_reached() {
+    let topology = Topology { names: true, ..Topology::new([Site::new("shore"), Site::new("vessel")]) };
+    let Some(lab) = shaped(topology) else { return };
+    let finds = |at: &str, name: &str, seconds: u32| {
+        let mut getent = lab.command(at, "getent");
+        getent.args(["ahosts", name]).env("RES_OPTIONS", format!("timeout:{seconds} attempts:1"));
+        String::from_utf8(getent.output().unwrap().stdout).unwrap().starts_with("10.42.2.1 ")
+    };
+    assert!(finds("vessel", "Vessel-1.lab.test.", 30) && !finds("vessel", "vessel-2.lab.test.", 30));
+    lab.cut("vessel").unwrap();
+    assert!(finds("shore", "vessel-1.lab.test.", 30) && !finds("vessel", "vessel-1.lab.test.", 1));
+    lab.set_name_server(false).unwrap();
+    assert!(!finds("shore", "vessel-1.lab.test.", 1));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
-use crate::{Lab, Link};
+use crate::{Lab, Link, Profile};
 
 /// `who` is always a site or a node.
 #[derive(Debug, Serialize, Deserialize, clap::Subcommand)]
@@ -36,6 +36,9 @@ pub enum Request {
         site: String,
         #[command(flatten)]
         link: Link,
+        /// A ready-made link
+        #[arg(long, conflicts_with = "Link")]
+        profile: Option<Profile>,
     },
     /// Sends SIGKILL to a node, or to all of a site's
     Kill { who: String },
@@ -68,6 +71,10 @@ pub enum Request {
     KillS3,
     /// Starts it again
     StartS3,
+    /// Silences the name server (needs names)
+    KillNames,
+    /// Lets it answer again
+    StartNames,
     /// Sets the wall clock so many seconds ahead of the true time (needs adjustable_clocks)
     Clock {
         who: String,
@@ -90,7 +97,8 @@ impl Request {
             Self::Heal { who: None, .. } => lab.heal_all(),
             Self::Heal { who: Some(who), other: None } => lab.heal(&who),
             Self::Heal { who: Some(who), other: Some(other) } => lab.heal_between(&who, &other),
-            Self::Reshape { site, link } => lab.reshape(&site, link),
+            Self::Reshape { site, profile: Some(profile), .. } => lab.set_profile(&site, profile),
+            Self::Reshape { site, link, .. } => lab.reshape(&site, link),
             Self::Kill { who } => lab.kill(&who),
             Self::Stop { who } => lab.stop(&who),
             Self::Pause { who } => lab.pause(&who),
@@ -104,6 +112,8 @@ impl Request {
             Self::Share { who, args } => lab.share(&who, &Vec::from_iter(args.iter().map(String::as_str))),
             Self::KillS3 => lab.kill_s3(),
             Self::StartS3 => lab.start_s3(),
+            Self::KillNames => lab.set_name_server(false),
+            Self::StartNames => lab.set_name_server(true),
             Self::Clock { who, seconds } => lab.set_clock(&who, seconds),
         };
         done.map(|()| String::new())

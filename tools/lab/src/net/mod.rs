@@ -7,6 +7,7 @@
 //! ```
 
 mod cuts;
+mod names;
 mod namespace;
 mod shaper;
 mod wan;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use self::cuts::{Cut, Cuts, Group};
+pub use self::names::{NameServer, host_name};
 pub use self::namespace::Namespace;
 use self::shaper::Shaper;
 use self::wan::Wan;
@@ -43,6 +45,7 @@ pub struct Network {
 pub struct Machine {
     pub namespace: Namespace,
     pub address: Ipv4Addr,
+    name: String,
     site: usize,
 }
 
@@ -53,14 +56,19 @@ impl Network {
         let mut machines = Vec::new();
         let mut devices: Vec<File> = Vec::new();
         for (site, plan) in topology.sites.iter().enumerate() {
-            for number in 1..=plan.machines() {
+            for (number, name) in (1..).zip(plan.node_names()) {
                 let namespace = Namespace::new()?;
                 devices.push(namespace.enter(|| sys::open_tun("wan0"))??);
-                let address = Ipv4Addr::new(10, 42, site as u8 + 1, number as u8);
-                machines.push(Machine { namespace, address, site });
+                let address = Ipv4Addr::new(10, 42, site as u8 + 1, number);
+                machines.push(Machine { namespace, address, name, site });
             }
         }
-        let links: Vec<_> = topology.sites.iter().map(|site| site.link).collect();
+        let links: Vec<_> = topology
+            .sites
+            .iter()
+            .enumerate()
+            .map(|(index, site)| site.link_schedule(seed_of_site(seed, index)))
+            .collect();
         let wan = Wan::new(machines.iter().map(|machine| machine.site).collect(), &links, seed);
         let addresses: Vec<_> = machines.iter().map(|machine| machine.address).collect();
         let shaper = Shaper::start(wan, devices, &addresses);
@@ -94,6 +102,11 @@ impl Network {
         Ok(())
     }
 
+    /// Needs [`Self::connect`] first.
+    pub fn start_name_server(&self, launcher: &Launcher) -> Result<NameServer> {
+        NameServer::start(&self.machines, self.shaper.reaches(0), launcher)
+    }
+
     /// Changes the cuts, given the shaper's time, and puts the result into effect.
     pub fn change_cuts(&self, launcher: &Launcher, change: impl FnOnce(&mut Cuts, Duration)) -> Result<()> {
         let mut diverted = self.diverted.lock();
@@ -121,4 +134,9 @@ impl Network {
         let pairs = all().flat_map(move |a| all().map(move |b| (a, b)));
         pairs.filter(|&(a, b)| a != b && self.machines[a].site == self.machines[b].site)
     }
+}
+
+/// Two vessels do not see the same satellites.
+pub fn seed_of_site(seed: u64, site: usize) -> u64 {
+    seed.rotate_left(8) ^ site as u64
 }

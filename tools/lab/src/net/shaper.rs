@@ -56,6 +56,15 @@ impl Shaper {
         self.shared.started.elapsed()
     }
 
+    /// Tells, whenever it is called, whether no cut lies between a machine and `server`.
+    pub fn reaches(&self, server: usize) -> impl Fn(usize) -> bool + Send + use<> {
+        let shared = Arc::clone(&self.shared);
+        move |machine| {
+            let (wan, now) = (shared.wan.lock(), shared.started.elapsed());
+            !wan.cuts.blocks(now, machine, server) && !wan.cuts.blocks(now, server, machine)
+        }
+    }
+
     pub fn worst_lateness(&self) -> Duration {
         Duration::from_micros(self.shared.worst_lateness_us.load(Relaxed))
     }

@@ -12,7 +12,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cuts::Cuts;
-use crate::topology::Link;
+use crate::link::Link;
+use crate::schedule::Schedule;
 
 /// A link with next to no delay still queues ten full packets, or TCP could not fill it.
 const MIN_QUEUE_BYTES: usize = 15_000;
@@ -31,7 +32,7 @@ pub struct Wire {
     pub sent_packets: u64,
     /// Packets that were delivered.
     pub received_packets: u64,
-    /// Packets lost at random.
+    /// Packets lost at random, or for being over the MTU.
     pub lost_packets: u64,
     /// Packets dropped by a full queue.
     pub overflow_packets: u64,
@@ -87,8 +88,14 @@ struct Queue {
 
 impl Queue {
     /// When the packet's last bit will have left, or `None` if there is no room for it.
-    fn admit(&mut self, now: Duration, link: &Link, bytes: usize) -> Option<Duration> {
-        let time_for = |bytes: usize| match link.rate_mbit {
+    fn admit(
+        &mut self,
+        now: Duration,
+        link: &Link,
+        rate_mbit: Option<f64>,
+        bytes: usize,
+    ) -> Option<Duration> {
+        let time_for = |bytes: usize| match rate_mbit {
             Some(rate) => Duration::from_secs_f64(bytes as f64 * 8.0 / (rate * 1e6)),
             None => Duration::ZERO,
         };
@@ -103,9 +110,12 @@ impl Queue {
 }
 
 struct SiteLink {
-    shape: Link,
+    schedule: Schedule,
+    since: Duration,
     up: Queue,
     down: Queue,
+    /// When its last packet reaches each other site.
+    last_arrivals: Vec<Duration>,
 }
 
 pub struct Wan {
@@ -122,8 +132,14 @@ pub struct Wan {
 
 impl Wan {
     /// `site_of` gives each machine's position in `links`.
-    pub fn new(site_of: Vec<usize>, links: &[Link], seed: u64) -> Self {
-        let idle = |&shape| SiteLink { shape, up: Queue::default(), down: Queue::default() };
+    pub fn new(site_of: Vec<usize>, links: &[Schedule], seed: u64) -> Self {
+        let idle = |schedule: &Schedule| SiteLink {
+            schedule: schedule.clone(),
+            since: Duration::ZERO,
+            up: Queue::default(),
+            down: Queue::default(),
+            last_arrivals: vec![Duration::ZERO; links.len()],
+        };
         Self {
             cuts: Cuts::default(),
             site_of,
@@ -135,13 +151,14 @@ impl Wan {
         }
     }
 
-    pub fn link(&self, site: usize) -> Link {
-        self.links[site].shape
+    pub fn link(&self, now: Duration, site: usize) -> Link {
+        let link = &self.links[site];
+        link.schedule.at(now.saturating_sub(link.since))
     }
 
     /// Packets already queued keep their times.
-    pub fn reshape(&mut self, site: usize, shape: Link) {
-        self.links[site].shape = shape;
+    pub fn reshape(&mut self, now: Duration, site: usize, schedule: Schedule) {
+        (self.links[site].schedule, self.links[site].since) = (schedule, now);
     }
 
     pub fn wire_between(&self, from: usize, to: usize) -> Wire {
@@ -165,23 +182,35 @@ impl Wan {
         if from == to || self.cuts.blocks(now, packet.sender, packet.receiver) {
             return;
         }
-        let (near, far) = (self.links[from].shape, self.links[to].shape);
+        let (near, far) = (self.link(now, from), self.link(now, to));
+        let (bytes, up_mbit) = (packet.bytes.len(), near.up_mbit.or(near.rate_mbit));
         let count = &mut self.counts[from][to];
         let has_room = self.in_flight.len() < MAX_PACKETS_IN_FLIGHT;
-        let Some(sent) =
-            has_room.then(|| self.links[from].up.admit(now, &near, packet.bytes.len())).flatten()
+        let Some(sent) = has_room.then(|| self.links[from].up.admit(now, &near, up_mbit, bytes)).flatten()
         else {
             count.overflow_packets += 1;
             return;
         };
         count.sent_packets += 1;
-        count.sent_bytes += packet.bytes.len() as u64;
-        if self.dice.random_bool(near.loss_percent.max(far.loss_percent) / 100.0) {
+        count.sent_bytes += bytes as u64;
+        if self.dice.random_bool(near.loss_percent.max(far.loss_percent) / 100.0)
+            || !near.carries(bytes)
+            || !far.carries(bytes)
+        {
             count.lost_packets += 1;
             return;
         }
         let one_way = Duration::from_millis(near.round_trip_ms.max(far.round_trip_ms)) / 2;
-        self.schedule(sent + one_way, Stage::Downlink, packet);
+        let mut arrival = sent + one_way;
+        let jitter = Duration::from_millis(near.jitter_ms.max(far.jitter_ms)) / 2;
+        if !jitter.is_zero() {
+            // As on a real link, a late packet holds up those behind it.
+            let last = &mut self.links[from].last_arrivals[to];
+            arrival =
+                (*last).clamp(arrival + self.dice.random_range(Duration::ZERO..jitter), arrival + jitter);
+            *last = arrival;
+        }
+        self.schedule(arrival, Stage::Downlink, packet);
     }
 
     /// When [`Self::poll_delivery`] next has work to do.
@@ -197,9 +226,10 @@ impl Wan {
                 continue;
             }
             let (from, to) = (self.site_of[packet.sender], self.site_of[packet.receiver]);
+            let shape = self.link(due, to);
             let (count, link) = (&mut self.counts[from][to], &mut self.links[to]);
             match stage {
-                Stage::Downlink => match link.down.admit(due, &link.shape, packet.bytes.len()) {
+                Stage::Downlink => match link.down.admit(due, &shape, shape.rate_mbit, packet.bytes.len()) {
                     Some(arrival) => self.schedule(arrival, Stage::Receiver, packet),
                     None => count.overflow_packets += 1,
                 },

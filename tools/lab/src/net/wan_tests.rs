@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::cuts::Cut;
 use super::wan::{Packet, Wan};
-use crate::topology::Link;
+use crate::{Link, Profile, Schedule, Step};
 
 /// One full-rate second of 2 Mbit/s is 250 packets of the size sent here.
 const VESSEL: Link = Link::new(2.0, 600, 0.0);
@@ -16,7 +16,7 @@ fn ms(millis: u64) -> Duration {
 
 /// One machine at each site.
 fn wan(links: &[Link]) -> Wan {
-    Wan::new((0..links.len()).collect(), links, 1)
+    Wan::new((0..links.len()).collect(), &Vec::from_iter(links.iter().copied().map(Schedule::from)), 1)
 }
 
 fn send(wan: &mut Wan, now: Duration, sender: usize, receiver: usize) {
@@ -64,7 +64,7 @@ fn a_late_caller_costs_no_rate() {
 #[test]
 fn reshaping_changes_the_rate() {
     let mut wan = wan(&[VESSEL, Link::UNSHAPED]);
-    wan.reshape(0, Link::new(4.0, 600, 0.0));
+    wan.reshape(ms(0), 0, Link::new(4.0, 600, 0.0).into());
     assert_eq!(flood(&mut wan, &[(0, 1)], 1), 5000);
 }
 
@@ -108,4 +108,61 @@ fn a_flapping_link_is_down_every_other_half_period() {
     wan.cuts.add(Cut::Flapping { group: 0..1, since: ms(0), half_period: ms(30) });
     [10, 40, 70, 100].into_iter().for_each(|now| send(&mut wan, ms(now), 1, 0));
     assert_eq!(arrivals(&mut wan, ms(200)), [ms(40), ms(100)]);
+}
+
+#[test]
+fn a_site_may_send_more_slowly_than_it_receives() {
+    let links = [Link { up_mbit: Some(0.4), ..VESSEL }, Link::UNSHAPED];
+    assert_eq!(flood(&mut wan(&links), &[(0, 1)], 1), 500);
+    assert_eq!(flood(&mut wan(&links), &[(1, 0)], 1), 2500);
+}
+
+#[test]
+fn a_packet_over_either_mtu_is_lost() {
+    for (mtu, arrived) in [(999, 0), (1000, 2)] {
+        let mut wan = wan(&[Link { mtu: Some(mtu), ..VESSEL }, Link::UNSHAPED]);
+        send(&mut wan, ms(0), 0, 1);
+        send(&mut wan, ms(0), 1, 0);
+        assert_eq!(arrivals(&mut wan, ms(1000)).len(), arrived);
+    }
+}
+
+#[test]
+fn jitter_stays_within_its_bound_and_keeps_the_order() {
+    let mut wan = wan(&[Link { round_trip_ms: 30, jitter_ms: 20, ..Link::UNSHAPED }, Link::UNSHAPED]);
+    for number in 0..=255 {
+        wan.handle_packet(ms(4) * number.into(), Packet { sender: 0, receiver: 1, bytes: vec![number] });
+    }
+    let arrived = Vec::from_iter(std::iter::from_fn(|| wan.poll_delivery(ms(2000))));
+    assert!(arrived.iter().map(|(_, packet)| packet.bytes[0]).eq(0..=255));
+    let delays = || arrived.iter().map(|(due, packet)| *due - ms(4) * packet.bytes[0].into());
+    assert!((ms(15)..ms(17)).contains(&delays().min().unwrap()));
+    assert!((ms(23)..=ms(25)).contains(&delays().max().unwrap()));
+}
+
+#[test]
+fn a_schedule_counts_from_when_it_is_set_and_repeats() {
+    let out = Link { loss_percent: 100.0, ..Link::UNSHAPED };
+    let steps = vec![Step { seconds: 0.75, link: Link::UNSHAPED }, Step { seconds: 0.25, link: out }];
+    let mut wan = wan(&[Link::UNSHAPED; 2]);
+    wan.reshape(ms(100), 0, steps.try_into().unwrap());
+    [849, 850, 1099, 1100, 1900].into_iter().for_each(|now| send(&mut wan, ms(now), 1, 0));
+    assert_eq!(arrivals(&mut wan, ms(2000)), [ms(849), ms(1100)]);
+}
+
+#[test]
+fn low_orbit_has_new_rates_and_a_drop_out_every_fifteen_seconds() {
+    let schedule = Profile::LowOrbit.schedule(7);
+    let links = Vec::from_iter((0..100).map(|turn| schedule.at(ms(15_000 * turn + 7000))));
+    for (turn, link) in (0..).zip(&links) {
+        assert!(
+            (40.0..=220.0).contains(&link.rate_mbit.unwrap())
+                && (8.0..=25.0).contains(&link.up_mbit.unwrap())
+        );
+        assert!(
+            link.round_trip_ms >= 30 && link.round_trip_ms + link.jitter_ms <= 80 && link.loss_percent == 0.5
+        );
+        assert_eq!(schedule.at(ms(15_000 * turn + 14_980)).loss_percent, 100.0);
+    }
+    assert!(links.windows(2).all(|pair| pair[0] != pair[1]));
 }
