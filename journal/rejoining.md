@@ -29,7 +29,11 @@ The rule for who gives way is not a total order. It ends all the same, since the
 nothing that anybody has truncated.
 
 **The last resort.** If each side has truncated commits that the other lacks, entries are gone for good. The site that gives way then saves what it shows as
-new files, in one command. No seed reaches that, since a simulated site has one backup. One test does.
+new files, in one command. No seed reaches that, since a simulated site has one backup. Two tests do.
+
+At first that lost the site's moves and deletes. They can be read off the two states: an arrival that the fleet has no entry for is our move, and a version that we had an entry for, and no longer have,
+we have deleted, even if its tombstone is forgotten (`tree/src/local/rearrange.rs`). Attributes carry no timestamp, and the common state is gone, so nothing tells which side changed them.
+Taking the narrower of the two would undo the fleet's own later changes, which is the commoner case. They are still lost.
 
 ## Figures
 

@@ -29,6 +29,7 @@ pub use local::call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Overwrites, Remover,
     RenameMode, Save, UNFINISHED_XATTR, Writing,
 };
+pub use local::rearrange::Arrangement;
 pub use local::rescue::Rescued;
 pub use local::resolution::{Resolution, Unfit};
 pub use local::sketch::DraftId;

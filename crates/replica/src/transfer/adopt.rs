@@ -110,12 +110,13 @@ impl Adoption {
         if theirs.covers(&Log::new(tree.rows()).committed()) {
             self.switch(tree, writer, &summit);
         } else {
-            let work = rescue::set_aside(tree, writer, &summit, self.id as u32);
+            let (work, arrangement) = rescue::set_aside(tree, writer, &summit, self.id as u32);
             self.switch(tree, writer, &summit);
             for table in [Table::Staged, Table::Bases] {
                 adopt_some(tree, writer, (table, &[]), u64::MAX, Queued::Drop);
             }
-            tree.save_again(work, writer);
+            let remade = tree.save_again(work, writer);
+            arrangement.repeat(tree, &remade, writer);
         }
         Phase::Appending(0)
     }

@@ -2,11 +2,11 @@
 //!
 //! That takes two commit orders that have both been acknowledged by all members, so some were restored from
 //! backups in between. The entries are gone, and none that follows them can be passed on. So the site drops
-//! all its uncommitted entries, and saves again what they had it show. It does that in one command.
+//! all its uncommitted entries, and saves, moves and deletes again what they had. It does that in one command.
 
 use hawser_model::{EntryId, Lamport, ObjectId, Origin};
 use hawser_tree::storage::{Key, Table};
-use hawser_tree::{Rescued, Tree};
+use hawser_tree::{Arrangement, Rescued, Tree};
 
 use super::Summit;
 use crate::Log;
@@ -15,13 +15,21 @@ use crate::log::segment::Entries;
 use crate::writer::Writer;
 
 /// Notes what is shown and is no part of `summit`, and drops all entries that are not.
-pub(super) fn set_aside(tree: &mut Tree, writer: &mut Writer, summit: &Summit, nonce: u32) -> Rescued {
+pub(super) fn set_aside(
+    tree: &mut Tree,
+    writer: &mut Writer,
+    summit: &Summit,
+    nonce: u32,
+) -> (Rescued, Arrangement) {
     tree.seal_open_files(writer);
     writer.tail.flush(tree.txn());
     let keys = |tree: &Tree, table| Vec::from_iter(tree.rows().scan(table, &[], &[]).map(|(key, _)| key));
     let changed = [Table::Staged, Table::Bases].into_iter().flat_map(|table| keys(tree, table));
     let changed: Vec<ObjectId> = changed.map(|key| Key::split_object(&key).0).collect();
-    let rescued = tree.view().rescue(changed, |origin| summit.origin(origin).tip.lamport);
+    let latest = |origin| summit.origin(origin).tip.lamport;
+    let known = Log::new(tree.rows()).origins().map(|(origin, row)| (origin, row.tip.lamport)).collect();
+    let arrangement = tree.view().arrangement(&changed, known, latest);
+    let rescued = tree.view().rescue(changed, latest);
 
     for table in [Table::Runs, Table::TakenBack] {
         keys(tree, table).into_iter().for_each(|key| tree.txn().delete(table, key));
@@ -36,5 +44,5 @@ pub(super) fn set_aside(tree: &mut Tree, writer: &mut Writer, summit: &Summit, n
     // Other sites may hold the entries that it has dropped, so it may not use their numbers again.
     let site = tree.view().site();
     tree.change_origin(Origin { site, nonce });
-    rescued
+    (rescued, arrangement)
 }

@@ -18,6 +18,7 @@ mod namespace;
 mod overtaken;
 mod packages;
 mod plan;
+pub(crate) mod rearrange;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;

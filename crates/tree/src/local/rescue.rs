@@ -37,8 +37,12 @@ impl Tree<'_> {
         self.seal_all(journal);
     }
 
-    /// Logs `rescued` as new files and directories. Each keeps its inode number.
-    pub fn save_again(&mut self, Rescued(faces): Rescued, journal: &mut dyn Journal) {
+    /// Logs `rescued` as new files and directories. Each keeps its inode number. Returns each directory's new id.
+    pub fn save_again(
+        &mut self,
+        Rescued(faces): Rescued,
+        journal: &mut dyn Journal,
+    ) -> BTreeMap<ObjectId, ObjectId> {
         let mut directories = BTreeMap::new();
         for (barriers, Face { seen: old, ino, place, body, mtime, mut attrs, author, pinned_from, .. }) in
             faces
@@ -62,5 +66,6 @@ impl Tree<'_> {
             journal.append(self, author.uid, actions.into_iter().map(|action| Op { seen, action }).collect());
             self.land_as(seen, Some(ino));
         }
+        directories
     }
 }

@@ -12,7 +12,7 @@ use hawser_sim::hostile::{LIAR, Replica, VICTIM};
 use hawser_sim::shown::Tree;
 use hawser_sim::signing_key;
 use hawser_tree::storage::{Rows, Scan, Table};
-use hawser_tree::{At, Call, Ino, View};
+use hawser_tree::{At, Call, Ino, RenameMode, View};
 
 const BYSTANDER: usize = 3;
 
@@ -385,4 +385,64 @@ fn a_site_that_has_truncated_commits_which_the_fleet_lacks_saves_their_work_agai
     for path in ["abandoned 0", "abandoned 1/link", "kept 49"] {
         assert!(tree.nodes().any(|node| node.path == path), "{path} is not in {tree}");
     }
+}
+
+#[test]
+fn such_a_site_also_moves_and_deletes_again_what_the_fleet_has_left_alone() {
+    let at = |dir, name: &str| At { dir, name: Name::new(name).unwrap() };
+    let top = |name| at(Ino::ROOT, name);
+    let call = |site: &mut Replica, call| {
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    };
+    let mv = |from, to| Call::Rename {
+        from,
+        to,
+        mode: RenameMode::Replace,
+        basis: None,
+        remover: None,
+        just_closed: false,
+    };
+    let settle = |[primary, a, b, c]: &mut [Replica; 4]| truncate(primary, &mut [a, b, c]);
+
+    let mut fleet = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
+    for name in ["renamed", "filed", "both", "deleted", "spared"] {
+        let (body, attrs) = (Body::Symlink(name.into()), Attrs::default());
+        call(&mut fleet[0], Call::Create { at: top(name), body, attrs, held_by: None, basis: None });
+    }
+    settle(&mut fleet);
+    let mut restored = fleet.clone();
+
+    make_directories(&mut fleet[1], "folder", 1);
+    let folder = View::new(&fleet[1].rows).lookup(Ino::ROOT, &top("folder 0").name).unwrap().ino;
+    call(&mut fleet[1], mv(top("renamed"), top("new name")));
+    call(&mut fleet[1], mv(top("filed"), at(folder, "filed")));
+    call(&mut fleet[1], mv(top("both"), top("ours")));
+    for name in ["deleted", "spared"] {
+        call(&mut fleet[1], Call::Unlink(top(name), None));
+    }
+    settle(&mut fleet);
+
+    for (site, nonce) in restored.iter_mut().zip(100..) {
+        site.execute(&Command::Restart { nonce, cold: true }).unwrap();
+    }
+    restored[0].execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    call(&mut restored[0], mv(top("both"), top("theirs")));
+    call(&mut restored[0], mv(top("spared"), top("still wanted")));
+    make_directories(&mut restored[0], "kept", 50);
+    settle(&mut restored);
+
+    let site = &mut fleet[1];
+    site.execute(&Command::Restart { nonce: 200, cold: true }).unwrap();
+    assert_eq!(transfer(site, &restored[2], usize::MAX).1, Ok(Reply::Done));
+    site.trade(&mut restored[0]);
+    let view = View::new(&restored[0].rows);
+    let tree = Tree::read(&view).unwrap();
+    let has = |path| tree.nodes().any(|node| node.path == path);
+    assert!(
+        ["new name", "folder 0/filed", "theirs", "still wanted", "kept 49"].into_iter().all(has),
+        "{tree}"
+    );
+    assert!(!["renamed", "filed", "ours", "deleted"].into_iter().any(has), "{tree}");
+    assert!(view.conflicts().iter().any(|record| record.wanted == Some(vec![top("ours").name])));
 }

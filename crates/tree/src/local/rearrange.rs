@@ -1,0 +1,114 @@
+//! Moving and deleting again what a site has, when the entries that did it can no longer be passed on.
+//!
+//! A change is repeated only on a file that the fleet has exactly as this site once knew it. For example, this site has
+//! renamed `a` to `b`. If the fleet still has `a` where it was, it becomes `b`. If the fleet has moved it too, it stays
+//! there with a conflict record, as after any two moves. A file that the fleet has saved or moved is never deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Action, Lamport, Name, ObjectId, Op, Origin, Passage, Place, Seen, VersionId};
+use hawser_rules::Branch;
+
+use crate::{Journal, Tree, View};
+
+/// Where a site had some objects, before it adopted the fleet's state.
+pub struct Arrangement {
+    objects: BTreeSet<ObjectId>,
+    /// The branches that were not deleted, each by its first version.
+    living: BTreeSet<VersionId>,
+    /// Those of them that the fleet has not seen arrive at their places, each directory before what is in it.
+    moved: Vec<(ObjectId, Branch)>,
+    /// The last entry that the site had of each origin.
+    known: BTreeMap<Origin, Lamport>,
+}
+
+fn first_version(id: ObjectId, branch: &Branch) -> VersionId {
+    branch.fork.map_or(id.0, |(first, _)| first)
+}
+
+impl View<'_> {
+    /// `known` has this site's last entry of each origin, and `latest` gives the fleet's.
+    pub fn arrangement(
+        &self,
+        objects: &[ObjectId],
+        known: BTreeMap<Origin, Lamport>,
+        latest: impl Fn(Origin) -> Lamport,
+    ) -> Arrangement {
+        let objects = BTreeSet::from_iter(objects.iter().copied());
+        let mut moved = self.living_branches(&objects);
+        let living = moved.iter().map(|(id, branch)| first_version(*id, branch)).collect();
+        moved.retain(|(_, branch)| branch.arrival.lamport > latest(branch.arrival.origin));
+        moved.sort_by_cached_key(|(_, branch)| self.lineage(branch.place.parent).len());
+        Arrangement { objects, living, moved, known }
+    }
+
+    fn living_branches<'a>(
+        &self,
+        objects: impl IntoIterator<Item = &'a ObjectId>,
+    ) -> Vec<(ObjectId, Branch)> {
+        let branches =
+            |&id| self.object(id).into_iter().flat_map(|it| it.branches).map(move |branch| (id, branch));
+        objects.into_iter().flat_map(branches).filter(|(_, branch)| branch.removal().is_none()).collect()
+    }
+}
+
+impl Arrangement {
+    /// Logs the moves and deletes. `remade` has the new id of each directory that the fleet lacked.
+    pub fn repeat(self, tree: &mut Tree, remade: &BTreeMap<ObjectId, ObjectId>, journal: &mut dyn Journal) {
+        for (object, ours) in &self.moved {
+            let to = Place {
+                parent: *remade.get(&ours.place.parent).unwrap_or(&ours.place.parent),
+                ..ours.place.clone()
+            };
+            if let Some(ops) = self.move_to(&tree.view(), *object, ours, to) {
+                journal.append(tree, ours.arrival.by.uid, ops);
+            }
+        }
+        for (object, theirs) in tree.view().living_branches(&self.objects) {
+            if !self.living.contains(&first_version(object, &theirs)) && self.is_untouched(&theirs) {
+                let (view, seen) = (tree.view(), Seen { object, version: theirs.head.id });
+                let face = view.record(object).faces(object).into_iter().find(|face| face.seen == seen);
+                let concealment = face.and_then(|face| view.concealment(&face));
+                // Who deleted it may have been forgotten.
+                journal.append(
+                    tree,
+                    0,
+                    concealment.into_iter().chain(Op::delete(seen, &theirs.place, &[])).collect(),
+                );
+            }
+        }
+    }
+
+    fn move_to(&self, view: &View, object: ObjectId, ours: &Branch, to: Place) -> Option<Vec<Op>> {
+        let mut branches = view.living_branches([&object]).into_iter().map(|(_, branch)| branch);
+        let theirs =
+            branches.find(|it| first_version(object, it) == first_version(object, ours) && it.place != to)?;
+        view.object(to.parent)?;
+        let from = match self.knew(theirs.arrival.origin, theirs.arrival.lamport) {
+            true => theirs.place,
+            // Where both moved it from is not kept. Any place at which it is not has the same effect.
+            false => {
+                Place { name: Name::new(object.to_string()).expect("an id is a valid name"), ..theirs.place }
+            }
+        };
+        // Nor is it known which private directories the mover could enter, so the move takes no work out of any.
+        let entered = if from.parent == to.parent { Default::default() } else { view.barriers(to.parent) };
+        let passage = Passage { entered, ..Passage::default() };
+        let seen = Seen { object, version: theirs.head.id };
+        let moved = Action::Move { from, to, pin: ours.pinned_from.is_some(), passage };
+        let guard = view.guard_for_move(seen, &moved);
+        Some([moved].into_iter().chain(guard).map(|action| Op { seen, action }).collect())
+    }
+
+    /// Whether the fleet has done nothing to it that this site had not seen.
+    fn is_untouched(&self, Branch { head, arrival, notes, keepers, .. }: &Branch) -> bool {
+        self.knew(head.id.origin, head.lamport)
+            && self.knew(arrival.origin, arrival.lamport)
+            && notes.is_empty()
+            && keepers.is_empty()
+    }
+
+    fn knew(&self, origin: Origin, entry: Lamport) -> bool {
+        self.known.get(&origin).is_some_and(|last| entry <= *last)
+    }
+}
