@@ -1,0 +1,106 @@
+# Journal
+
+One file for each decision: the problem, what was tried, the numbers, and what failed. An entry tells how things were when it was written; [the manual](../README.md#documents) tells how they are.
+[bugs](bugs/README.md) has a file for each bug.
+
+## The problem
+
+- [The main job, and the number that measures it](main-job.md)
+- [What we took from Bayou, Coda and Ficus](bayou-coda-ficus.md)
+- [The baseline](baseline.md)
+- [What the fixes since 0e48e28 cost](costs.md)
+
+## Conflicts and saves
+
+- [The conflict rules](conflict-rules.md)
+- [A save claims its name; it does not move the other versions away](claims.md)
+- [Drafts: how a save by replacement becomes one version](drafts.md)
+- [Which renames are saves](identity.md)
+- [Whose two seconds](stopwatch.md)
+- [Resolving a conflict saves what it keeps](resolving.md)
+- [No outcome widens access](private-work.md)
+- [Saves whose file is no longer shown](saves-without-a-file.md)
+- [A limit on depth](depth.md)
+- [Names: case, length, and the bare mount point](names.md)
+
+## Logs and sites
+
+- [Rollback and replay](replay.md)
+- [Replay on several threads](parallel-replay.md)
+- [Dropping history](reclaiming.md)
+- [One way back](rejoining.md)
+- [Changing the primary, and taking commits back](succession.md)
+- [One history for each site](foundings.md)
+- [When a site loses the only copy of a save](lost-saves.md)
+- [Seeding a site](seeding.md)
+- [Bundles](bundles.md)
+- [Who may speak for a site](trust.md)
+- [Formats that only grow](formats.md)
+
+## Links
+
+- [Noticing a link come and go, cheaply](links.md)
+- [Filling a long, lossy link](pacing.md)
+- [The log on the wire](log-on-the-wire.md)
+- [Sending only what changed](deltas.md)
+- [Which bytes go first, and by which way](content-order-and-relaying.md)
+- [Where a catch-up's bytes go](catch-up-bytes.md)
+
+## Inside a site
+
+- [The site log on openraft](site-log.md)
+- [The restart rule: who may vote after a restart](restart-rule.md)
+- [Losing a node: what the others feel](failover.md)
+- [Power loss on separate machines](power-loss.md)
+- [One bad command costs one command](poison-commands.md)
+- [Bytes inside a site](bytes-in-a-site.md)
+- [What a small save costs](small-saves.md)
+- [What is in the tail of a save](stalls.md)
+
+## Storage
+
+- [The metadata store](metadata-store.md)
+- [The content store: a tree of chunks for each file, in packs](content-store.md)
+- [Content in an S3 cluster](content-in-s3.md)
+- [Who may delete from a bucket](bucket-owner.md)
+- [Large files at the speed of the disk](large-files.md)
+- [Thirty million files](thirty-million.md)
+- [A full disk](full-disk.md)
+- [What deletes bytes, and what says that they are lacking](deleting.md)
+- [Old bytes, and scrubbing](old-bytes-and-scrub.md)
+
+## The mount
+
+- [The FUSE library, and what a signal does](fuse-library.md)
+- [Fresh reads across a site's nodes](fresh-reads.md)
+- [Zeros on Linux before 6.6](older-kernels.md)
+- [Node ids for directories that change behind the kernel's back](node-ids.md)
+- [Staging writes, and when other sites may see them](staging.md)
+- [Saving files that stay open](open-files.md)
+- [File locks across a site's nodes](locks.md)
+- [Locks, databases and other sites](locks-and-other-sites.md)
+- [A site's nodes exclude each other](excluding-nodes.md)
+- [Stock Samba on the mount](samba.md)
+
+## Commands and the console
+
+- [History and status, without a cost to each file](history-and-status.md)
+- [Importing from a directory that others can change](import-walk.md)
+- [The console](console.md)
+- [The console's key, and who else can hold its port](console-key.md)
+- [How little privilege the service needs](service.md)
+
+## Testing
+
+- [Simulation: what it found, and whether it can fail](simulation.md)
+- [The promise checker](promise-checker.md)
+- [Can the promise checker fail?](planted-bugs.md)
+- [The audit's rounds](audit.md)
+- [What the fault tests excuse or avoid](excuses.md)
+- [Testing conflicts and crashes on real fleets](fleet-tests.md)
+- [Shaping links in user space](lab-shaping.md)
+- [What the lab's links lacked](lab-links.md)
+- [A fresh machine](fresh-machine.md)
+- [What new testers found](testers.md)
+- [Changes to what tests demand, since db3f671](test-changes.md)
+- [What the documents admitted at 0e48e28](admitted.md)
