@@ -37,7 +37,7 @@ const UNSEALED_ROW: &[u8] = b"unsealed";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Draft {
     pub objects: Vec<ObjectId>,
-    /// Who last changed it.
+    /// Whose entry it will be. See [`Edit::author`].
     pub uid: u32,
     /// `None` while all that it has is content which is held.
     pub timer: Option<Timer>,
@@ -166,7 +166,7 @@ impl Edit<'_, '_> {
         let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();
         let timer = self.timer(running, vacated);
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
-        let objects = self.records.iter().map(|(id, _)| *id).collect();
+        let (objects, uid) = (self.records.iter().map(|(id, _)| *id).collect(), self.author());
         for (object, mut record) in std::mem::take(&mut self.records) {
             record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
             self.tree.store(object, record);
@@ -183,7 +183,7 @@ impl Edit<'_, '_> {
         let unsealed = drafts.iter().filter_map(|draft| draft.unsealed_since);
         let draft = Draft {
             objects,
-            uid: self.by.uid,
+            uid,
             timer: timer.filter(|_| !(is_in_doubt && is_due)),
             is_stuck: false,
             changed,
@@ -195,6 +195,22 @@ impl Edit<'_, '_> {
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)
+    }
+
+    /// Whom the history will name. An entry has one user, though several may touch a draft. It is whoever saved the bytes
+    /// in it, or else moved a file in it, so that a `chmod` by root takes over neither.
+    fn author(&self) -> u32 {
+        let (mut savers, mut movers) = (Vec::new(), Vec::new());
+        for slot in self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots) {
+            let (Some(now), before) = (slot.public(), slot.shown_before()) else { continue };
+            if before.is_none_or(|it| it.seen != now.seen && (slot.hold.is_none() || it.body != now.body)) {
+                savers.push(now.author.uid);
+            } else if before.is_some_and(|it| it.place != now.place) {
+                movers.push(now.arrival.by.uid);
+            }
+        }
+        let users = if savers.is_empty() { movers } else { savers };
+        users.first().copied().filter(|_| !users.contains(&self.by.uid)).unwrap_or(self.by.uid)
     }
 
     fn drafts(&self) -> BTreeSet<DraftId> {
@@ -267,10 +283,17 @@ impl Tree<'_> {
 
     /// Before a file is renamed to a backup's name, seals a finished save of it that only lingers, as a tick soon would.
     /// In one draft with that save the rename could not be [taken for half of the next](Self::make_backups).
-    pub(super) fn seal_before_backup(&mut self, call: &Call, journal: &mut dyn Journal) {
-        let Call::Rename { from, to, .. } = call else { return };
+    /// Likewise before another user renames it or sets its attributes, which would else pass for [the saver's](Edit::author) doing.
+    pub(super) fn seal_lingering_save(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let view = self.view();
-        let Ok(file) = view.lookup(from.dir, &from.name) else { return };
+        let (file, is_to_backup) = match call {
+            Call::Rename { from, to, .. } => {
+                (view.lookup(from.dir, &from.name), is_backup_of(&from.name, &to.name))
+            }
+            Call::SetAttrs { ino, .. } if view.totals().timed_drafts > 0 => (view.stat(*ino), false),
+            _ => return,
+        };
+        let Ok(file) = file else { return };
         let record = view.record(file.seen.object);
         let is_saved = |slot: &Slot| {
             let faces = slot.shown_before().zip(slot.now.as_ref());
@@ -284,8 +307,10 @@ impl Tree<'_> {
             let timer = draft.and_then(|draft| draft.timer);
             timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
         };
-        if is_backup_of(&from.name, &to.name)
-            && record.sketch.iter().flat_map(|sketch| &sketch.slots).any(is_saved)
+        let is_anothers = || record.draft().and_then(|id| view.draft(id)).is_some_and(|it| it.uid != uid);
+        let becomes_backup =
+            is_to_backup && record.sketch.iter().flat_map(|sketch| &sketch.slots).any(is_saved);
+        if (becomes_backup || is_anothers())
             && let Some(id) = record.draft().filter(only_lingers)
         {
             self.seal_after_waiting(id, journal);

@@ -91,7 +91,7 @@ impl<'t, 'a> Edit<'t, 'a> {
         }
     }
 
-    /// An edit of a whole draft, as whoever last changed it. There is none if the draft has been sealed.
+    /// An edit of a whole draft, as its author. There is none if the draft has been sealed.
     pub fn of_draft(tree: &'t mut Tree<'a>, id: DraftId) -> Option<Self> {
         let draft = tree.view().draft(id)?;
         let mut edit = Self::new(tree, draft.uid);

@@ -67,7 +67,11 @@ impl Edit<'_, '_> {
         let ino = self.tree.header.next_ino();
         let hold = held_by.map(|node| Hold::new(node, ino, false));
         let inode = Inode { ino, body: body.clone(), mtime: self.tree.now, attrs: attrs.clone(), hold };
-        let left = self.vacancies(&dir, &at.name, !body.is_directory());
+        let is_another = || {
+            !self.tree.view().left_name(&dir, &at.name).is_empty()
+                && self.changes_hands((&dir, &at.name), attrs.uid)
+        };
+        let left = self.vacancies(&dir, &at.name, !body.is_directory() && !is_another());
         if left.is_empty() {
             let place = Place { parent: dir.members[0], name: at.name.clone() };
             // Merged directories may part again, and a database's log must then go where the database does.

@@ -15,6 +15,9 @@ use crate::view::{Directory, Thing};
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
 
+/// In a directory with this bit of the mode, a file may be moved by its owner, and not by all who may write there.
+const STICKY: u16 = 0o1000;
+
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
 
@@ -30,7 +33,21 @@ impl Edit<'_, '_> {
         if dir == to.0 && file.original_name().is_some_and(|name| self.tree.header.names.same(name, to.1)) {
             return true;
         }
-        self.is_new(file, just_closed)
+        self.is_new(file, just_closed) && !self.changes_hands(to, file.leader().attrs.uid)
+    }
+
+    /// Whether a file of `owner`'s would follow another user's under a name in a sticky directory. It must then be another
+    /// file, or that user's move at another site would take it along, which the directory forbids.
+    pub fn changes_hands(&self, (dir, name): (&Directory, &Name), owner: u32) -> bool {
+        let view = self.tree.view();
+        if !view.stat(dir.ino).is_ok_and(|dir| dir.attrs.mode & STICKY != 0) {
+            return false;
+        }
+        let sketches = view.left_name(dir, name).into_iter().flat_map(|object| view.record(object).sketch);
+        let left = sketches.flat_map(|sketch| sketch.slots).flat_map(|slot| slot.vacancies);
+        let left = left.filter(|left| left.is_at(self.tree.header.names, dir, name)).map(|left| left.face);
+        let holder = view.thing_named(dir, name).into_iter().flat_map(|thing| thing.faces);
+        holder.chain(left).any(|face| face.attrs.uid != owner)
     }
 
     fn is_new(&mut self, file: &Thing, just_closed: bool) -> bool {

@@ -1,6 +1,7 @@
 //! Real fleets, used through their mounts and the `hawser` command.
 
 mod access_lists;
+mod answers;
 mod bucket;
 mod bundles;
 mod by_hand;

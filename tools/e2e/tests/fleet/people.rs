@@ -25,16 +25,16 @@ pub fn run(lab: &Lab, site: &str, script: &str) -> String {
 }
 
 #[track_caller]
-fn report(lab: &Lab, site: &str, command: &str) -> Value {
+pub fn report(lab: &Lab, site: &str, command: &str) -> Value {
     serde_json::from_str(&run(lab, site, &format!("{command} --json"))).unwrap()
 }
 
-fn column(list: &Value, pointer: &str) -> Value {
+pub fn column(list: &Value, pointer: &str) -> Value {
     list.as_array().unwrap().iter().map(|item| item.pointer(pointer).unwrap().clone()).collect()
 }
 
 /// Cuts the vessel off, and waits until both ends have noticed.
-fn put_to_sea(lab: &Lab) {
+pub fn put_to_sea(lab: &Lab) {
     lab.cut("skarv").unwrap();
     let is_linked = |site| lab.status(site).unwrap().peers[0].connected;
     eventually("the link to be given up", || !is_linked("skarv") && !is_linked("bergen"));
