@@ -96,12 +96,16 @@ pub(crate) fn recover(args: args::Recover) -> Result<()> {
 }
 
 pub(crate) fn ask(data: &Path, request: Request) -> Result<Response> {
+    ask_within(data, request, ANSWER_LIMIT)
+}
+
+pub(crate) fn ask_within(data: &Path, request: Request, limit: Duration) -> Result<Response> {
     let (mut client, started) = (Client::ask(data, &request)?, Instant::now());
     loop {
-        match client.next(Some(ANSWER_LIMIT.saturating_sub(started.elapsed())))? {
+        match client.next(Some(limit.saturating_sub(started.elapsed())))? {
             Some(Response::Waiting(_)) => {}
             Some(response) => return Ok(response),
-            None => bail!("the node has not answered in {ANSWER_LIMIT:?}\nhint: see whether it is paused"),
+            None => bail!("the node has not answered in {limit:?}\nhint: see whether it is paused"),
         }
     }
 }

@@ -110,10 +110,19 @@ fn in_words(out: &mut dyn Write, report: &HistoryReport) -> io::Result<()> {
             (None, "old") => String::new(),
             (None, state) => format!("; {state}"),
         };
+        let kept = version
+            .kept
+            .as_ref()
+            .map_or(String::new(), |by| format!("; kept {} by {}", print::time(&by.time), person(by)));
         let absent =
             if version.here || version.state == "incoming" { "" } else { "; its bytes are not here" };
         let (time, size) = (print::time(&version.saved.time), extent(&version.kind, version.size));
-        writeln!(out, "  {}  {time}  {size:>9}  {}{state}{absent}", version.id, person(&version.saved))?;
+        writeln!(
+            out,
+            "  {}  {time}  {size:>9}  {}{kept}{state}{absent}",
+            version.id,
+            person(&version.saved)
+        )?;
     }
     if !report.deleted.is_empty() {
         writeln!(out, "Deleted from {path}")?;

@@ -27,7 +27,7 @@ pub(crate) fn nodes(out: &mut dyn Write, nodes: &[NodeReport]) -> io::Result<()>
         return writeln!(out, "This node has not heard from the rest of its site yet.");
     }
     let width = nodes.iter().map(|node| node.address.len()).max().unwrap_or(0);
-    for NodeReport { address, role, id, this_node } in nodes {
+    for NodeReport { address, role, id, this_node, .. } in nodes {
         writeln!(out, "{address:width$}  {id}  {role}{}", if *this_node { " (this node)" } else { "" })?;
     }
     Ok(())

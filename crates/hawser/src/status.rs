@@ -4,15 +4,19 @@ use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
-use hawser_node::{Alarm, Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished};
+use anyhow::{Result, bail, ensure};
+use hawser_node::{
+    Alarm, AlarmKind, Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished,
+};
 
 use crate::args::Running;
-use crate::ask::{ask, find, find_path, unexpected};
+use crate::ask::{ask, ask_within, find, find_path, unexpected};
 use crate::escape::{Escaping, plain};
 use crate::print::{self, count, size};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// How long a watch shows an old page at most. A node that has no majority takes six seconds to say so.
+const WATCH_LIMIT: Duration = Duration::from_secs(15);
 const BAR_WIDTH: u64 = 30;
 
 /// How many names in a directory, or in an alarm, are shown. JSON has more.
@@ -38,22 +42,33 @@ pub(crate) fn status(args: Args) -> Result<()> {
         None => (find(args.node)?, Request::Site),
     };
     if args.watch {
-        return watch(args.json, || ask(&data, request.clone()));
+        return watch(args.json, || ask_within(&data, request.clone(), WATCH_LIMIT));
     }
     match ask(&data, request)? {
         Response::Path(report) => print::either(args.json, &report, path),
         Response::Site(report) => {
             print::either(args.json, &*report, site)?;
-            if !report.usable {
-                bail!(
-                    "this node cannot reach a majority of its site, so calls on its mount are waiting\nhint: \
-                     start the other nodes; if they are lost for good, see `hawser recover --help`"
-                );
-            }
-            Ok(())
+            require_usable(&report)
         }
         other => Err(unexpected(other)),
     }
+}
+
+fn require_usable(report: &SiteReport) -> Result<()> {
+    let is_any_down = report.nodes.iter().any(|node| node.role == "down");
+    for Alarm { kind, message, .. } in &report.alarms {
+        let hint = match kind {
+            AlarmKind::Behind => "it catches up by itself; meanwhile use another node",
+            AlarmKind::NoMajority if is_any_down => {
+                "start the other nodes; if they are lost for good, see `hawser recover --help`"
+            }
+            AlarmKind::NoMajority => "see the nodes' logs, and whether their disks are full or hang",
+            _ => continue,
+        };
+        bail!("{message}, so calls on its mount are waiting\nhint: {hint}");
+    }
+    ensure!(report.usable, "this node's mount is not usable\nhint: its alarms say why");
+    Ok(())
 }
 
 /// Once the node has answered, its being away is only another thing to show.
@@ -110,6 +125,10 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
             writeln!(out, "             and more; see --json")?;
         }
     }
+    if !report.usable {
+        let when = report.as_of.as_deref().map_or("an unknown time".to_owned(), print::time);
+        writeln!(out, "As of      {when}; what has happened since is not known here")?;
+    }
     writeln!(out, "Log        {} committed, {} tentative", report.committed_csn, report.tentative_entries)?;
     if report.complete_csn < report.committed_csn {
         writeln!(
@@ -125,7 +144,11 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         let commits = count(report.commits_taken_back, "commit");
         writeln!(out, "Taken back {commits} so far, because the primary was restored or replaced")?;
     }
+    let unheard = Vec::from_iter(report.peers.iter().filter(|it| it.out_of_touch).map(|it| it.site.as_str()));
     match (report.incoming_files, report.bytes_per_second) {
+        (0, _) if !unheard.is_empty() => {
+            writeln!(out, "Incoming   nothing known; out of touch with {}", unheard.join(", "))?
+        }
         (0, _) => writeln!(out, "Incoming   nothing")?,
         (files, 0) => {
             writeln!(out, "Incoming   {} in {}", size(report.remaining_bytes), count(files, "file"))?
@@ -167,33 +190,40 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     writeln!(out, "\nNodes")?;
     for node in &report.nodes {
         let here = if node.this_node { " (this node)" } else { "" };
-        writeln!(out, "  {:width$}  {}{here}", node.address, node.role)?;
+        let behind =
+            node.entries_behind.map_or(String::new(), |it| format!(", {} behind", count(it, "entry")));
+        writeln!(out, "  {:width$}  {}{behind}{here}", node.address, node.role)?;
     }
     writeln!(out, "\nOther sites")?;
     if report.peers.is_empty() {
         writeln!(out, "  none yet; add one with `hawser invite --site NAME`")?;
     }
-    report.peers.iter().try_for_each(|report| writeln!(out, "  {:width$}  {}", report.site, peer(report)))?;
+    for other in &report.peers {
+        writeln!(out, "  {:width$}  {}", other.site, peer(other, report.links_unknown))?;
+    }
     report.retired.iter().try_for_each(|site| writeln!(out, "  {site:width$}  retired"))
 }
 
-fn peer(report: &PeerReport) -> String {
+fn peer(report: &PeerReport, is_link_unknown: bool) -> String {
+    let link = if is_link_unknown { "link unknown" } else { "not connected" };
     let ago = |time: &str| SystemTime::now().duration_since(humantime::parse_rfc3339(time).ok()?).ok();
     let mut parts =
         vec![match (report.connected, report.on_demand, report.last_contact.as_deref().and_then(ago)) {
             (true, ..) => "connected".to_owned(),
             (_, true, _) => "no link needed; it answered when last tried".to_owned(),
-            (.., Some(ago)) => format!("not connected; last contact {} ago", span(ago.as_secs())),
-            (.., None) => "not connected".to_owned(),
+            (.., Some(ago)) => format!("{link}; last contact {} ago", span(ago.as_secs())),
+            (.., None) => link.to_owned(),
         }];
-    for (entries, bytes, way) in [
-        (report.entries_to_send.unwrap_or(0), report.bytes_to_send.unwrap_or(0), "send"),
-        (report.entries_to_receive, report.bytes_to_receive, "receive"),
+    let (most, least) = if report.out_of_touch { ("up to ", "at least ") } else { ("", "") };
+    for (entries, bytes, bound, way) in [
+        (report.entries_to_send.unwrap_or(0), report.bytes_to_send.unwrap_or(0), most, "send"),
+        (report.entries_to_receive, report.bytes_to_receive, least, "receive"),
     ] {
         let amounts = [(entries > 0).then(|| count(entries, "entry")), (bytes > 0).then(|| size(bytes))];
         let amounts: Vec<_> = amounts.into_iter().flatten().collect();
-        parts.extend((!amounts.is_empty()).then(|| format!("{} to {way}", amounts.join(" and "))));
+        parts.extend((!amounts.is_empty()).then(|| format!("{bound}{} to {way}", amounts.join(" and "))));
     }
+    parts.extend(report.out_of_touch.then(|| "its latest saves are unknown".to_owned()));
     parts.extend(
         report.catch_up_seconds.filter(|left| *left > 0).map(|left| format!("about {} left", span(left))),
     );
@@ -209,6 +239,15 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
         );
     }
     let state = match report.state {
+        State::Committed if report.all_committed == Some(false) => {
+            "tentative (some of what it holds is not yet safe at the primary site)"
+        }
+        State::Committed if report.all_committed.is_none() && report.beneath.is_none() => {
+            "unknown (you may not list what it holds)"
+        }
+        State::Committed if report.all_committed.is_none() => {
+            "unknown (not all that it holds could be checked)"
+        }
         State::Committed => "committed (safe at the primary site)",
         State::Tentative if report.unsaved => "tentative (open, and its latest writes are on no disk yet)",
         State::Tentative => "tentative (saved here, not yet safe at the primary site)",
@@ -236,7 +275,10 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
     }
     let Some(Beneath { total, complete, children }) = &report.beneath else { return Ok(()) };
     match (*total == Unfinished::default(), complete) {
-        (true, true) => writeln!(out, "  all beneath it is committed, and nothing is on its way")?,
+        (true, true) => writeln!(
+            out,
+            "  all that you may list beneath it is committed, and nothing is known to be on its way"
+        )?,
         (true, false) => writeln!(out, "  the site's backlog is too long to tell what is beneath it")?,
         (false, true) => writeln!(out, "  beneath it: {}", unfinished(total))?,
         (false, false) => writeln!(out, "  beneath it, at least: {}", unfinished(total))?,

@@ -70,6 +70,8 @@ pub enum AlarmKind {
     BucketNotOwned,
     /// The directory beneath this node's mount has files, which are in no tree.
     FilesUnderMount,
+    /// Calls on this node's mount wait, while it works off what its site has done meanwhile.
+    Behind,
 }
 
 impl AlarmKind {
@@ -88,7 +90,7 @@ impl Node {
     pub(crate) fn alarms(&self, caller: &Caller, view: &View, report: &SiteReport) -> Vec<Alarm> {
         let mut alarms = Vec::new();
         if !report.usable {
-            alarms.push(AlarmKind::NoMajority.because("this node cannot reach a majority of its site"));
+            alarms.push(self.why_unusable());
         }
         if self.site.is_retired() {
             let message = "this site has been retired, so it takes no changes. Get what it never sent out with \

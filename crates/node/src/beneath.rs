@@ -111,6 +111,16 @@ impl Node {
     }
 }
 
+/// The verdict on a thing and all that it holds, of which `found` is unfinished. It takes a complete search to say yes.
+pub(crate) fn all_committed(
+    is_committed: bool,
+    found: Option<Unfinished>,
+    is_complete: bool,
+) -> Option<bool> {
+    let seems_so = is_committed && found.is_none_or(|it| it.tentative == 0);
+    (is_complete || !seems_so).then_some(seems_so)
+}
+
 /// Returns whether there was time for all.
 fn within_limit<T>(items: impl Iterator<Item = T>, mut visit: impl FnMut(T)) -> bool {
     let began = Instant::now();

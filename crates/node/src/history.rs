@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Name, ObjectId, Seen};
-use hawser_tree::{CallError, Ino, Item, PastVersion, Remains, Standing, View};
+use hawser_model::{Body, Content, Name, ObjectId, Seen, codec};
+use hawser_tree::{CallError, Ino, Item, MAX_VERSIONS, PastVersion, Remains, Standing, View};
 use hawser_wan::Waiting;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -145,8 +145,12 @@ impl Node {
             if spot.shown.as_ref().is_some_and(is_closed) {
                 return Err(PathError::Denied);
             }
-            let versions = versions.iter().map(|past| self.version_report(&view, past, &mut who)).collect();
             let (deleted, complete) = deleted_names(caller, &view, &spot, &mut who);
+            let holders = spot.deleted.iter().filter(|it| !it.branch.head.body.is_directory()).count();
+            let complete = complete && holders <= MAX_HOLDERS && versions.len() < MAX_VERSIONS;
+            let saves = versions.iter().zip(first_saves(&versions));
+            let versions =
+                saves.map(|(past, first)| self.version_report(&view, past, first, &mut who)).collect();
             Ok(HistoryReport { path: spell(path), versions, deleted, complete })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
@@ -192,7 +196,13 @@ impl Node {
         self.fresh().await
     }
 
-    fn version_report(&self, view: &View, past: &PastVersion, who: &mut Who) -> VersionReport {
+    fn version_report(
+        &self,
+        view: &View,
+        past: &PastVersion,
+        first: &PastVersion,
+        who: &mut Who,
+    ) -> VersionReport {
         let PastVersion { version, standing, .. } = past;
         let (state, deleted) = match standing {
             Standing::Incoming => ("incoming", None),
@@ -207,10 +217,25 @@ impl Node {
             kind: kind_of(&version.body).to_owned(),
             size: content.map_or(0, |content| content.size),
             here: content.is_none_or(|content| self.site.content().holds(content).is_ok_and(|held| held)),
-            saved: who.deed(view, version.by),
+            saved: who.deed(view, first.version.by),
             deleted,
+            kept: (first.version.id != version.id).then(|| who.deed(view, version.by)),
         }
     }
+}
+
+/// For each of `versions`, the first with its bytes and its modification time. To settle a conflict is to make the side that is
+/// kept a new version, and whoever does that has written none of it.
+fn first_saves(versions: &[PastVersion]) -> impl Iterator<Item = &PastVersion> {
+    let key = |past: &PastVersion| codec::encode(&(&past.version.body, past.version.mtime));
+    let mut first = BTreeMap::new();
+    for past in versions {
+        let earliest = first.entry(key(past)).or_insert(past);
+        if past.version.lamport < earliest.version.lamport {
+            *earliest = past;
+        }
+    }
+    versions.iter().map(move |past| first[&key(past)])
 }
 
 /// The objects whose drafts bear on the history of `path`: what is shown there, and what has just left its directory, or

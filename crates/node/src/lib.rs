@@ -16,6 +16,7 @@ mod format;
 mod history;
 mod home;
 mod http;
+mod lag;
 mod neighbours;
 mod open_files;
 mod peers;

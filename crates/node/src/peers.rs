@@ -55,8 +55,9 @@ impl Node {
         contact: Option<Contact>,
         report: &mut SiteReport,
     ) {
-        if contact.is_none() {
-            report.obstacles.push("no node of this site is acting as its gateway just now".to_owned());
+        report.links_unknown = contact.is_none();
+        if report.links_unknown {
+            report.obstacles.push("no node of this site answers as its gateway just now".to_owned());
         }
         let contact = contact.unwrap_or_default();
         self.note_contacts(&contact);
@@ -72,7 +73,7 @@ impl Node {
         for member in others {
             let peer = Peer::new(view, &contact, &member, report);
             let last_contact = self.last_contacts.lock().get(&member.id).copied();
-            let obstacle = peer.obstacle(incoming.is_full);
+            let obstacle = peer.obstacle(incoming.is_full).filter(|_| !report.links_unknown);
             report.obstacles.extend(obstacle.iter().map(|obstacle| format!("{}: {obstacle}", member.name)));
             ours.push(peer.progress.entries_in);
             ours.extend(peer.drains().into_iter().filter(|_| peer.is_primary));
@@ -105,14 +106,27 @@ impl Node {
                 bytes_to_send: peer.bytes_out.map(|drain| drain.left),
                 bytes_to_receive: peer.bytes_in.left,
                 catch_up_seconds: Drain::seconds_for_all(peer.drains())
-                    .filter(|_| obstacle.is_none() && peer.answers()),
+                    .filter(|_| obstacle.is_none() && peer.is_in_touch),
                 obstacle,
+                out_of_touch: !peer.is_in_touch,
             });
         }
         report.remaining_bytes = ours[0].left;
         report.bytes_per_second = ours[0].seconds.map_or(0, |seconds| ours[0].left / seconds.max(1));
-        report.catch_up_seconds = Drain::seconds_for_all(ours);
+        let is_cut_off = !view.is_primary() && !is_in_touch(view, &contact, view.primary());
+        report.catch_up_seconds = Drain::seconds_for_all(ours).filter(|_| report.usable && !is_cut_off);
     }
+}
+
+/// Whether what `site` saves is heard of here at once: from itself, or through the primary.
+fn is_in_touch(view: &View, contact: &Contact, site: SiteId) -> bool {
+    let is_heard = |site| {
+        contact.connected.contains(&site)
+            && !contact.impasses.contains_key(&site)
+            && contact.progress.peers.get(&site).is_some_and(|peer| peer.is_heard)
+    };
+    let answers = contact.connected.contains(&site) || contact.on_demand.contains(&site);
+    is_heard(site) || answers && !contact.impasses.contains_key(&site) && is_heard(view.primary())
 }
 
 /// The gateway's account is a second old, and `now` is an upper bound that is not.
@@ -124,6 +138,7 @@ struct Peer {
     is_primary: bool,
     is_connected: bool,
     is_on_demand: bool,
+    is_in_touch: bool,
     impasse: Option<Impasse>,
     /// The primary has no link either, so nothing can be relayed through it.
     is_only_source: bool,
@@ -137,13 +152,14 @@ impl Peer {
     fn new(view: &View, contact: &Contact, member: &Member, site: &SiteReport) -> Self {
         let progress = contact.progress.peers.get(&member.id).copied().unwrap_or_default();
         let (primary, said) = (view.primary(), progress.bytes_out.map(|wait| wait.bytes));
-        let is_primary = member.id == primary;
+        let (is_primary, is_in_touch) = (member.id == primary, is_in_touch(view, contact, member.id));
         // What the primary lacks is known here without asking it.
         let known = |told: Option<Drain>, now| {
-            if is_primary { Some(fresh(told.unwrap_or_default(), now)) } else { told }
+            if is_primary { Some(fresh(told.filter(|_| is_in_touch).unwrap_or_default(), now)) } else { told }
         };
         Self {
             is_primary,
+            is_in_touch,
             is_connected: contact.connected.contains(&member.id),
             is_on_demand: contact.on_demand.contains(&member.id),
             impasse: contact.impasses.get(&member.id).cloned(),
@@ -176,7 +192,7 @@ impl Peer {
         {
             "there is no link to it, and no other site has supplied what was saved there"
         } else if !self.answers() && self.entries_out.is_some_and(|drain| drain.left > 0) {
-            "there is no link to it, so it lacks the latest changes"
+            "there is no link to it, so it may lack the latest changes"
         } else if self.progress.is_holding_commits {
             "it has restarted, and commits nothing until it has heard from the other sites"
         } else if self.progress.bytes_out.is_some_and(|wait| wait.is_full) {

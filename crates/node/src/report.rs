@@ -1,6 +1,7 @@
 //! What a node says about itself. As JSON these are the interface that scripts rely on: add fields,
 //! and never rename one.
 
+use hawser_model::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::Alarm;
@@ -44,7 +45,7 @@ pub struct SiteReport {
     pub nodes: Vec<NodeReport>,
     /// The other sites.
     pub peers: Vec<PeerReport>,
-    /// Whether this node could reach a majority. If not, calls wait, and this report may be old.
+    /// Whether a majority has confirmed that this node is current. If not, calls wait, and this report is old.
     pub usable: bool,
     /// `incoming_bytes`, less the parts of files that have arrived.
     pub remaining_bytes: u64,
@@ -60,6 +61,12 @@ pub struct SiteReport {
     pub locks: Vec<LockReport>,
     /// What is wrong just now.
     pub alarms: Vec<Alarm>,
+    /// If it is not usable: when this node was last known to be current, by its own clock.
+    #[serde(with = "Added::<3901>")]
+    pub as_of: Option<String>,
+    /// No gateway has answered, so it is not known whether there is a link to any of the `peers`.
+    #[serde(with = "Added::<3902>")]
+    pub links_unknown: bool,
 }
 
 /// One node of the site.
@@ -73,6 +80,9 @@ pub struct NodeReport {
     pub id: String,
     /// Whether it made this report.
     pub this_node: bool,
+    /// If it is seconds behind the others, by how many entries of the site log.
+    #[serde(with = "Added::<3903>")]
+    pub entries_behind: Option<u64>,
 }
 
 /// Another site.
@@ -92,12 +102,13 @@ pub struct PeerReport {
     pub differing_paths: Vec<String>,
     /// When it last answered, by this node's clock, if this node knows that it ever has.
     pub last_contact: Option<String>,
-    /// Log entries that it has yet to be sent. Unknown unless the two trade logs directly.
+    /// Log entries that it has yet to be sent or, once it is out of touch, has not confirmed. Unknown unless the two trade
+    /// logs directly.
     pub entries_to_send: Option<u64>,
     /// Log entries that it has announced and that are not here.
     pub entries_to_receive: u64,
     /// The bytes that it waits for from this site. Known only between the primary and a site that is
-    /// linked to it, and at the primary only from a megabyte up.
+    /// linked to it, and at the primary a backlog under a megabyte only after some seconds.
     pub bytes_to_send: Option<u64>,
     /// The bytes that were saved there and have yet to arrive, by whichever way.
     pub bytes_to_receive: u64,
@@ -105,6 +116,9 @@ pub struct PeerReport {
     pub catch_up_seconds: Option<u64>,
     /// What keeps work from moving, in words.
     pub obstacle: Option<String>,
+    /// What it has saved since `last_contact` is not known, so there may be any amount more to receive.
+    #[serde(with = "Added::<3904>")]
+    pub out_of_touch: bool,
 }
 
 /// How safe a file is.
@@ -122,7 +136,7 @@ pub enum State {
 pub struct PathReport {
     /// From the tree's root, which is `.`.
     pub path: String,
-    /// How safe what is shown is.
+    /// How safe what is shown is. Of a directory this is only its own name: see `all_committed`.
     pub state: State,
     /// False for a new file that has yet to arrive. The state is then that of what is coming.
     pub shown: bool,
@@ -140,6 +154,9 @@ pub struct PathReport {
     pub damaged: bool,
     /// For a directory that the caller could list.
     pub beneath: Option<Beneath>,
+    /// Whether it is committed, with all that the caller could list beneath it, if that can be told.
+    #[serde(with = "Added::<3905>")]
+    pub all_committed: Option<bool>,
 }
 
 /// A program that holds a lock, or a mapping that is shared and writable.
@@ -236,7 +253,7 @@ pub struct ResolveReport {
 }
 
 /// Who did something, where and when.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deed {
     /// The site.
     pub site: String,
@@ -257,7 +274,7 @@ pub struct HistoryReport {
     pub versions: Vec<VersionReport>,
     /// For a directory, the names in it that stand for nothing any more.
     pub deleted: Vec<DeletedReport>,
-    /// False if there were too many of those to list.
+    /// False if there were too many of either to list.
     pub complete: bool,
 }
 
@@ -274,10 +291,13 @@ pub struct VersionReport {
     pub size: u64,
     /// Whether this node has its bytes. If not, another site may.
     pub here: bool,
-    /// Who saved it.
+    /// Who saved these bytes.
     pub saved: Deed,
     /// Who deleted it.
     pub deleted: Option<Deed>,
+    /// Who made that save the newest again, unchanged: by settling a conflict, or by bringing a deleted file back.
+    #[serde(with = "Added::<3906>")]
+    pub kept: Option<Deed>,
 }
 
 /// The last thing to have had a name.

@@ -62,6 +62,7 @@ pub(crate) struct Node {
     pub(crate) conflicts: ConflictCount,
     /// What is on the disk of them.
     pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
+    pub(crate) lag: parking_lot::Mutex<crate::lag::Lag>,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
@@ -198,6 +199,7 @@ impl Node {
             console: options.console.clone(),
             conflicts: ConflictCount::default(),
             surroundings: home.surroundings().into(),
+            lag: Default::default(),
             last_contacts: Default::default(),
             serving: false.into(),
         })
@@ -286,6 +288,7 @@ impl Node {
             tokio::join!(
                 node.remember_surroundings(&home),
                 node.remember_contacts(&home),
+                node.watch_lag(),
                 node.remember_damage(&home),
                 node.keep_authority(&home),
                 node.pass_on_sightings()

@@ -3,22 +3,20 @@
 use std::time::Duration;
 
 use hawser_fs::UNFINISHED_XATTR;
-use hawser_model::{Name, Seen};
+use hawser_model::{Name, Seen, Time};
 use hawser_site::Role;
 use hawser_tree::{CallError, Ino};
 use hawser_wan::Scope;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
+use crate::beneath::all_committed;
 use crate::report::{NodeReport, PathReport, SiteReport, State};
 use crate::serve::Node;
 use crate::{AlarmKind, fleet, unshown};
 
 /// Longer than an election. A call on the mount waits for a majority, but a report must not hang.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
-
-const NO_MAJORITY: &str =
-    "this node cannot reach a majority of its site\nhint: `hawser status` shows which nodes are down";
 
 impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
@@ -28,6 +26,7 @@ impl Node {
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (view, log) = (rows.tree(), rows.log());
         let (totals, frozen) = (view.totals(), block_in_place(|| view.frozen()));
+        let current_at = self.lag.lock().current_at();
         let mut report = SiteReport {
             site: self.identity.credentials.site_name().to_string(),
             primary: fleet::name_of(&view, view.primary()),
@@ -52,6 +51,7 @@ impl Node {
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),
             nodes: self.node_reports(),
             usable,
+            as_of: current_at.filter(|_| !usable).map(|time| Time::from(time).to_string()),
             unsaved_files: unsaved.iter().filter(|ino| view.stat(**ino).is_ok()).count() as u64,
             locks: block_in_place(|| self.locks_in_the_way(caller, &rows)),
             ..SiteReport::default()
@@ -70,8 +70,13 @@ impl Node {
     }
 
     pub(crate) fn node_reports(&self) -> Vec<NodeReport> {
+        let behind = self.nodes_behind();
         let node = |node: hawser_site::NodeStatus| NodeReport {
-            role: node.role.to_string(),
+            role: match node.role {
+                Role::Follower if behind.contains_key(&node.member.id) => Role::CatchingUp.to_string(),
+                role => role.to_string(),
+            },
+            entries_behind: behind.get(&node.member.id).copied(),
             id: node.member.id.to_string(),
             this_node: node.member.id == self.identity.node,
             address: node.member.address,
@@ -93,6 +98,9 @@ impl Node {
             };
             let (item, is_unsaved) = (view.stat(ino)?, unsaved.contains(&ino));
             let is_committed = !is_unsaved && rows.is_committed(ino)?;
+            let beneath = self.beneath(caller, &rows, &unsaved, ino);
+            let is_complete = beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
+            let all_committed = all_committed(is_committed, beneath.as_ref().map(|it| it.total), is_complete);
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
                 state: if is_committed { State::Committed } else { State::Tentative },
@@ -104,7 +112,8 @@ impl Node {
                 locks: self.locks_on(caller, &rows, view.locks_over(item.seen.object)),
                 conflict: view.has_conflict(ino),
                 damaged: self.is_damaged(caller, &view, path),
-                beneath: self.beneath(caller, &rows, &unsaved, ino),
+                beneath,
+                all_committed,
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
@@ -137,7 +146,10 @@ impl Node {
     }
 
     pub(crate) async fn fresh(&self) -> Result<hawser_site::View, String> {
-        tokio::time::timeout(MAJORITY_LIMIT, self.site.confirmed()).await.map_err(|_| NO_MAJORITY.to_owned())
+        let confirmed = tokio::time::timeout(MAJORITY_LIMIT, self.site.confirmed()).await;
+        confirmed.map_err(|_| {
+            format!("{}\nhint: `hawser status` shows how each node stands", self.why_unusable().message)
+        })
     }
 
     /// Why the mount is not usable yet.

@@ -35,6 +35,7 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
         conflict: false,
         damaged: false,
         beneath: None,
+        all_committed: None,
     })
 }
 

@@ -24,7 +24,7 @@ pub(crate) struct History(Vec<(u64, u64)>);
 /// The last index that a node has applied, and its mark there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Point {
-    index: u64,
+    pub index: u64,
     mark: u64,
 }
 

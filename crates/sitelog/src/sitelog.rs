@@ -358,6 +358,13 @@ impl SiteLog {
         self.node().machine.index.clone()
     }
 
+    /// The index that each node which is not down last said that it had applied.
+    pub fn applied_by_each(&self) -> std::collections::BTreeMap<NodeId, u64> {
+        let own = (self.node().id(), self.node().report());
+        let reports = self.node().link.peers.lock().reports().into_iter().chain([own]);
+        reports.filter_map(|(id, report)| Some((NodeId(id), report.point?.index))).collect()
+    }
+
     /// Which life of the site this is, by what this node has applied.
     pub fn founding(&self) -> Founding {
         self.node().machine.progress.borrow().founding()

@@ -9,6 +9,7 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 
 use crate::access::{Caller, PathError};
+use crate::beneath::all_committed;
 use crate::history::kind_of;
 use crate::serve::Node;
 use crate::status::spell;
@@ -34,6 +35,8 @@ struct Item {
     modified: String,
     site: String,
     state: State,
+    /// As in [`crate::PathReport`].
+    all_committed: Option<bool>,
     incoming: bool,
     conflict: bool,
     damaged: bool,
@@ -53,30 +56,31 @@ impl Node {
             let dir = Caller::ROOT.resolve(&view, path)?;
             let after = (!from.is_empty()).then(|| Cursor(view.genesis().names.key(from).into_owned()));
             let page = view.list(dir, after.as_ref(), NAMES_PER_PAGE)?;
-            let children = self
-                .beneath(&Caller::ROOT, &rows, &unsaved, dir)
-                .into_iter()
-                .flat_map(|beneath| beneath.children);
+            let beneath = self.beneath(&Caller::ROOT, &rows, &unsaved, dir);
+            let names_all = beneath.as_ref().is_some_and(|it| {
+                it.complete
+                    && it.total.tentative == it.children.iter().map(|it| it.unfinished.tentative).sum::<u64>()
+            });
+            let children = beneath.into_iter().flat_map(|beneath| beneath.children);
             let unfinished: HashMap<_, _> = children.map(|child| (child.name, child.unfinished)).collect();
             let damaged = self.site.damage().paths;
             let damaged = Vec::from_iter(damaged.iter().filter_map(|file| file.strip_prefix(path)?.first()));
             let describe = |Listed { name, ino, kind }: Listed| {
                 let item = view.stat(ino)?;
+                let is_committed = rows.is_committed(ino)? && !unsaved.contains(&ino);
+                let beneath = unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory);
                 Ok(Item {
                     key: encode(name.as_bytes()),
                     kind: kind_of(&item.body),
                     size: item.body.bytes_apart().map_or(0, |content| content.size),
                     modified: item.mtime.to_string(),
                     site: site_name(&view, item.author),
-                    state: if rows.is_committed(ino)? && !unsaved.contains(&ino) {
-                        State::Committed
-                    } else {
-                        State::Tentative
-                    },
+                    state: if is_committed { State::Committed } else { State::Tentative },
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
                     damaged: damaged.contains(&&name),
-                    beneath: unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory),
+                    all_committed: all_committed(is_committed, beneath, names_all || kind != Kind::Directory),
+                    beneath,
                     name: name.to_string(),
                 })
             };

@@ -38,6 +38,9 @@ async fn health(State(node): State<Starting>) -> (StatusCode, String) {
 async fn ready(State(node): State<Starting>) -> (StatusCode, &'static str) {
     match node.get().filter(|node| node.is_serving()) {
         Some(node) if node.fresh().await.is_ok() => (StatusCode::OK, "ok\n"),
+        Some(node) if node.why_unusable().kind == AlarmKind::Behind => {
+            (StatusCode::SERVICE_UNAVAILABLE, "behind\n")
+        }
         Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "no majority\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n"),
     }
@@ -70,9 +73,12 @@ fn gauges(report: &SiteReport) -> String {
     let raised = |kind| report.alarms.iter().filter(|alarm| alarm.kind == kind).count() as u64;
     let kinds = AlarmKind::VARIANTS.iter();
     gauge("alarms", kinds.map(|&kind| (format!("{{kind=\"{kind}\"}}"), raised(kind))).collect());
-    let peers = || report.peers.iter().map(|peer| (format!("{{site=\"{}\"}}", peer.site), peer));
+    // A value that is not known is left out.
+    let known = if report.links_unknown { &[][..] } else { &report.peers };
+    let peers = || known.iter().map(|peer| (format!("{{site=\"{}\"}}", peer.site), peer));
     gauge("peer_connected", peers().map(|(labels, peer)| (labels, peer.connected.into())).collect());
     gauge("peer_on_demand", peers().map(|(labels, peer)| (labels, peer.on_demand.into())).collect());
+    gauge("peer_out_of_touch", peers().map(|(labels, peer)| (labels, peer.out_of_touch.into())).collect());
     gauge("peer_forked", peers().map(|(labels, peer)| (labels, peer.forked.into())).collect());
     text
 }

@@ -42,8 +42,10 @@ impl Samples {
     /// Runs until it is dropped.
     pub(super) async fn collect(&self, node: &Starting) {
         loop {
-            if let Ok(node) = serving(node) {
-                let report = node.site_report(&Caller::ROOT).await;
+            if let Ok(node) = serving(node)
+                && let report = node.site_report(&Caller::ROOT).await
+                && report.usable
+            {
                 self.add(
                     Instant::now(),
                     Sample {

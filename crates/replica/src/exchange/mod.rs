@@ -87,6 +87,8 @@ pub struct Exchange {
 pub struct Arrears {
     /// The entries that it holds or has been sent.
     pub has: Vector,
+    /// Those that it made, or has said that it holds. The rest may never have arrived.
+    pub confirmed: Vector,
     /// How many it has announced that are not here.
     pub to_receive: u64,
     /// It is the primary site, and is committing.
@@ -124,7 +126,7 @@ struct Peer {
     last_pulled: u64,
     /// The news that our pull is catching up on.
     claims: BTreeSet<News>,
-    /// It has sent what we had already, as it does after a bundle has come another way.
+    /// It is due a status. It may have sent what we had already, as it does after a bundle has come another way.
     is_behind_on_us: bool,
     rift: Option<Rift>,
     /// The latest tenure that it has been given proof of.
@@ -425,6 +427,11 @@ impl Exchange {
         prevailing(site).is_some_and(is_best) && !self.is_silent(log)
     }
 
+    /// Has `site` told what this one holds, even if it needs no telling to go on. See [`Arrears::confirmed`].
+    pub fn confirm_to(&mut self, site: SiteId) {
+        self.peers.entry(site).and_modify(|peer| peer.is_behind_on_us = true);
+    }
+
     /// What the link to `site` has still to carry, once the peer has said what it holds.
     pub fn arrears(&self, log: &Log, site: SiteId) -> Option<Arrears> {
         let peer = self.peers.get(&site)?;
@@ -437,6 +444,7 @@ impl Exchange {
             || !self.peers.contains_key(&primary);
         is_direct.then(|| Arrears {
             has: peer.feed.held.clone(),
+            confirmed: heard.held.heads().chain(held.of_site(site).heads()).collect(),
             to_receive: heard.held.count_beyond(&held),
             is_committing: heard.committing,
         })

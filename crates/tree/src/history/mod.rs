@@ -19,7 +19,7 @@ use crate::storage::{Key, Table, decode_row, load};
 use crate::{Tree, View};
 
 /// The most versions of one file that are listed. The oldest are left out.
-const MAX_VERSIONS: usize = 10_000;
+pub const MAX_VERSIONS: usize = 10_000;
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;

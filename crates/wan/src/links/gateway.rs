@@ -77,7 +77,11 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { trader.run().await });
         tasks.spawn(async move { fetcher.run().await });
-        let account = progress::watch((&self.site, &self.trader, &self.fetcher, &self.marks), &self.progress);
+        let account = progress::watch(
+            (&self.site, &self.trader, &self.fetcher, &self.marks),
+            &self.links,
+            &self.progress,
+        );
         let work = async {
             tokio::join!(
                 account,

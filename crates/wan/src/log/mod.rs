@@ -86,6 +86,11 @@ impl Trader {
         self.with(|exchange, _, log| exchange.arrears(log, peer))
     }
 
+    pub(crate) fn confirm_to(&self, peer: SiteId) {
+        self.with(|exchange, _, _| exchange.confirm_to(peer));
+        self.stirred.send_replace(());
+    }
+
     pub(crate) fn set_primary_lag(&self, lags: bool) {
         self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
         self.stirred.send_replace(());

@@ -13,6 +13,9 @@ const READINGS: usize = 60;
 /// A backlog that has not shrunk for this many is stalled.
 const STALLED_AFTER: usize = 15;
 
+/// One that has been there for this many is more than a file in passing.
+const LASTING_FROM: usize = 3;
+
 /// A backlog, of bytes or of entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drain {
@@ -37,6 +40,11 @@ impl Drain {
 pub(crate) struct Meter(VecDeque<u64>);
 
 impl Meter {
+    /// Whether there has been a backlog for more than a moment.
+    pub fn has_lasted(&self) -> bool {
+        self.0.len() >= LASTING_FROM
+    }
+
     /// Takes this second's reading.
     pub fn read(&mut self, left: u64) -> Drain {
         if left == 0 {
