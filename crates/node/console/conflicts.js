@@ -1,6 +1,7 @@
 // What did not turn out as somebody asked, and the ways to settle each.
 
-import { action, api, badge, card, count, el, faint, when, who } from "./parts.js";
+import { action } from "./actions.js";
+import { api, badge, card, count, el, faint, when, who } from "./parts.js";
 
 // Each choice's label, and what to ask first if it removes something.
 const CHOICES = {
@@ -15,11 +16,12 @@ export async function conflicts() {
   const { total, first } = await api("conflicts");
   const button = (conflict, choice) => {
     const [label, question] = CHOICES[choice] ?? [choice];
-    return action(label, question?.(conflict), async () => (await api("resolve", { id: conflict.id, choice })).summary);
+    const settle = async () => (await api("resolve", { id: conflict.id, choice })).summary;
+    return action(`${choice} ${conflict.id}`, label, question?.(conflict), settle);
   };
   return [
     el("h1", {}, "Conflicts", total > first.length && faint(`: the first ${first.length} of ${count(total)}`)),
-    !total && card(null, faint("None is open.")),
+    !total && card(null, faint("None is open here.")),
     first.map((conflict) => el("section", { "data-id": conflict.id },
       el("h2", {}, conflict.path),
       el("p", {}, badge("bad", conflict.kind), faint(`${who(conflict)}, ${when(conflict.time)}`)),

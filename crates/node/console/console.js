@@ -1,15 +1,18 @@
 // Signing in, and keeping the page that the address names up to date.
 
+import { guardActions } from "./actions.js";
 import { conflicts } from "./conflicts.js";
-import { files, history as past } from "./files.js";
+import { files, history as past, restoring } from "./files.js";
 import { fleet } from "./fleet.js";
-import { SignedOut, api, card, el, notify } from "./parts.js";
+import { SignedOut, api, card, el, notify, when } from "./parts.js";
 
 const PAGES = { fleet, files, history: past, conflicts };
 const REFRESH_MS = 2000;
+// How long an old page stays while the next is awaited. A node that has no majority takes six seconds to say so.
+const PATIENCE_MS = 8000;
 
 const main = document.querySelector("main");
-let turn = 0, timer, drawn, wasFailing;
+let turn = 0, timer, overdue, answeredAt, drawn, wasFailing;
 
 function signIn() {
   const field = el("input", { type: "password", "aria-label": "Credential", autocomplete: "off" });
@@ -22,6 +25,16 @@ function signIn() {
     el("p", {}, "Run ", el("code", {}, "hawser console"), " on this node, and paste what it prints."),
     el("form", { submit }, field, el("button", {}, "Sign in")));
 }
+
+// Takes away all that may no longer be true.
+function withdraw(reason, instead = "") {
+  drawn = null;
+  main.replaceChildren(instead);
+  document.getElementById("open-conflicts").textContent = "";
+  notify(reason, (wasFailing = true));
+}
+
+const silence = () => `The node does not answer.${answeredAt ? ` It last did at ${when(answeredAt)}.` : ""}`;
 
 async function draw() {
   // A fragment never leaves the browser. It is taken out of the address all the same, for onlookers.
@@ -37,27 +50,30 @@ async function draw() {
   for (const link of document.querySelectorAll("nav a")) {
     link.toggleAttribute("aria-current", link.hash === `#${page === "history" ? "files" : page}`);
   }
+  overdue ??= setTimeout(() => withdraw(silence()), PATIENCE_MS);
   try {
-    const site = await api("status");
-    const content = el("div", {}, await PAGES[page]({ site, path, from }));
+    const [site, restores] = await Promise.all([api("status"), api("restores")]);
+    answeredAt = Date.now();
+    const content = el("div", {}, restoring(restores), await PAGES[page]({ site, restores, path, from }));
     if (mine !== turn) return;
     document.title = `Hawser at ${site.site}`;
     document.getElementById("site").textContent = site.site;
     document.getElementById("open-conflicts").textContent = site.open_conflicts || "";
+    if (wasFailing) notify("");
+    wasFailing = false;
     // Redrawing for nothing would take a selection, or a half-typed name, from the user.
     const isTyping = document.activeElement.matches("main input[type=search]") && document.activeElement.value;
     if (!content.isEqualNode(drawn ?? null) && !isTyping) {
       drawn = content.cloneNode(true);
       main.replaceChildren(content);
+      guardActions();
     }
-    if (wasFailing) notify("");
-    wasFailing = false;
   } catch (error) {
     if (mine !== turn) return;
-    drawn = null;
-    main.replaceChildren(error instanceof SignedOut ? signIn() : "");
-    if (error instanceof SignedOut) return notify(sessionStorage.credential ? error.message : "", (wasFailing = true));
-    notify(error instanceof TypeError ? "The node does not answer." : error.message, (wasFailing = true));
+    if (error instanceof SignedOut) return withdraw(sessionStorage.credential ? error.message : "", signIn());
+    withdraw(error instanceof TypeError || error instanceof DOMException ? silence() : error.message);
+  } finally {
+    if (mine === turn) overdue = clearTimeout(overdue);
   }
   timer = setTimeout(draw, REFRESH_MS);
 }

@@ -1,7 +1,8 @@
 // The tree, a page of one directory at a time, and what a path used to hold.
 // A path is a list of percent-encoded names, since a name need not be text.
 
-import { action, api, badge, bytes, card, count, el, faint, table, when, who } from "./parts.js";
+import { action } from "./actions.js";
+import { api, badge, bytes, card, count, el, faint, table, when, who } from "./parts.js";
 
 const address = (page, path) => `#${[page, ...path].join("/")}`;
 
@@ -38,15 +39,15 @@ export async function files({ path, from }) {
     trail(path),
     card(null,
       (from || listing.next) && el("form", { submit }, field),
-      listing.items.length ? table(["Name", "State", ">Size", "Modified", "From"], listing.items.map(row)) : faint("Nothing is here.")),
+      listing.items.length ? table(["Name", "State", ">Size", "Modified", "Last changed at"], listing.items.map(row)) : faint("Nothing is here.")),
     listing.next && el("p", {}, el("a", { href: `${address("files", path)}?${listing.next}` }, "Next page")),
     el("a", { href: address("history", path) }, "What has been deleted here"),
   ];
 }
 
-function state({ state, incoming, conflict, damaged, beneath }) {
+function state({ all_committed, incoming, conflict, damaged, beneath }) {
   return [
-    badge(state === "committed" ? "good" : "busy", state),
+    all_committed === null ? badge("faint", "unknown") : all_committed ? badge("good", "committed") : badge("busy", "tentative"),
     incoming && badge("in", "incoming"),
     damaged && badge("bad", "damaged"),
     conflict && el("a", { href: "#conflicts" }, badge("bad", "conflict")),
@@ -56,21 +57,35 @@ function state({ state, incoming, conflict, damaged, beneath }) {
   ];
 }
 
-export async function history({ path }) {
+// Shown on every page, since any of them may be half-way too.
+export function restoring(restores) {
+  const running = restores.filter(({ report, error }) => !report && !error);
+  return running.length > 0 && el("section", { class: "warning" }, running.map(({ path, began }) =>
+    el("p", {}, `Restoring ${path}, since ${when(began)}. That goes on if you leave this page.`)));
+}
+
+function outcome({ path, restored, left_out, excuses, renamed }) {
+  const leftOut = left_out ? ` ${count(left_out)} left out: ${excuses.join("; ")}` : "";
+  const elsewhere = renamed.length ? ` Under another name: ${renamed.join("; ")}.` : "";
+  const extent = !restored ? "nothing at " : left_out ? "part of " : "";
+  return `Restored ${extent}${path}${restored > 1 ? ` (${count(restored)} items)` : ""}.${elsewhere}${leftOut}`;
+}
+
+export async function history({ path, restores }) {
   const past = await api(`history/${path.join("/")}`);
-  const restore = (target, version, question) => action("Restore", question, async () => {
-    const done = await api(`restore/${target.join("/")}`, { version });
-    const leftOut = done.left_out ? ` ${done.left_out} left out: ${done.excuses.join("; ")}` : "";
-    const renamed = done.renamed.length ? ` Under another name: ${done.renamed.join("; ")}.` : "";
-    return `Restored ${done.path}.${renamed}${leftOut}`;
-  });
+  const restore = (target, version, question) => action(`restore ${target.join("/")} ${version}`, "Restore", question,
+    async () => outcome(await api(`restore/${target.join("/")}`, { version })));
+  const finished = restores.filter(({ report, error }) => report || error).map(({ began, report, error }) =>
+    [when(began), el("span", { class: error || report.left_out ? "bad" : "" }, error ? error.split("\nhint:")[0] : outcome(report))]);
+  const more = !past.complete && faint("There may be more than are listed.");
   const versions = past.versions.map((version) => [
     when(version.saved.time),
     who(version.saved),
     [
       badge({ current: "good", incoming: "in", deleted: "bad" }[version.state] ?? "faint", version.state),
       version.deleted && faint(`by ${who(version.deleted)} `),
-      !version.here && version.state !== "incoming" && faint("not at this site"),
+      version.kept && faint(`kept ${when(version.kept.time)} by ${who(version.kept)} `),
+      !version.here && version.state !== "incoming" && faint("not on this node"),
     ],
     bytes(version.size),
     ["old", "deleted"].includes(version.state) && restore(path, version.id, `Save this as the newest version of ${past.path}?`),
@@ -83,8 +98,9 @@ export async function history({ path }) {
   ]);
   return [
     trail(path, ": history"),
-    versions.length > 0 && card("Versions", table(["Saved", "By", "State", ">Size", ">"], versions)),
-    deleted.length > 0 && card("Deleted", table(["Name", "When", "By", ">"], deleted), !past.complete && faint("There are more.")),
-    !versions.length && !deleted.length && card(null, faint("Nothing has been deleted here.")),
+    versions.length > 0 && card("Versions", table(["Saved", "By", "State", ">Size", ">"], versions), more),
+    deleted.length > 0 && card("Deleted", table(["Name", "When", "By", ">"], deleted), more),
+    !versions.length && !deleted.length && card(null, faint("The history has no deleted name here.")),
+    finished.length > 0 && card("Latest restores on this node", table(["Begun", "Outcome"], finished)),
   ];
 }

@@ -5,16 +5,23 @@ import { api, badge, bytes, card, count, el, faint, span, table, when } from "./
 export async function fleet({ site }) {
   const samples = await api("samples");
   const figure = (title, value, note) => el("section", {}, faint(title), el("div", { class: "figure" }, value), faint(note));
-  const isLevel = !site.incoming_bytes && !site.outgoing_bytes && !site.tentative_entries;
-  const eta = isLevel ? "Nothing to do" : site.catch_up_seconds === null ? "Cannot tell" : span(site.catch_up_seconds);
+  const isInTouch = site.peers.every((peer) => !peer.out_of_touch);
+  const isLevel = !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
+  const eta =
+    site.catch_up_seconds === null ? "Cannot tell"
+    : !isLevel ? span(site.catch_up_seconds)
+    : isInTouch ? "Nothing to do" : "None known";
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
   const alarms = site.alarms.map(({ message, paths }) =>
     el("p", {}, badge("bad", "alarm"), " ", message, paths.slice(0, 20).map((path) => [el("br", {}), faint(path)])));
   return [
     alarms.length > 0 && el("section", { class: "warning", role: "alert" }, alarms),
+    !site.usable && el("section", { class: "warning" },
+      `These figures are from ${site.as_of ? when(site.as_of) : "an unknown time"}. This node does not know what has happened since.`),
     el("div", { class: "row" },
       figure("Time to catch up", eta, site.bytes_per_second ? `at ${bytes(site.bytes_per_second)}/s` : `commit ${count(site.committed_csn)}`),
-      figure("Incoming", bytes(site.remaining_bytes), `${count(site.incoming_files)} files`),
+      figure("Incoming", isInTouch || site.incoming_files ? bytes(site.remaining_bytes) : "Unknown",
+        `${count(site.incoming_files)} files${isInTouch ? "" : " known of"}`),
       figure("Outgoing", bytes(site.outgoing_bytes), "not yet at the primary"),
       figure("Tentative", count(site.tentative_entries), "entries"),
       figure("Conflicts", el("a", { href: "#conflicts" }, count(site.open_conflicts)), "open")),
@@ -32,19 +39,23 @@ export async function fleet({ site }) {
 
 function peers(site) {
   const link = (peer) =>
-    peer.forked ? badge("bad", "forked")
+    site.links_unknown ? badge("faint", "unknown")
+    : peer.forked ? badge("bad", "forked")
     : peer.diverged ? badge("bad", "trees differ")
     : peer.connected ? badge("good", "connected")
     : peer.on_demand ? badge("faint", "on demand") : badge("bad", "cut off");
-  const backlog = (entries, size) =>
-    entries === null && size === null ? faint("unknown")
-    : [size && bytes(size), entries && `${count(entries)} entries`].filter(Boolean).join(", ") || faint("nothing");
+  // Of a site that is out of touch, a figure is only a bound.
+  const backlog = (entries, size, bound) => {
+    const known = [size && bytes(size), entries && `${count(entries)} entries`].filter(Boolean).join(", ");
+    const isKnown = entries !== null && size !== null && bound !== "at least";
+    return known ? [bound && faint(`${bound} `), known] : faint(isKnown ? "nothing" : "unknown");
+  };
   return table(["Site", "Link", "Last contact", ">To receive", ">To send", ">Time left"], site.peers.map((peer) => [
     [peer.site, peer.site === site.primary && faint(" (primary)")],
     link(peer),
     peer.connected ? "now" : peer.last_contact ? when(peer.last_contact) : faint("not known"),
-    backlog(peer.entries_to_receive, peer.bytes_to_receive),
-    backlog(peer.entries_to_send, peer.bytes_to_send),
+    backlog(peer.entries_to_receive, peer.bytes_to_receive, peer.out_of_touch && "at least"),
+    backlog(peer.entries_to_send, peer.bytes_to_send, peer.out_of_touch && "up to"),
     peer.catch_up_seconds ? span(peer.catch_up_seconds) : faint("\u2013"),
   ]));
 }

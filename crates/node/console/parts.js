@@ -13,7 +13,7 @@ export function el(tag, attributes, ...children) {
 }
 
 // A name could otherwise hide its end, or reverse the words after it.
-const visible = (text) =>
+export const visible = (text) =>
   String(text).replace(/[\p{Cc}\p{Bidi_Control}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
 
 export const badge = (mood, text) => el("span", { class: `badge ${mood}` }, text);
@@ -47,21 +47,14 @@ export function notify(text, isBad) {
 
 export class SignedOut extends Error {}
 
+// A question on a connection that has silently died is given up after this long, and asked again.
+const QUESTION_LIMIT_MS = 60_000;
+
 // The credential goes in a header and never in a cookie, so no other site can have the browser send it.
 export async function api(path, body) {
   const headers = { Authorization: `Bearer ${sessionStorage.credential}`, "Content-Type": "application/json" };
-  const response = await fetch(`api/${path}`, body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers });
+  const request = body ? { method: "POST", body: JSON.stringify(body) } : { signal: AbortSignal.timeout(QUESTION_LIMIT_MS) };
+  const response = await fetch(`api/${path}`, { headers, ...request });
   if (!response.ok) throw new (response.status === 401 ? SignedOut : Error)(await response.text());
   return response.json();
-}
-
-// A button that changes the tree, says what came of it, and has the page drawn again.
-export function action(label, question, change) {
-  async function click({ target }) {
-    if (question && !confirm(visible(question))) return;
-    target.disabled = true;
-    await change().then((done) => notify(visible(done)), (error) => notify(error.message, true));
-    dispatchEvent(new Event("changed"));
-  }
-  return el("button", { click }, label);
 }

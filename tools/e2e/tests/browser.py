@@ -1,9 +1,10 @@
-"""Uses the console as a person would, for fleet/console.rs: browser.py SCENE ADDRESS.
+"""Uses the console as a person would, for fleet/console.rs: browser.py SCENE ADDRESS NODE_PID.
 
 With HAWSER_SCREENSHOTS set to a directory, it leaves a picture of each page there.
 """
 
 import os
+import signal
 import sys
 import time
 from urllib.error import HTTPError
@@ -12,11 +13,12 @@ from urllib.request import Request, urlopen
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
 PATIENCE_SECONDS = 180
-scene, address = sys.argv[1:]
+scene, address, node_pid = sys.argv[1:]
 home, key = address.split("#key=")
 
 
@@ -91,6 +93,79 @@ def work():
     assert not problems, problems
 
 
+def row(site):
+    return [cell.text for cell in browser.find_elements(By.XPATH, f"//tr[starts-with(td, '{site}')]/td")]
+
+
+def absent():
+    browser.get(address)
+    until(lambda: row("skarv")[1:2] == ["cut off"] and row("skarv")[4].startswith("up to "), "the unsent entries")
+    assert until(lambda: row("skarv"), "the site")[3] == "unknown"
+    assert "Nothing to do" not in text()
+    picture("absent")
+
+
+def cut_off():
+    browser.get(address)
+    see("cut off", "Cannot tell", "Unknown")
+    assert "Nothing to do" not in text()
+    picture("cut-off")
+
+
+def paused():
+    browser.get(address)
+    see("connected")
+    os.kill(int(node_pid), signal.SIGSTOP)
+    try:
+        see("does not answer. It last did at")
+        assert "connected" not in text()
+        picture("paused")
+    finally:
+        os.kill(int(node_pid), signal.SIGCONT)
+    see("connected")
+    assert "does not answer" not in text()
+
+
+def reload():
+    browser.get(address)
+    see("leader")
+    browser.get(f"{home}#history")
+    click("Restore")
+    until(lambda: status_of("api/files/parts", {"Authorization": f"Bearer {key}"}) == 200, "the restore to begin")
+    browser.refresh()
+    picture("restoring", after_seconds=0.5)
+    see("Restored parts (10,001 items)")
+    picture("restored")
+
+
+def double_click():
+    """The second click comes once the next item has taken the first one's place, however long that takes."""
+    browser.get(address)
+    see("leader")
+    for page, label in [("conflicts", "Keep both"), ("history/gone", "Restore")]:
+        browser.get(f"{home}#{page}")
+        path = f"//button[. = '{label}' and not(@disabled)]"
+        buttons = until(lambda path=path: browser.find_elements(By.XPATH, path), label)
+        browser.execute_script(CLICK_THE_NEXT, label)
+        ActionChains(browser).double_click(buttons[0]).perform()
+        until(lambda: browser.execute_script("return window.hasClicked"), "the second click")
+        left = until(lambda path=path: browser.find_elements(By.XPATH, path), "the buttons to work again")
+        assert len(left) == len(buttons) - 1
+
+
+CLICK_THE_NEXT = """
+const buttons = () => [...document.querySelectorAll("button")].filter((button) => button.textContent === arguments[0]);
+const before = buttons().length;
+window.hasClicked = false;
+new MutationObserver((_, observer) => {
+  if (buttons().length !== before - 1) return;
+  observer.disconnect();
+  buttons()[0].click();
+  window.hasClicked = true;
+}).observe(document.querySelector("main"), { childList: true });
+"""
+
+
 def status_of(path, headers={}, body=None):
     try:
         return urlopen(Request(home + path, body, headers)).status
@@ -122,7 +197,7 @@ for flag in ["headless=new", "no-sandbox", "disable-gpu", "disable-background-ne
     options.add_argument(f"--{flag}")
 with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver")) as browser:
     try:
-        {"work": work, "stranger": stranger}[scene]()
+        {it.__name__: it for it in [work, absent, cut_off, paused, reload, double_click, stranger]}[scene]()
     except Exception:
         print(text(), browser.get_log("browser"), file=sys.stderr)
         raise

@@ -10,19 +10,19 @@ use axum::http::{StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hawser_model::Name;
 use hawser_tree::Resolution;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use super::listing::Listing;
+use super::restores::Restores;
 use super::{Credential, Samples};
 use crate::access::Caller;
 use crate::control::serving;
 use crate::serve::{Node, Starting};
-use crate::{ConflictReport, HistoryReport, ResolveReport, Restore, RestoreReport, SiteReport, Which};
+use crate::{ConflictReport, HistoryReport, ResolveReport, RestoreReport, SiteReport, Which};
 
 /// As many as a page can usefully show.
 const MAX_CONFLICTS: usize = 100;
@@ -34,6 +34,7 @@ pub(super) fn routes(credential: Credential, node: Starting, samples: Arc<Sample
     let mut routes = Router::new()
         .route("/api/status", get(status))
         .route("/api/samples", get(async move || Json(samples.recent())))
+        .route("/api/restores", get(async |restores: Extension<Arc<Restores>>| Json(restores.recent())))
         .route("/api/conflicts", get(conflicts))
         .route("/api/resolve", post(resolve));
     for (name, handler) in [("files", get(files)), ("history", get(history)), ("restore", post(restore))] {
@@ -41,7 +42,10 @@ pub(super) fn routes(credential: Credential, node: Starting, samples: Arc<Sample
             .route(&format!("/api/{name}/"), handler.clone())
             .route(&format!("/api/{name}/{{*path}}"), handler);
     }
-    routes.route_layer(from_fn_with_state(credential, require)).with_state(node)
+    routes
+        .layer(Extension(Arc::new(Restores::default())))
+        .route_layer(from_fn_with_state(credential, require))
+        .with_state(node)
 }
 
 async fn require(State(credential): State<Credential>, request: Request, next: Next) -> Response {
@@ -95,11 +99,12 @@ struct Wanted {
 
 async fn restore(
     State(node): State<Starting>,
+    restores: Extension<Arc<Restores>>,
     uri: Uri,
     Json(wanted): Json<Wanted>,
 ) -> Answer<RestoreReport> {
-    let what = wanted.version.map_or(Restore::Deleted { since: None }, Restore::Version);
-    answer(ready(&node)?.restore(&Caller::ROOT, &path_of(&uri)?, &what, &watch::Sender::default()).await)
+    let node = ready(&node).map(|_| node.get().expect("it is serving").clone())?;
+    answer(restores.run(node, path_of(&uri)?, wanted.version).await)
 }
 
 #[derive(Serialize)]

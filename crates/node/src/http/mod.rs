@@ -6,6 +6,7 @@ mod credential;
 mod listing;
 mod metrics;
 mod port;
+mod restores;
 mod samples;
 
 use std::sync::Arc;
@@ -29,12 +30,13 @@ macro_rules! asset {
 }
 
 /// The console's own files. They say nothing of this fleet, so they need no credential.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     asset!("/", "index.html", "text/html"),
     asset!("/icon.svg", "icon.svg", "image/svg+xml"),
     asset!("/console.css", "console.css", "text/css"),
     asset!("/console.js", "console.js", "text/javascript"),
     asset!("/parts.js", "parts.js", "text/javascript"),
+    asset!("/actions.js", "actions.js", "text/javascript"),
     asset!("/fleet.js", "fleet.js", "text/javascript"),
     asset!("/files.js", "files.js", "text/javascript"),
     asset!("/conflicts.js", "conflicts.js", "text/javascript"),

@@ -12,6 +12,7 @@ use hawser_e2e::{
 };
 
 use crate::by_hand::{Machine, assert_refused, free_address, run};
+use crate::people;
 
 /// Only loopback has it, so it is used from inside the node's own machine.
 const PORT: &str = "7480";
@@ -26,6 +27,7 @@ fn browse(lab: &Lab, scene: &str) {
     let address = String::from_utf8(lab.hawser("bergen", &["console"]).unwrap().stdout).unwrap();
     let mut python = lab.command("bergen", "/usr/bin/python3");
     python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser.py")).args([scene, address.trim()]);
+    python.arg(lab.pid("bergen-1").unwrap().to_string());
     let output = python.env("HOME", lab.dir()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
@@ -69,6 +71,65 @@ fn an_administrator_follows_a_catch_up_settles_a_conflict_and_restores_a_version
     converge(&lab);
     assert_eq!(sh(skarv.join("hulls/h-204"), "cat lines.3dm tanks.xlsx old.txt"), "skarv\n1\n1\n");
     assert_eq!(listing(skarv.join("hulls/h-204")).len(), 3);
+}
+
+#[test]
+fn the_console_does_not_call_what_it_cannot_know_nothing() {
+    if !privileged() {
+        return;
+    }
+    let ashore = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    ashore.cut("skarv").unwrap();
+    sh(ashore.mount("bergen"), "for n in 1 2 3 4 5; do echo $n > $n; done");
+    browse(&ashore, "absent");
+    drop(ashore);
+
+    let away = fleet(Topology::new([Site::new("oslo"), with_console(Site::new("bergen"))]));
+    away.cut("bergen").unwrap();
+    browse(&away, "cut_off");
+}
+
+#[test]
+fn the_console_of_a_paused_node_shows_nothing_old() {
+    if !privileged() {
+        return;
+    }
+    browse(&fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")])), "paused");
+}
+
+#[test]
+fn a_restore_outlasts_the_page_that_began_it() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    let source = lab.dir().join("parts");
+    fs::create_dir(&source).unwrap();
+    (0..10_000).for_each(|part| fs::write(source.join(part.to_string()), part.to_string()).unwrap());
+    people::run(&lab, "bergen", &format!("hawser import '{}' --to parts; rm -r parts", source.display()));
+    seal(&lab, "bergen");
+    browse(&lab, "reload");
+    assert_eq!(listing(lab.mount("bergen").join("parts")).len(), 10_000);
+}
+
+#[test]
+fn a_double_click_acts_once() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), "mkdir gone; echo first | tee a b c gone/{a,b,c}");
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(lab.mount("bergen"), "rm gone/*; echo ashore | tee a b c");
+    sh(lab.mount("skarv"), "echo aboard | tee a b c");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    browse(&lab, "double_click");
+    assert_eq!(
+        (lab.conflicts("bergen").unwrap().len(), listing(lab.mount("bergen").join("gone")).len()),
+        (2, 1)
+    );
 }
 
 #[test]
