@@ -53,7 +53,7 @@ fn status_conflicts_and_wait_follow_a_cut_and_its_healing() {
     assert_eq!((&calm["peers"][0]["site"], &calm["peers"][0]["connected"]), (&json!("bergen"), &json!(true)));
     assert_eq!(
         file(),
-        json!({"path": "hulls/lines.3dm", "state": "committed", "incoming": false, "conflict": false, "damaged": false, "shown": true, "unsaved": false, "unfinished": false, "locks": [], "beneath": null})
+        json!({"path": "hulls/lines.3dm", "state": "committed", "incoming": false, "conflict": false, "damaged": false, "shown": true, "unsaved": false, "unfinished": false, "locks": [], "beneath": null, "all_committed": true})
     );
     assert_eq!(json(&lab, "skarv", &["conflicts"]), json!([]));
 
@@ -87,7 +87,7 @@ fn status_conflicts_and_wait_follow_a_cut_and_its_healing() {
     );
     assert_eq!(
         file(),
-        json!({"path": "hulls/lines.3dm", "state": "committed", "incoming": false, "conflict": true, "damaged": false, "shown": true, "unsaved": false, "unfinished": false, "locks": [], "beneath": null})
+        json!({"path": "hulls/lines.3dm", "state": "committed", "incoming": false, "conflict": true, "damaged": false, "shown": true, "unsaved": false, "unfinished": false, "locks": [], "beneath": null, "all_committed": true})
     );
 }
 
