@@ -1,9 +1,13 @@
 //! What a request does not say about the system call behind it, as `/proc` has it.
 //!
-//! Only a process that may trace the caller is told. The caller can forge all of it, so it must grant nothing.
+//! Only a process that may trace the caller is told, or one that acts as its user. The caller can forge all of it, so it must grant nothing.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
+
+use nix::unistd::{setfsgid, setfsuid};
 
 /// A thread that has just sent its request may not be asleep yet, and until then `/proc` will not say.
 /// On a busy machine it may first have to wait for a processor.
@@ -43,10 +47,28 @@ impl SystemCall {
 
     /// What its arguments point into.
     pub fn memory(self) -> Option<File> {
-        File::open(format!("/proc/{}/mem", self.thread)).ok()
+        as_owner_if_refused(&format!("/proc/{}/mem", self.thread), |path| File::open(path))
     }
 }
 
 fn describe(thread: u32) -> Option<String> {
-    fs::read_to_string(format!("/proc/{thread}/syscall")).ok()
+    as_owner_if_refused(&format!("/proc/{thread}/syscall"), |path| fs::read_to_string(path))
+}
+
+/// Root lacks `CAP_SYS_PTRACE` in most containers. Like any file server it may still act as its caller, who may look at its own programs.
+fn as_owner_if_refused<T>(path: &str, read: impl Fn(&str) -> io::Result<T>) -> Option<T> {
+    match read(path) {
+        Err(error)
+            if error.kind() == io::ErrorKind::PermissionDenied && rustix::process::geteuid().is_root() =>
+        {
+            let owner = fs::metadata(path).ok()?;
+            // Both are for this thread alone.
+            let (group, user) = (setfsgid(owner.gid().into()), setfsuid(owner.uid().into()));
+            let outcome = read(path);
+            setfsuid(user);
+            setfsgid(group);
+            outcome.ok()
+        }
+        outcome => outcome.ok(),
+    }
 }

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{
@@ -25,9 +25,11 @@ use super::cache::{KernelCache, PROBE_XATTR};
 use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
-use super::node_ids::{Answer, BY_NUMBER, Directories, Outcome, Place, ino};
+use super::node_ids::{Answer, BY_NUMBER, Directories, HIDDEN_THREAD, Outcome, Place, ino};
 use crate::samba::long_names::LongNames;
-use crate::{Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek};
+use crate::{
+    Access, Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek,
+};
 
 /// The timeout of every name and attribute in the tree: see [`KernelCache`].
 const TTL: Duration = Duration::ZERO;
@@ -204,6 +206,7 @@ fn introduce(reply: ReplyEntry, cache: &KernelCache, by: Caller, place: Place, m
     if metadata.kind != Kind::Directory {
         directories.lock().found_none(by.thread, place);
         cache.note_lookup(metadata.ino);
+        cache.just_found.lock().insert(by.thread, metadata.ino);
         return reply.entry(&TTL, &attr(metadata), GENERATION);
     }
     let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
@@ -281,14 +284,17 @@ impl fuser::Filesystem for Adapter {
             cache.up_to_date(found.ino).await;
             Ok(found)
         };
-        let long_names = self.long_names.clone();
-        self.calls.run(req, Query, work, drop, move |found| match found {
-            Ok(metadata) => introduce(reply, &kernel, caller, place, &metadata),
-            Err(error) => {
-                long_names.lock().note_miss(caller.thread, ino(parent), &place.1);
-                kernel.mover.directories.lock().found_none(caller.thread, place);
-                reply.fail(error)
+        let (long_names, arrived) = (self.long_names.clone(), Instant::now());
+        self.calls.run(req, Query, work, drop, move |found: Result<Metadata>| {
+            match found {
+                Ok(metadata) => introduce(reply, &kernel, caller, place.clone(), &metadata),
+                Err(error) => {
+                    long_names.lock().note_miss(caller.thread, ino(parent), &place.1);
+                    kernel.mover.directories.lock().found_none(caller.thread, place.clone());
+                    reply.fail(error)
+                }
             }
+            kernel.vacated.note_answer(caller.thread, &place, arrived, found.ok().map(|it| it.ino));
         })
     }
 
@@ -434,8 +440,12 @@ impl fuser::Filesystem for Adapter {
         let found = self.found(caller, checked, displaced.id.filter(|_| !is_exchange));
         let target = to.clone();
         let outcome = if is_exchange { Outcome::MovedTo(from.0) } else { Outcome::Removed };
+        let leaving = [(&from, moved.id), (&to, displaced.id.filter(|_| is_exchange))];
+        let leaving =
+            leaving.map(|(place, id)| Some(self.cache.vacated.begin_rename(caller.thread, place, ino(id?))));
         let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];
         let work = async move {
+            let _leaving = leaving;
             fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, Some(found)).await
         };
         self.change_names(req, work, target, outcomes, reply)
@@ -485,6 +495,10 @@ impl fuser::Filesystem for Adapter {
             return reply.opened(GATES_HANDLE, untouched | FopenFlags::FOPEN_NOFLUSH);
         }
         let (fs, caller, access) = (self.fs.clone(), caller(req), convert::access(flags, drop_set_id));
+        // The kernel keeps no name, so an open by name follows its own lookup.
+        let by_name =
+            req.pid() == HIDDEN_THREAD || self.cache.just_found.lock().remove(&req.pid()) == Some(ino(id));
+        let access = Access { by_descriptor: !by_name, ..access };
         let work = async move { fs.open(caller, ino(id), access).await };
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
         self.run(req, Query, work, reply, move |reply, opened| {

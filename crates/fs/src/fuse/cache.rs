@@ -12,7 +12,7 @@
 //! The kernel also keeps each directory's parent, for `..`. That is [put right](super::moves) by a lookup too.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -29,11 +29,14 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use super::errands::Errand;
 use super::moves::Mover;
-use super::node_ids::Directories;
+use super::node_ids::{Directories, REMEMBERED_THREADS};
+use super::vacated::Vacated;
 use crate::file_system::now;
 use crate::open::file::OpenFile;
-use crate::{Errno, FileSystem, Gate, Metadata, Result};
+use crate::recent::Recent;
+use crate::{Errno, FileSystem, Metadata, Result};
 
 /// Well within a lease. A refresh can wait for a page that is being read, and so for any number of things.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
@@ -54,8 +57,11 @@ pub(super) struct KernelCache {
     runtime: Handle,
     /// A directory in the mount's root, in which each inode goes by its number. Its name is too long
     /// for any real file, and nobody else knows it.
-    by_number: PathBuf,
+    secret: String,
     pub mover: Mover,
+    pub vacated: Arc<Vacated>,
+    /// The file that each thread has just found by name, and not opened since.
+    pub just_found: Mutex<Recent<u32, Ino>>,
     /// Set as soon as the session exists, before it reads any request.
     pub notifier: OnceLock<Notifier>,
     /// Each is closed when its refresh ends.
@@ -64,11 +70,17 @@ pub(super) struct KernelCache {
 
 impl KernelCache {
     pub fn new(fs: FileSystem, mountpoint: &Path) -> Self {
-        let by_number = mountpoint.join(format!("{:01$x}", rand::random::<u128>(), MAX_NAME_BYTES + 1));
+        let secret = format!("{:01$x}", rand::random::<u128>(), MAX_NAME_BYTES + 1);
         let directories = Arc::new(Mutex::new(Directories::new()));
-        let mover = Mover { site: fs.0.site.clone(), mountpoint: mountpoint.into(), directories };
+        let mover = Mover {
+            site: fs.0.site.clone(),
+            mountpoint: mountpoint.into(),
+            gate: fs.0.inquiries_go_to.get().cloned(),
+            directories,
+        };
+        let (vacated, just_found) = (Vacated::new(mover.clone()), Recent::new(REMEMBERED_THREADS).into());
         let (notifier, refreshes) = Default::default();
-        Self { fs, runtime: Handle::current(), by_number, mover, notifier, refreshes }
+        Self { fs, runtime: Handle::current(), secret, mover, vacated, just_found, notifier, refreshes }
     }
 
     /// The kernel is about to be given an answer with this inode, which it counts.
@@ -77,7 +89,7 @@ impl KernelCache {
     }
 
     pub fn is_secret(&self, name: &[u8]) -> bool {
-        self.by_number.file_name().is_some_and(|secret| secret.as_encoded_bytes() == name)
+        self.secret.as_bytes() == name
     }
 
     /// Catches `file` up with the site, and then the kernel with it if need be.
@@ -88,9 +100,9 @@ impl KernelCache {
         let is_awaited = file.has_pages.load(Relaxed)
             || file.state.try_lock().is_ok_and(|state| !is_sqlites(&state.item.place.name));
         let ended = is_awaited.then(|| self.begin_refresh());
-        let (site, notifier) = (self.fs.0.site.clone(), self.notifier.get().cloned());
-        let gate = self.fs.0.inquiries_go_to.get().cloned();
-        let refresh = Refresh { site, gate, by_number: self.by_number.clone(), notifier, file };
+        let (mover, notifier) = (self.mover.clone(), self.notifier.get().cloned());
+        let refresh =
+            Refresh { site: self.fs.0.site.clone(), mover, secret: self.secret.clone(), notifier, file };
         self.runtime.spawn(async move {
             let _ended = ended;
             refresh.run().await
@@ -121,9 +133,7 @@ impl KernelCache {
     /// Causes a request that the kernel makes only between two writes to an open file.
     pub async fn probe_inode_lock(&self, ino: Ino) {
         for _ in 0..TRIES_TO_REFRESH {
-            let path = self.by_number.join(ino.0.to_string());
-            let probe = move || on_own_mount(|| Ok(rustix::fs::lremovexattr(&path, PROBE_XATTR)?));
-            match hawser_site::blocking(probe).await {
+            match self.mover.run_errand(Errand::Probe { secret: self.secret.clone(), file: ino }).await {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.up_to_date(ino).await,
                 _ => return,
             }
@@ -154,9 +164,8 @@ impl KernelCache {
 /// One refresh of one file.
 struct Refresh {
     site: Site,
-    /// Set if this node has given up root.
-    gate: Option<Arc<Gate>>,
-    by_number: PathBuf,
+    mover: Mover,
+    secret: String,
     notifier: Option<Notifier>,
     file: Arc<OpenFile>,
 }
@@ -205,15 +214,8 @@ impl Refresh {
 
     /// Looks up `file`, or else only the directory. Returns whether the kernel has that time for it.
     async fn look_up(&self, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
-        let (by_number, gate) = (self.by_number.clone(), self.gate.clone());
-        let mut lookup = pin!(hawser_site::blocking(move || {
-            match (has_time(&by_number, file, stamp), gate, by_number.file_name()) {
-                (Err(error), Some(gate), Some(secret)) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    gate.has_time(secret.to_string_lossy().into(), file, stamp)
-                }
-                (found, ..) => found,
-            }
-        }));
+        let mut lookup =
+            pin!(self.mover.run_errand(Errand::HasTime { secret: self.secret.clone(), file, stamp }));
         loop {
             match tokio::time::timeout(LONGEST_LOOKUP, &mut lookup).await {
                 Ok(found) => return found,
@@ -295,13 +297,6 @@ impl Cache for KernelCache {
     }
 }
 
-/// The lookup of a refresh.
-pub(crate) fn has_time(by_number: &Path, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
-    let path = file.map_or_else(|| by_number.to_owned(), |file| by_number.join(file.0.to_string()));
-    let time = look_up(&path, |_| {})?.stx_mtime;
-    Ok(stamp.parts() == (time.tv_sec, time.tv_nsec))
-}
-
 /// Looks up a path on this node's own mount, after saying by which thread.
 pub(super) fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<Statx> {
     on_own_mount(|| {
@@ -316,7 +311,7 @@ pub(super) fn look_up(path: &Path, by: impl FnOnce(u32) + Send) -> io::Result<St
 /// That is done by a thread which shares no descriptors. A killed process closes those only when the last thread
 /// that has them ends, and this one would wait for ever for a mount that stayed open with nobody to serve it.
 #[expect(unsafe_code, reason = "no crate offers this call safely")]
-fn on_own_mount<T: Send>(call: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+pub(super) fn on_own_mount<T: Send>(call: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let alone = || {
         // SAFETY: it affects only this thread, which uses no descriptor and ends with the next call.
         if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {

@@ -43,6 +43,7 @@ pub(super) fn access(flags: OpenFlags, drop_set_id: bool) -> Access {
         truncate: flags.0 & libc::O_TRUNC != 0,
         no_follow: flags.0 & libc::O_NOFOLLOW != 0,
         drop_set_id,
+        by_descriptor: false,
     }
 }
 

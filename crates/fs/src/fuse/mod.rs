@@ -6,10 +6,12 @@ mod calls;
 mod convert;
 mod covered;
 mod early;
+pub(crate) mod errands;
 pub(crate) mod locate;
 mod moves;
 mod node_ids;
 mod short_reads;
+mod vacated;
 mod watchdog;
 
 use std::fs::File;
@@ -31,7 +33,6 @@ use tokio::time::{Instant, sleep};
 
 use self::adapter::Adapter;
 use self::cache::KernelCache;
-pub(crate) use self::cache::has_time;
 use self::calls::Calls;
 pub use self::covered::Covered;
 pub use self::early::EarlyMount;

@@ -3,9 +3,7 @@
 //! The node looks the new path up on its own mount, and answers that lookup alone with the [id](super::node_ids) that
 //! the kernel has. Unlike a program's call, this one can be tried again until the kernel gets its locks.
 
-use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -16,7 +14,9 @@ use hawser_tree::Ino;
 use parking_lot::Mutex;
 
 use super::cache::look_up;
+use super::errands::{Errand, beneath};
 use super::node_ids::{Directories, ino};
+use crate::Gate;
 use crate::callers::process::is_idle;
 
 /// The kernel gets its locks only while no call is changing the old parent. After the quick tries the move is overdue.
@@ -33,10 +33,17 @@ const USUAL_QUEUEING: Duration = Duration::from_millis(100);
 pub(super) struct Mover {
     pub site: Site,
     pub mountpoint: PathBuf,
+    /// Set if this node has given up root.
+    pub gate: Option<Arc<Gate>>,
     pub directories: Arc<Mutex<Directories>>,
 }
 
 impl Mover {
+    pub fn run_errand(&self, errand: Errand) -> impl Future<Output = io::Result<bool>> + use<> {
+        let (mountpoint, gate) = (self.mountpoint.clone(), self.gate.clone());
+        hawser_site::blocking(move || errand.run(&mountpoint, gate.as_deref()))
+    }
+
     /// Takes the ids of `dir` that the kernel has under the wrong parent. Each must be given to [`Self::run`].
     pub fn take_misplaced(&self, dir: Ino) -> Vec<INodeNo> {
         let ids = self.directories.lock().parents(dir);
@@ -97,9 +104,8 @@ impl Mover {
         if under_way.into_iter().any(|(thread, answered)| may_yet_act(thread, answered)) {
             return None;
         }
-        let path = PathBuf::from_iter(path.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
         let mover = OnceLock::new();
-        let found = look_up(&self.mountpoint.join(path), |thread| {
+        let found = look_up(&beneath(&self.mountpoint, &path), |thread| {
             self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino)
         });
         if self.directories.lock().remove_mover(*mover.get()?, found.is_ok()) {
@@ -111,7 +117,7 @@ impl Mover {
 }
 
 /// For a thread that has asked nothing since. Its call may as well have ended with that lookup.
-fn may_yet_act(thread: u32, answered: Option<Instant>) -> bool {
+pub(super) fn may_yet_act(thread: u32, answered: Option<Instant>) -> bool {
     answered.is_none_or(|answered| match is_idle(thread) {
         Some(is_idle) => !is_idle && answered.elapsed() < LONGEST_QUEUEING,
         None => answered.elapsed() < USUAL_QUEUEING,

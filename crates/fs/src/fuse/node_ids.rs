@@ -32,13 +32,13 @@ pub(super) const BY_NUMBER: INodeNo = INodeNo((1 << INO_BITS) - 1);
 
 /// Enough to cover every system call that is between two of its requests.
 const REMEMBERED_ANSWERS: usize = 32_768;
-const REMEMBERED_THREADS: usize = 1024;
+pub(super) const REMEMBERED_THREADS: usize = 1024;
 
 /// The kernel may ask twice for each name of a `rename`, and both may be the same.
 const LOOKUPS_PER_TRY: usize = 4;
 
 /// What the kernel calls every thread outside the node's process namespace.
-const HIDDEN_THREAD: u32 = 0;
+pub(super) const HIDDEN_THREAD: u32 = 0;
 
 /// The inode that the kernel means.
 pub(super) fn ino(id: INodeNo) -> Ino {

@@ -1,7 +1,7 @@
 //! The *gate*: a second process, which stays root and ends with the node.
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
-//! answers [inquiries](Inquiry) about the programs that use the mount, and makes the lookups that the tree's root may be closed to.
+//! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
 
 mod copies;
 mod reads;
@@ -14,8 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
-use hawser_model::{MAX_NAME_BYTES, Time, codec};
-use hawser_tree::Ino;
+use hawser_model::codec;
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -23,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::callers::inquiry::Inquiry;
-use crate::fuse::has_time;
+use crate::fuse::errands::Errand;
 
 /// The major and minor number of a mount.
 pub(crate) type Device = (u32, u32);
@@ -39,11 +38,7 @@ enum Request {
     },
     Inquire(Inquiry),
     /// The reply is `Result<bool, i32>`, with an error number.
-    HasTime {
-        secret: String,
-        file: Option<Ino>,
-        stamp: Time,
-    },
+    Run(Errand),
 }
 
 /// Who waits for the reply to each request. `None` once the gate has ended.
@@ -96,9 +91,9 @@ impl Gate {
         self.ask(&Request::Inquire(inquiry))?
     }
 
-    /// Makes the lookup of a refresh, in the directory with that `secret` name. It blocks.
-    pub(crate) fn has_time(&self, secret: String, file: Option<Ino>, stamp: Time) -> io::Result<bool> {
-        let reply = self.ask(&Request::HasTime { secret, file, stamp });
+    /// It blocks.
+    pub(crate) fn run(&self, errand: Errand) -> io::Result<bool> {
+        let reply = self.ask(&Request::Run(errand));
         reply.unwrap_or(Err(libc::EACCES)).map_err(io::Error::from_raw_os_error)
     }
 
@@ -132,11 +127,8 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
                     codec::encode(&guarding.map_err(|error| error.to_string()))
                 }
                 Ok(Request::Inquire(inquiry)) => inquiry.answer(),
-                // No real file has such a name.
-                Ok(Request::HasTime { secret, file, stamp })
-                    if secret.len() > MAX_NAME_BYTES && !secret.contains('/') =>
-                {
-                    let found = has_time(&mountpoint.join(secret), file, stamp);
+                Ok(Request::Run(errand)) => {
+                    let found = errand.run(&mountpoint, None);
                     codec::encode(&found.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO)))
                 }
                 _ => Vec::new(),

@@ -13,7 +13,7 @@ use hawser_tree::{Basis, Companion, Fate, Ino, Item};
 use parking_lot::{Mutex, RwLock};
 
 use crate::callers::inquiry::Inquiry;
-use crate::callers::process::Process;
+use crate::callers::process::{Process, lineage};
 use crate::editors::{Address, Editor};
 use crate::error::Cause;
 use crate::file_system::now;
@@ -55,6 +55,8 @@ pub struct Access {
     pub execute: bool,
     /// The caller lacks the privilege to truncate a file and leave it set-user-id.
     pub drop_set_id: bool,
+    /// Not by its name, but by way of a descriptor, as with `/dev/stderr`.
+    pub by_descriptor: bool,
 }
 
 /// A file that has just been opened.
@@ -253,12 +255,28 @@ impl FileSystem {
         }
         // A read from the kernel's cache would go unnoticed.
         let unchanged = state.pages.is_current() && !way.unread;
+        // `echo >/dev/stderr` is a step in writing the job's output, which is unfinished for as long as that is open.
+        let originals = match access.truncate && access.by_descriptor {
+            true => self.writers_inherited_by(caller, ino),
+            false => Vec::new(),
+        };
         let handle = self.add_handle(caller, process, &file, &state, access, way);
         *handle.claim.lock() = claim;
         if access.truncate {
-            self.stage(&handle, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
+            for emptier in originals.iter().chain([&handle]) {
+                self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
+            }
         }
         Ok(handle.opened(&state, unchanged))
+    }
+
+    /// The handles for writing `file` that the caller may have a descriptor of.
+    fn writers_inherited_by(&self, caller: Caller, file: Ino) -> Vec<Arc<Handle>> {
+        let lineage = lineage(caller.thread);
+        let may_be_ancestor = |opener: Process| lineage.contains(&opener.pid()) || !opener.may_be_running();
+        self.0
+            .handles
+            .those(|it| it.file.ino == file && it.may_write() && it.process.is_some_and(may_be_ancestor))
     }
 
     pub(crate) fn add_handle(

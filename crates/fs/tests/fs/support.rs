@@ -14,6 +14,7 @@ pub const READ: Access = Access {
     no_follow: false,
     execute: false,
     drop_set_id: false,
+    by_descriptor: false,
 };
 pub const UPDATE: Access = Access { write: true, ..READ };
 pub const REWRITE: Access = Access { read: false, truncate: true, ..UPDATE };
