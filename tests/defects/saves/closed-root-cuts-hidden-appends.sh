@@ -19,6 +19,7 @@ done
 must chown 0:7000 "$(mnt bergen-1)"
 must chmod "$(control && echo 775 || echo 770)" "$(mnt bergen-1)"
 must as 7001 timeout 60 /usr/bin/python3 -c 'import os, sys
+import ctypes; ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE: not even its own user may look at it.
 paths = sys.argv[1:]
 def record(writer, i): return (b"%d %d " % (writer, i)).ljust((2 << 20) - 1, b"x") + b"\n"
 open(paths[0], "w").close()
