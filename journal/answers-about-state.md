@@ -44,7 +44,7 @@ Once that version has been forgotten, only the keeper is left to name.
 
 ## A directory
 
-Its `state` equals `user.hawser.state`, which must be cheap and never goes back from `committed`. So the verdict on its contents is a new field, `all_committed`, and the first line.
+Its `state` equals `user.hawser.state`, which must be cheap, and is the same for every caller. So the verdict on its contents is a new field, `all_committed`, and the first line.
 
 ## The console
 

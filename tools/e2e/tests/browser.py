@@ -176,7 +176,7 @@ def status_of(path, headers={}, body=None):
 
 def stranger():
     for path, body in [("status", None), ("samples", None), ("conflicts", None), ("files/", None),
-                       ("history/secret", None), ("resolve", b"{}"), ("restore/secret", b"{}")]:
+                       ("history/secret", None), ("restores", None), ("resolve", b"{}"), ("restore/secret", b"{}")]:
         for headers in [{}, {"Authorization": "Bearer "}, {"Authorization": f"Bearer {key[::-1]}"}, {"Cookie": f"key={key}"}]:
             assert status_of(f"api/{path}?key={key}", headers, body) == 401, (path, headers)
     signed = {"Authorization": f"Bearer {key}"}
