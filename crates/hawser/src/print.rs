@@ -1,5 +1,6 @@
 //! Reports, for people.
 
+pub(crate) use hawser_node::size;
 use std::io::{self, Write};
 
 use hawser_node::NodeReport;
@@ -45,10 +46,4 @@ pub(crate) fn count(number: u64, noun: &str) -> String {
 /// `2027-01-04 10:33:25 UTC`.
 pub(crate) fn time(time: &str) -> String {
     time.replace('T', " ").replace('Z', " UTC")
-}
-
-pub(crate) fn size(bytes: u64) -> String {
-    let units = [(1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
-    let unit = units.into_iter().find(|(scale, _)| bytes as f64 >= *scale);
-    unit.map_or_else(|| format!("{bytes} B"), |(scale, unit)| format!("{:.1} {unit}", bytes as f64 / scale))
 }

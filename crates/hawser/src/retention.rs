@@ -17,13 +17,35 @@ pub(crate) struct Retention {
     period: Option<Duration>,
     #[command(flatten)]
     node: Running,
-    /// Go ahead although the period is shorter, which discards history
+    // Gains room on a disk that recent history has filled. Off because that history is the way back from a mistake
+    // or from ransomware. Turn it on once the `disk-full` alarm has been explained. See journal/history-guarantee.md.
+    /// Let this site's disks give up even the recent history so far, as they need room
+    #[arg(long, conflicts_with = "period")]
+    release: bool,
+    /// Release only the versions that this user saved
+    #[arg(long, value_name = "UID", requires = "release", conflicts_with = "period")]
+    user: Option<u32>,
+    /// Go ahead although this discards history
     #[arg(long)]
     yes: bool,
 }
 
 pub(crate) fn retention(args: Retention) -> Result<()> {
     let data = find(args.node)?;
+    if args.release {
+        let whose = args.user.map_or("all users".to_owned(), |uid| format!("uid {uid}"));
+        if !args.yes {
+            bail!(
+                "this would let this site's disks discard the old versions and deleted files of {whose}, however \
+                 recent\nhint: restore what is needed first, then run this again with --yes"
+            );
+        }
+        ask(&data, Request::ReleaseHistory(args.user))?;
+        return Ok(writeln!(
+            stdout(),
+            "At this site, the history of {whose} up to now gives way as room is needed."
+        )?);
+    }
     let old = match ask(&data, Request::Retention)? {
         Response::Retention(period) => period,
         other => return Err(unexpected(other)),

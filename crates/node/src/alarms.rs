@@ -4,19 +4,22 @@ use std::time::Duration;
 
 use hawser_content::{BucketAccess, BucketState};
 use hawser_model::Name;
-use hawser_site::Damage;
+use hawser_site::{Damage, FullDisk};
 use hawser_tree::View;
 use hawser_wan::Delivered;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::SiteReport;
 use crate::access::Caller;
 use crate::home::Home;
 use crate::serve::Node;
 use crate::status::spell;
+use crate::who::Who;
+use crate::{SiteReport, size};
 
 const RECORD_DAMAGE_EVERY: Duration = Duration::from_millis(500);
+
+const WRITERS_NAMED: usize = 3;
 
 /// Something that is wrong, for as long as it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,8 @@ pub enum AlarmKind {
     FilesUnderMount,
     /// Calls on this node's mount wait, while it works off what its site has done meanwhile.
     Behind,
+    /// This node's disk is nearly full, and has no history left that it may give up.
+    DiskFull,
 }
 
 impl AlarmKind {
@@ -114,6 +119,7 @@ impl Node {
             let message = "this node's bucket does not answer, so reads of the files in it may wait";
             alarms.push(AlarmKind::BucketDown.because(message));
         }
+        alarms.extend(self.site.full_disk().map(disk_alarm));
         alarms.extend(self.site.content().bucket_access().and_then(bucket_alarm));
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
@@ -197,6 +203,22 @@ impl Node {
             }
         }
     }
+}
+
+fn disk_alarm(FullDisk { writers, protected_bytes }: FullDisk) -> Alarm {
+    let name =
+        |uid| Who::default().user(uid).map_or(format!("uid {uid}"), |name| format!("{name}, uid {uid}"));
+    let writers = writers.into_iter().take(WRITERS_NAMED);
+    let writers = Vec::from_iter(writers.map(|(uid, bytes)| format!("{} ({})", name(uid), size(bytes))));
+    let mut message = "this node's disk is full, or nearly".to_owned();
+    if !writers.is_empty() {
+        message += &format!(". Most saved in the last week: {}", writers.join("; "));
+    }
+    if protected_bytes > 0 {
+        let kept = size(protected_bytes);
+        message += &format!(". {kept} of recent history are protected; see `hawser retention --release`");
+    }
+    AlarmKind::DiskFull.because(message)
 }
 
 fn bucket_alarm(access: BucketAccess) -> Option<Alarm> {

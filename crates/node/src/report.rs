@@ -327,3 +327,10 @@ pub struct RestoreReport {
     /// The first hundred paths of those that came back under another name.
     pub renamed: Vec<String>,
 }
+
+/// `4.1 MB`.
+pub fn size(bytes: u64) -> String {
+    let units = [(1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
+    let unit = units.into_iter().find(|(scale, _)| bytes as f64 >= *scale);
+    unit.map_or_else(|| format!("{bytes} B"), |(scale, unit)| format!("{:.1} {unit}", bytes as f64 / scale))
+}

@@ -21,6 +21,12 @@ impl Node {
         Ok(self.fresh().await?.tree().retention())
     }
 
+    pub(crate) async fn release_history(&self, user: Option<u32>) -> Result<(), String> {
+        self.fresh().await?;
+        self.site.release_history(user).await;
+        Ok(())
+    }
+
     pub(crate) async fn retain(&self, period: Duration) -> Result<(), String> {
         self.fresh().await?;
         let set = self.site.execute(Command::Fleet(FleetChange::Retain { seconds: period.as_secs() })).await;

@@ -33,6 +33,6 @@ pub use exchange::{
 };
 pub use log::Log;
 pub use office::{is_founding_of, sign_founding, take_over};
-pub use reclaim::Now;
+pub use reclaim::{Frontier, Now};
 pub use sum::{StateHash, Sum};
 pub use vector::Vector;

@@ -42,7 +42,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, Damage, RoomSearch, Scrub, SitePin, blocking};
+pub use bytes::{BytesError, Cargo, Damage, FullDisk, RoomSearch, Scrub, SitePin, blocking};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};

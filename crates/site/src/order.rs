@@ -1,13 +1,13 @@
 //! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
 
 use hawser_model::{Content, NodeId, Place, Tenure, Time};
-use hawser_replica::{Command, Executed, Refusal, Reply};
+use hawser_replica::{Command, Executed, Frontier, Refusal, Reply};
 use hawser_sitelog::Era;
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{At, Call, CallError, Event, Ino, RenameMode, Stopwatch};
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::Cargo;
+use crate::bytes::{Cargo, release_history};
 use crate::leases;
 use crate::locks::{self, Family, Fence, Holding, Lock, losses};
 use crate::poison::{self, StepId};
@@ -56,6 +56,8 @@ pub(crate) enum Order {
     ClearPoison,
     /// Changes nothing itself, but like any order it makes a new leader's era begin, and time pass.
     Nothing,
+    /// An administrator lets full disks give up the history so far, of one user or of all.
+    ReleaseHistory { user: Option<u32>, up_to: Frontier },
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -180,6 +182,8 @@ pub(crate) enum Row {
     ColdStart = 20,
     /// See [`Order::Retired`].
     Retired = 21,
+    /// See [`Order::ReleaseHistory`].
+    ReleasedHistory = 37,
 }
 
 impl Row {
@@ -360,6 +364,10 @@ impl Executor<'_> {
             }
             Order::ConfirmPoison(id) => {
                 self.effects.misstep = (!poison::confirm(&mut self.txn, id)).then_some(id);
+                Answer::Done
+            }
+            Order::ReleaseHistory { user, ref up_to } => {
+                release_history(&mut self.txn, user, up_to);
                 Answer::Done
             }
             Order::ClearPoison => {

@@ -70,6 +70,12 @@ pub enum RemoveError {
          for good, add --lose-files: they then come from other sites, or go back to their earlier versions"
     )]
     OnlyCopies(usize),
+    /// It is down, and no other node has so many old versions and deleted files.
+    #[error(
+        "that node is down, and may have the only copies of {0} old version(s) or deleted file(s)\nhint: start it again. \
+         If it is gone for good, add --lose-files"
+    )]
+    OnlyHistory(usize),
 }
 
 impl Proposal {
@@ -150,7 +156,7 @@ impl Drop for Proposed<'_> {
 impl Site {
     /// Removes a node for good, once a majority of the others holds all the site's bytes. It tells
     /// `progress` what it is waiting for. A node that is down is not waited for. But unless `may_lose`, it
-    /// stays if a file is on none of the others.
+    /// stays if a file or an old version is on none of the others.
     pub async fn remove_node(
         &self,
         node: NodeId,
@@ -167,6 +173,9 @@ impl Site {
                     match self.count_out_of_reach().await.ok_or(Setback::Passing)? {
                         0 => {}
                         files => return Err(Setback::Lasting(RemoveError::OnlyCopies(files))),
+                    }
+                    if let versions @ 1.. = self.count_history_out_of_reach().await.ok_or(Setback::Passing)? {
+                        return Err(Setback::Lasting(RemoveError::OnlyHistory(versions)));
                     }
                 }
                 self.change_voters(Change::Remove(node), &progress).await

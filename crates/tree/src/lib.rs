@@ -45,4 +45,6 @@ pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
 pub use tree::Tree;
-pub use view::{Conflict, ConflictKind, Cursor, DraftInfo, Item, Listed, Need, Page, Past, View, Want};
+pub use view::{
+    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, View, Want,
+};

@@ -278,7 +278,7 @@ impl FileSystem {
         changes.iter().for_each(|change| _ = attrs.apply(change));
         let is_of_data = |change: &AttrChange| matches!(change, AttrChange::Xattr { name, .. } if name.starts_with(b"user."));
         if attrs.xattr_bytes() > before && changes.iter().any(is_of_data) {
-            site.admit((attrs.xattr_bytes() - before) as u64).await.map_err(Cause::errno)?;
+            site.admit(uid, (attrs.xattr_bytes() - before) as u64).await.map_err(Cause::errno)?;
         }
         site.admit_change(uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
         site.admit_rewrite(uid, attrs.xattr_bytes(), attrs.xattr_bytes()).await.map_err(Cause::errno)

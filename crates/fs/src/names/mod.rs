@@ -195,7 +195,7 @@ impl FileSystem {
     ) -> Result<Item> {
         let site = &self.0.site;
         // A name takes room too, and the reserve is kept for deleting.
-        site.admit(NAME_BYTES).await.map_err(Cause::errno)?;
+        site.admit(caller.uid, NAME_BYTES).await.map_err(Cause::errno)?;
         let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
         let parent = site.view().tree().stat(at.dir).map(|parent| parent.attrs).unwrap_or_default();
         if body.kind() != Kind::Symlink {

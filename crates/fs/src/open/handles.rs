@@ -549,7 +549,7 @@ impl FileSystem {
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.has_late_store |= is_late);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
         drop(state);
-        let mut room = self.0.site.search_for_room(unsaved_bytes);
+        let mut room = self.0.site.search_for_room(Some(handle.uid), unsaved_bytes);
         while staged == Err(Errno::NOSPC) && room.find().await {
             staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
         }
@@ -672,7 +672,7 @@ impl FileSystem {
         if !zero
             && range.end > size
             && let Err(error) =
-                self.0.site.admit(range.end - size.max(range.start)).await.map_err(Cause::errno)
+                self.0.site.admit(caller.uid, range.end - size.max(range.start)).await.map_err(Cause::errno)
         {
             file.state.lock().await.progress.note_no_room(id, error);
             return Err(error);

@@ -144,7 +144,7 @@ impl FileSystem {
         drop(state);
 
         let is_last = stage.purpose == Purpose::Last;
-        let built = match self.build(base, tail, stage).await {
+        let built = match self.build(uid, base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
                 if has_moved_on || file.is_unlinked(site) && occasion != Occasion::StageFull {
@@ -163,7 +163,7 @@ impl FileSystem {
         if let Some(built) = apart.filter(|_| !file.is_unlinked(site)) {
             let secured = match is_last {
                 true => site.secure_all(&[content], Purpose::Last).await,
-                false => site.secure(built).await,
+                false => site.secure_for(uid, built).await,
             };
             secured.map_err(Cause::errno)?;
         }
@@ -218,7 +218,13 @@ impl FileSystem {
 
     /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room
     /// there, so that a file can be emptied on a full disk.
-    async fn build(&self, base: Content, tail: u64, stage: Arc<Stage>) -> Result<Option<Saved>, Unbuilt> {
+    async fn build(
+        &self,
+        uid: u32,
+        base: Content,
+        tail: u64,
+        stage: Arc<Stage>,
+    ) -> Result<Option<Saved>, Unbuilt> {
         let site = &self.0.site;
         if stage.size(base.size) == 0 && tail == base.size {
             return Ok(None);
@@ -238,7 +244,7 @@ impl FileSystem {
             })?;
             built = attempt().await;
         }
-        let mut room = site.search_for_room(stage.room_needed());
+        let mut room = site.search_for_room(Some(uid), stage.room_needed());
         while matches!(built, Err(hawser_content::Error::Full)) && room.find().await {
             built = attempt().await;
         }

@@ -88,6 +88,7 @@ pub(super) async fn answer(
             Ok(Response::Token(opened()?.invite(site, lifetime).await?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
+        Request::ReleaseHistory(user) => serving()?.release_history(user).await.map(|()| Response::Done),
         Request::RemoveNode { which, may_lose } => {
             opened()?.remove_node(&which, may_lose, progress).await.map(|()| Response::Done)
         }

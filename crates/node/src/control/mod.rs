@@ -131,6 +131,8 @@ pub enum Request {
     },
     /// For administrators: makes this node's disk the one that may delete from its bucket.
     TakeBucket,
+    /// For administrators: lets this site's full disks give up the history so far, of one user or of all.
+    ReleaseHistory(Option<u32>),
 }
 
 /// What a node answers.

@@ -10,18 +10,20 @@
 //! A site that turns out to be older than the log needs a [`crate::transfer`].
 
 mod ages;
+mod frontier;
 mod pledge;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::{Action, Csn, Entry, EntryId, FleetChange, Member, Op, Seen, SiteId, Time};
+use hawser_model::{Action, Csn, Entry, EntryId, FleetChange, Member, Op, Origin, Seen, SiteId, Time};
 use hawser_tree::Tree;
 use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ages::Ages;
 pub use ages::Now;
+pub use frontier::Frontier;
 
 use crate::log::segment::{Commits, Entries, Reader};
 
@@ -112,17 +114,23 @@ impl Log<'_> {
     /// had acknowledged each of those, if only in a future that it has lost.
     pub(crate) fn is_after_forgetting(&self) -> impl Fn(EntryId) -> bool + use<> {
         let done = self.truncated().csn.max(self.acknowledged_by(self.view.site()));
-        let mut first = BTreeMap::new();
-        for (before, segment) in Commits::scan(self.rows, done.next()) {
-            for id in segment.entries().skip(done.0.saturating_sub(before.0) as usize) {
-                first.entry(id.origin).or_insert(id.seq);
-            }
-        }
+        let first = self.first_commits_after(done);
         let (committed, held) = (self.committed(), self.held());
         move |EntryId { origin, seq }| {
             (first.get(&origin).copied().unwrap_or(committed.get(origin) + 1)..=held.get(origin))
                 .contains(&seq)
         }
+    }
+
+    /// For each origin, the sequence number of its first entry that was committed after `csn`.
+    fn first_commits_after(&self, csn: Csn) -> BTreeMap<Origin, u64> {
+        let mut first = BTreeMap::new();
+        for (before, segment) in Commits::scan(self.rows, csn.next()) {
+            for id in segment.entries().skip(csn.0.saturating_sub(before.0) as usize) {
+                first.entry(id.origin).or_insert(id.seq);
+            }
+        }
+        first
     }
 
     fn acknowledged(&self, agreed: &Agreed, site: SiteId) -> Csn {

@@ -11,16 +11,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{BlobId, Purpose, Store};
+use hawser_content::{BlobId, Purpose, Space, Store};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::Service;
-use hawser_tree::{Event, Need};
+use hawser_tree::{Event, Need, Past};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::history::room_for_history;
+use super::guarantee::Protection;
+use super::history::{room_for_history, room_for_protected_history};
 use super::pull::{Goal, Trouble};
 use super::serve::{self, Give, Keep};
 use super::{BytesError, MESSAGE_BYTES, RETRY};
@@ -101,7 +102,7 @@ pub(super) struct Preparation {
 struct Page {
     last: Option<ObjectId>,
     needed: Vec<Content>,
-    history: Vec<Content>,
+    history: Vec<Past>,
 }
 
 impl Site {
@@ -314,18 +315,39 @@ impl Site {
     }
 
     /// Given a view, it sweeps that one, and so misses no content that passes from one object to another.
+    ///
+    /// History comes last, since what is protected could not make way for the files afterwards.
     async fn sweep(&self, view: Option<View>) -> Filled {
-        let (mut after, mut filled) = (None, Filled::Whole);
+        let (mut after, mut filled, mut with_history) = (None, Filled::Whole, Vec::new());
         let purpose = if view.is_some() { Purpose::Save } else { self.purpose_of_filling() };
+        let read = |after| {
+            let view = view.clone().unwrap_or_else(|| self.view());
+            self.with_store(move |store| page(&view, store, after))
+        };
+        // Half of the time is left to saves, whichever of the disks or the network is the limit.
+        let rest = |started: Instant| sleep(started.elapsed().min(SETTLE));
         while self.nodes().iter().any(|node| node.member.id != self.node()) {
-            let (view, started) = (view.clone().unwrap_or_else(|| self.view()), Instant::now());
-            let Page { last, needed, history } =
-                self.with_store(move |store| page(&view, store, after)).await;
-            filled = filled.min(self.fill(needed, purpose).await).min(self.fill_history(history).await);
+            let (started, Page { last, needed, history }) = (Instant::now(), read(after).await);
+            filled = filled.min(self.fill(needed, purpose).await);
+            match self.history_on_neighbours(&history).await {
+                Some(found) => with_history.extend((!found.is_empty()).then_some(after)),
+                None => filled = Filled::Interrupted,
+            }
             let Some(last) = last else { break };
             after = Some(last);
-            // Half of the time is left to saves, whichever of the disks or the network is the limit.
-            sleep(started.elapsed().min(SETTLE)).await;
+            rest(started).await;
+        }
+        if with_history.is_empty() {
+            return filled;
+        }
+        let guarantee = self.guarantee().await;
+        for after in with_history {
+            let (started, Page { history, .. }) = (Instant::now(), read(after).await);
+            let (other, protected): (Vec<_>, _) =
+                history.into_iter().partition(|past| guarantee.protection(past) == Protection::None);
+            filled = filled.min(self.fill_history(&protected, room_for_protected_history).await);
+            filled = filled.min(self.fill_history(&other, room_for_history).await);
+            rest(started).await;
         }
         filled
     }
@@ -344,15 +366,21 @@ impl Site {
     }
 
     /// A site never had the versions that were superseded before they came, so those are no gap.
-    async fn fill_history(&self, contents: Vec<Content>) -> Filled {
-        let (mut filled, mut left) = (Filled::Whole, Vec::new());
-        for contents in contents.chunks(OBJECTS_PER_PAGE) {
-            let Some(found) = self.on_neighbours(contents).await else { return Filled::Interrupted };
-            left.extend(found);
+    async fn history_on_neighbours(&self, history: &[Past]) -> Option<Vec<Content>> {
+        let (distinct, mut found) =
+            (HashSet::<_>::from_iter(history.iter().map(|past| past.content)), Vec::new());
+        for contents in Vec::from_iter(distinct).chunks(OBJECTS_PER_PAGE) {
+            found.extend(self.on_neighbours(contents).await?);
         }
+        Some(found)
+    }
+
+    async fn fill_history(&self, history: &[Past], room_in: fn(&Space) -> u64) -> Filled {
+        let Some(mut left) = self.history_on_neighbours(history).await else { return Filled::Interrupted };
+        let mut filled = Filled::Whole;
         // Versions share chunks, so each batch may leave far more room than its size says.
         while !left.is_empty() {
-            let Ok(mut room) = self.content().space().map(|space| room_for_history(&space)) else {
+            let Ok(mut room) = self.content().space().map(|space| room_in(&space)) else {
                 return Filled::Failing;
             };
             let fits =
@@ -370,6 +398,21 @@ impl Site {
             }
         }
         if filled == Filled::NoRoom { Filled::NoRoomForHistory } else { filled }
+    }
+
+    /// How many old versions and deleted files are on no node that is up, of those that no other site answers for: what
+    /// was saved here, and at the primary what retired sites saved. `None` if one of those nodes does not say.
+    pub(crate) async fn count_history_out_of_reach(&self) -> Option<usize> {
+        let (mut after, mut count) = (None, 0);
+        loop {
+            let view = self.view();
+            let (last, lacked) = self.with_store(move |store| own_history_lacked(&view, store, after)).await;
+            for contents in lacked.chunks(OBJECTS_PER_PAGE) {
+                count += contents.len() - self.on_neighbours(contents).await?.len();
+            }
+            let Some(last) = last else { return Some(count) };
+            after = Some(last);
+        }
     }
 
     /// Those of `contents` that a neighbour has. `None` if one that is up does not say.
@@ -456,9 +499,24 @@ fn page(view: &View, store: &Store, after: Option<ObjectId>) -> Page {
         last = Some(object);
         needed
             .extend(needs.into_iter().filter(|(_, need)| *need != Need::Wanted).map(|(content, _)| content));
-        history.extend(past.into_iter().map(|past| past.content));
+        history.extend(past.into_iter().filter(|past| !store.holds(past.content).unwrap_or(false)));
     }
-    Page { last, needed: lacking(store, needed.into_iter()), history: lacking(store, history.into_iter()) }
+    Page { last, needed: lacking(store, needed.into_iter()), history }
+}
+
+/// The last of the next page of objects, and what this node lacks of the past that its site answers for.
+fn own_history_lacked(
+    view: &View,
+    store: &Store,
+    after: Option<ObjectId>,
+) -> (Option<ObjectId>, Vec<Content>) {
+    let (tree, mut last) = (view.tree(), None);
+    let page = tree.holdings(after).take(OBJECTS_PER_PAGE).inspect(|holding| last = Some(holding.object));
+    let members = tree.members();
+    let is_own = |site| site == tree.site() || tree.is_primary() && members.iter().all(|it| it.id != site);
+    let own = page.flat_map(|holding| holding.past).filter(|past| is_own(past.saved.site));
+    let lacked = lacking(store, own.map(|past| past.content));
+    (last, lacked)
 }
 
 fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> Vec<Content> {

@@ -1,62 +1,137 @@
-//! How the bytes of old versions and deleted files give way on a disk that is getting tight.
+//! How much of the history that is not [guaranteed](super::guarantee) a node has given up, and for whom.
 //!
-//! They are kept for as long as the tree remembers their versions, so the retention needs no clock here.
-//! A tight disk gives up what ended longest ago, a part at a time, until it is tight no more.
+//! Bytes are kept for as long as the tree remembers their versions, so the retention needs no clock here. What has no
+//! protection gives way on a tight disk, oldest first. A user's own new versions go only by that user's doing: when she
+//! replaces or deletes them while the disk is tight, or when a save of hers needs the room.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_content::{Space, Store};
+use hawser_replica::Frontier;
 use hawser_tree::Past;
 
+use super::guarantee::{Guarantee, Protection};
+use super::usage::Usage;
 use crate::View;
 
 /// A horizon is chosen from no more versions than this.
 const MAX_SAMPLES: usize = 1 << 16;
 
-/// What was superseded or deleted at this time or before is given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Horizon(i64);
+/// The line between the history that this node keeps and what it gives up. The default keeps all.
+#[derive(Clone, Default)]
+pub(super) struct Horizon {
+    pub guarantee: Guarantee,
+    /// For each protection but the full one, what ended in this second or before is given up.
+    given_up: BTreeMap<Protection, i64>,
+    shortage: Option<Shortage>,
+}
+
+/// The latest time for which the disk was tight.
+#[derive(Clone)]
+struct Shortage {
+    began: Frontier,
+    is_over: bool,
+    /// Who has ended new versions of their own during it. They are likely to go on for a while after it.
+    clearing_up: BTreeSet<u32>,
+}
 
 impl Horizon {
-    pub const KEEP_ALL: Self = Self(i64::MIN);
-    pub const KEEP_NONE: Self = Self(i64::MAX);
-
-    pub fn keeps(self, past: &Past) -> bool {
-        past.ended > self.0
+    pub fn keeps(&self, past: &Past) -> bool {
+        let protection = self.guarantee.protection(past);
+        !self.is_cleared_up(past)
+            && self.given_up.get(&protection).is_none_or(|last| past.ended.seconds > *last)
     }
 
-    /// A later one, to free about `bytes`. `None` if no history is left.
-    pub fn advance(self, view: &View, store: &Store, bytes: u64) -> Option<Self> {
-        Self::freeing(self.held(&view.tree(), store), bytes)
+    pub fn keeps_all(&self) -> bool {
+        self.given_up.is_empty() && self.shortage.is_none()
     }
 
-    /// The most that giving up all the rest could free.
-    pub fn held_bytes(self, view: &View, store: &Store) -> u64 {
-        self.held(&view.tree(), store).fold(0, |sum, past| past.content.size.saturating_add(sum))
+    /// Whether its author has replaced or deleted it while room was short.
+    pub fn is_cleared_up(&self, past: &Past) -> bool {
+        self.shortage.as_ref().is_some_and(|shortage| {
+            matches!(self.guarantee.protection(past), Protection::Own(_))
+                && !shortage.began.covers(past.ended.site, past.ended_at)
+                && (!shortage.is_over || shortage.clearing_up.contains(&past.saved.uid))
+        })
     }
 
-    fn held(self, tree: &hawser_tree::View, store: &Store) -> impl Iterator<Item = Past> {
-        let past = tree.retained_and_past(None).flat_map(|(_, _, past)| past);
-        past.filter(move |past| self.keeps(past) && store.holds(past.content).unwrap_or(false))
+    /// Notes whether the disk is tight.
+    pub fn follow(&mut self, is_tight: bool, now: impl FnOnce() -> Frontier) {
+        match &mut self.shortage {
+            Some(shortage) if !shortage.is_over => shortage.is_over = !is_tight,
+            shortage if is_tight => {
+                *shortage = Some(Shortage { began: now(), is_over: false, clearing_up: BTreeSet::new() });
+            }
+            _ => {}
+        }
     }
 
-    /// Versions share chunks, so they may free far less than their size. Taking a quarter of them at the
-    /// least bounds the number of rounds.
-    fn freeing(held: impl Iterator<Item = Past>, bytes: u64) -> Option<Self> {
-        let (mut samples, mut stride) = (Vec::new(), 1);
-        for (number, past) in held.enumerate() {
-            samples.extend((number % stride == 0).then_some(past));
-            if samples.len() == MAX_SAMPLES {
-                (samples, stride) = (samples.into_iter().step_by(2).collect(), stride * 2);
+    /// Notes who is clearing up. Whoever turns over more than the disk's margin is what keeps it tight, and gives up
+    /// their earlier new versions too.
+    pub fn learn(&mut self, usage: &Usage, space: &Space) {
+        let Some(shortage) = &mut self.shortage else { return };
+        for (uid, user) in &usage.users {
+            let Some(last) = user.last_cleared else { continue };
+            shortage.clearing_up.insert(*uid);
+            if user.cleared_bytes > margin(space) {
+                self.given_up
+                    .entry(Protection::Own(*uid))
+                    .and_modify(|it| *it = last.max(*it))
+                    .or_insert(last);
             }
         }
-        samples.sort_by_key(|past| past.ended);
-        let mut left = bytes / stride as u64;
-        let enough = samples.iter().position(|past| {
-            left = left.saturating_sub(past.content.size);
-            left == 0
-        });
-        let last = enough.unwrap_or(samples.len().checked_sub(1)?).max(samples.len() / 4);
-        Some(Self(samples[last].ended))
     }
+
+    pub fn keeps_unprotected(&self) -> bool {
+        self.given_up.get(&Protection::None) != Some(&i64::MAX)
+    }
+
+    /// Gives up all that has no protection.
+    pub fn give_up_unprotected(&mut self) {
+        self.given_up.insert(Protection::None, i64::MAX);
+    }
+
+    /// Gives up the oldest of what has this protection, to free about `bytes`. False if there is none, or less than
+    /// `least_bytes`, which it would take to be of any use.
+    pub fn advance(
+        &mut self,
+        of: Protection,
+        view: &View,
+        store: &Store,
+        bytes: u64,
+        least_bytes: u64,
+    ) -> bool {
+        let (tree, mut held_bytes) = (view.tree(), 0u64);
+        let held = tree.holdings(None).flat_map(|holding| holding.past).filter(|past| {
+            self.guarantee.protection(past) == of
+                && self.keeps(past)
+                && store.holds(past.content).unwrap_or(false)
+        });
+        let last =
+            freeing(held.inspect(|past| held_bytes = held_bytes.saturating_add(past.content.size)), bytes);
+        let last = last.filter(|_| of != Protection::Full && held_bytes >= least_bytes);
+        self.given_up.extend(last.map(|last| (of, last)));
+        last.is_some()
+    }
+}
+
+/// Versions share chunks, so they may free far less than their size. Taking a quarter of them at the
+/// least bounds the number of rounds.
+fn freeing(held: impl Iterator<Item = Past>, bytes: u64) -> Option<i64> {
+    let (mut samples, mut stride) = (Vec::new(), 1);
+    for (number, past) in held.enumerate() {
+        samples.extend((number % stride == 0).then_some((past.ended.seconds, past.content.size)));
+        if samples.len() == MAX_SAMPLES {
+            (samples, stride) = (samples.into_iter().step_by(2).collect(), stride * 2);
+        }
+    }
+    samples.sort_unstable();
+    let mut left = bytes / stride as u64;
+    let enough = samples.iter().position(|(_, size)| {
+        left = left.saturating_sub(*size);
+        left == 0
+    });
+    Some(samples[enough.unwrap_or(samples.len().checked_sub(1)?).max(samples.len() / 4)].0)
 }
 
 /// How much a tight disk should free, or `None` if it is not tight. It aims for twice the margin, so that
@@ -70,31 +145,52 @@ pub(super) fn room_for_history(space: &Space) -> u64 {
     space.incoming_bytes.saturating_sub(2 * margin(space))
 }
 
-fn margin(space: &Space) -> u64 {
+/// The same for history that it will not give up. That may make it tight, but leaves it fit to lead.
+pub(super) fn room_for_protected_history(space: &Space) -> u64 {
+    space.incoming_bytes.saturating_sub(space.headroom_bytes / 2)
+}
+
+pub(super) fn margin(space: &Space) -> u64 {
     space.headroom_bytes.max(space.total_bytes / 20)
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::Content;
+    use hawser_model::Lamport;
 
+    use super::super::guarantee::tests::{SITE, past};
     use super::*;
 
     fn newest_first(count: i64) -> impl Iterator<Item = Past> {
-        (0..count).rev().map(|ended| Past { content: Content { size: 10, ..Content::EMPTY }, ended })
+        (0..count).rev().map(|seconds| {
+            let mut past = past((0, 0), (0, 0));
+            past.ended.seconds = seconds;
+            past
+        })
     }
 
     #[test]
     fn the_oldest_go_until_there_is_enough_and_never_under_a_quarter() {
-        assert_eq!(Horizon::freeing(newest_first(100), 600), Some(Horizon(59)));
-        assert_eq!(Horizon::freeing(newest_first(100), 1), Some(Horizon(25)));
-        assert_eq!(Horizon::freeing(newest_first(100), 5000), Some(Horizon(99)));
-        assert_eq!(Horizon::freeing(newest_first(0), 1), None);
+        assert_eq!(freeing(newest_first(100), 600), Some(59));
+        assert_eq!(freeing(newest_first(100), 1), Some(25));
+        assert_eq!(freeing(newest_first(100), 5000), Some(99));
+        assert_eq!(freeing(newest_first(0), 1), None);
     }
 
     #[test]
     fn a_sample_of_a_long_history_gives_about_the_same_horizon() {
-        let Horizon(ended) = Horizon::freeing(newest_first(1_000_000), 5_000_000).unwrap();
+        let ended = freeing(newest_first(1_000_000), 5_000_000).unwrap();
         assert!((499_000..501_000).contains(&ended), "{ended}");
+    }
+
+    #[test]
+    fn after_a_shortage_only_those_who_were_clearing_up_go_on_giving_up() {
+        let keeps = |uid, began, is_over| {
+            let began = Frontier::from_iter([(SITE, Lamport(began))]);
+            let shortage = Some(Shortage { began, is_over, clearing_up: [7003].into() });
+            Horizon { shortage, ..Horizon::default() }.keeps(&past((uid, 2), (uid, 1)))
+        };
+        assert!(keeps(7001, 5, false) && !keeps(7001, 4, false));
+        assert!(keeps(7001, 4, true) && !keeps(7003, 4, true));
     }
 }

@@ -10,6 +10,7 @@ mod awaiting;
 mod cargo;
 mod damage;
 mod fill;
+mod guarantee;
 mod history;
 mod missing;
 mod pull;
@@ -20,6 +21,7 @@ mod scrub;
 mod search;
 mod secure;
 mod serve;
+mod usage;
 
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
@@ -36,11 +38,13 @@ use crate::{Role, Site};
 pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
+pub(crate) use guarantee::release_history;
 use pull::{Goal, Trouble};
 pub use reach::SitePin;
 pub(crate) use retired::Retired;
 pub use scrub::Scrub;
 pub use search::RoomSearch;
+pub use usage::FullDisk;
 
 /// How soon a neighbour that could not be reached is tried again.
 const RETRY: Duration = Duration::from_millis(50);

@@ -1,7 +1,8 @@
 //! Keeping room on the disk: reclaiming, and what else a node does as its disk fills.
 //!
 //! While there is room, only what the tree has forgotten goes. A *tight* disk gives up the oldest
-//! [history](super::history) too. Once it is *pressed*, everything goes that the tree does not need.
+//! [history](super::history) too. Once it is *pressed*, everything goes that the tree does not need
+//! and that is not [guaranteed](super::guarantee).
 //! A call that wants more than is free presses nothing: it gets only the history that it takes to fit.
 
 use std::ops::Range;
@@ -13,14 +14,17 @@ use futures_util::future::join_all;
 use hawser_content::{BucketAccess, BucketState, Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
-use hawser_replica::Command;
+use hawser_replica::{Command, is_started};
 use hawser_tree::Need;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::blocking;
-use super::history::{Horizon, shortfall};
-use super::search::Rounds;
+use super::guarantee::{Diary, Protection};
+use super::history::{Horizon, margin, shortfall};
+use super::search::{Rounds, Savers};
 use super::serve::Give;
+use super::usage::Usage;
 use crate::{Role, Site, address_of};
 
 const TEND_EVERY: Duration = Duration::from_millis(100);
@@ -52,9 +56,16 @@ const FIRST_LEISURE: Duration = Duration::from_secs(3600);
 const LARGE_FILE_BYTES: u64 = 16 << 20;
 const LONGEST_TRANSFER: Duration = Duration::from_secs(30 * 86_400);
 
+/// A call knows only roughly how much room it needs, and the next write follows at once.
+const SLACK_BYTES: u64 = 2 << 20;
+
 #[derive(Default)]
 pub(super) struct Room {
     pub rounds: Rounds,
+    pub savers: Savers,
+    /// From the last sweep, while the disk is tight.
+    pub usage: Mutex<Option<Usage>>,
+    pub diary: Mutex<Diary>,
     /// What other sites' entries have taken since the disk last had room for them.
     overdraft_bytes: AtomicU64,
 }
@@ -124,7 +135,7 @@ impl Site {
         let rounds = &self.0.keeper.room.rounds;
         let activity = || (self.view().position(), self.content().written_bytes());
         let (mut last_activity, mut ended_at, mut took) = (activity(), Instant::now(), Duration::ZERO);
-        let (mut pressed_at, mut horizon, mut longest_leisure) = (None, Horizon::KEEP_ALL, FIRST_LEISURE);
+        let (mut pressed_at, mut horizon, mut longest_leisure) = (None, Horizon::default(), FIRST_LEISURE);
         let mut has_history = true;
         loop {
             let is_wanted = timeout(LOOK_EVERY, rounds.until_wanted()).await.is_ok();
@@ -154,24 +165,40 @@ impl Site {
             let is_filling = space.is_some_and(|space| space.free_bytes < space.total_bytes / 4);
             let has_grown = space.is_some_and(|space| written_bytes > space.total_bytes / 50);
             let is_tight = space.as_ref().and_then(shortfall).is_some();
-            if !is_filling {
-                (horizon, has_history) = (Horizon::KEEP_ALL, true);
+            if pressed_at.take_if(|at| at.elapsed() >= PRESSED_FOR).is_some()
+                || !is_filling && pressed_at.is_none()
+            {
+                (horizon, has_history) = (Horizon::default(), true);
             }
+            if !is_tight {
+                *self.0.keeper.room.usage.lock() = None;
+            }
+            if let Some(view) = Some(self.view()).filter(|view| is_started(view)) {
+                self.0.keeper.room.diary.lock().update(&view);
+                horizon.follow(is_tight, || view.log().frontier());
+            }
+            // A delete, or an administrator, may have freed some of the history.
+            let has_news = activity() != last_activity && ended_at.elapsed() >= took * 50;
 
             let (started, before) = (Instant::now(), activity());
-            if pressed_at.is_some_and(|at| at.elapsed() < PRESSED_FOR) {
+            if pressed_at.is_some() {
                 if !is_wanted && ended_at.elapsed() < rest {
                     continue;
                 }
-                self.reclaim_everything().await;
+                self.relieve(&mut horizon).await;
             } else if is_wanted {
-                self.make_room(&mut horizon).await;
-            } else if is_tight && (has_history || has_grown) && ended_at.elapsed() >= took * 4 {
+                let round = rounds.begin();
+                let swept = self.make_room(&mut horizon).await;
+                self.compact(Effort::Thorough, swept, Some(round)).await;
+            } else if is_tight
+                && (has_history || has_grown || has_news || has_leisure)
+                && ended_at.elapsed() >= took * 4
+            {
                 has_history = self.thin_history(&mut horizon).await;
             } else if is_filling && (has_grown || has_leisure) {
-                self.reclaim(Effort::Routine, horizon).await;
+                self.reclaim(Effort::Routine, &mut horizon).await;
             } else if has_leisure {
-                self.reclaim(Effort::Sparing(self.time_to_spare().await), horizon).await;
+                self.reclaim(Effort::Sparing(self.time_to_spare().await), &mut horizon).await;
             } else {
                 continue;
             }
@@ -195,77 +222,107 @@ impl Site {
 
     /// Moves `horizon` on, unless what nothing names is enough. False if no more history can be given up.
     async fn thin_history(&self, horizon: &mut Horizon) -> bool {
-        if !self.reclaim(Effort::Thorough, *horizon).await {
+        if !self.reclaim(Effort::Thorough, horizon).await {
             return false;
         }
         let bytes = self.content().space().ok().as_ref().and_then(shortfall);
         let Some(bytes) = bytes.filter(|_| !self.0.keeper.room.rounds.is_wanted()) else { return true };
-        let (view, from) = (self.view(), *horizon);
-        let Some(later) = self.with_store(move |store| from.advance(&view, store, bytes)).await else {
+        if !self.advance(horizon, Protection::None, bytes, 0).await {
             return false;
-        };
+        }
         tracing::warn!("the disk is getting full; giving up the oldest versions and deleted files");
-        *horizon = later;
-        self.reclaim(Effort::Thorough, later).await;
+        self.reclaim(Effort::Thorough, horizon).await;
         true
     }
 
-    /// A round for the calls that wait for room on a disk that is not pressed. It moves `horizon` on only
-    /// for bytes that have been written, and only while that could make them fit.
-    async fn make_room(&self, horizon: &mut Horizon) {
-        let rounds = &self.0.keeper.room.rounds;
-        let (round, needed) = (rounds.begin(), rounds.take_needed_bytes());
-        loop {
-            let swept = self.find_waste(Effort::Thorough, *horizon).await;
-            let free = self.content().space().map_or(u64::MAX, |space| space.free_bytes);
-            let short = swept
-                .waste
-                .as_ref()
-                .map_or(0, |waste| needed.saturating_sub(free).saturating_sub(waste.bytes()));
-            let (view, from) = (self.view(), *horizon);
-            let advance = move |store: &Store| {
-                let is_worth_it = short > 0 && from.held_bytes(&view, store) >= short;
-                is_worth_it.then(|| from.advance(&view, store, short))?
+    /// See [`Horizon::advance`].
+    async fn advance(&self, horizon: &mut Horizon, of: Protection, bytes: u64, least_bytes: u64) -> bool {
+        let (view, mut later) = (self.view(), horizon.clone());
+        let advance =
+            move |store: &Store| later.advance(of, &view, store, bytes, least_bytes).then_some(later);
+        self.with_store(advance).await.map(|later| *horizon = later).is_some()
+    }
+
+    /// Sweeps for those who wait for room. It moves `horizon` on only for bytes that have been written, and only
+    /// while that could help them.
+    async fn make_room(&self, horizon: &mut Horizon) -> Swept {
+        let needs = self.0.keeper.room.rounds.take_needs();
+        'sweep: loop {
+            let swept = self.find_waste(Effort::Thorough, horizon).await;
+            let (Some(waste), Ok(space)) = (&swept.waste, self.content().space()) else { return swept };
+            let short_of = |bytes: u64| {
+                bytes.saturating_add(space.deficit_bytes).saturating_sub(space.free_bytes + waste.bytes())
             };
-            let Some(later) = self.with_store(advance).await else {
-                return self.compact(Effort::Thorough, swept, Some(round)).await;
-            };
-            tracing::warn!("a save does not fit; giving up the oldest versions and deleted files");
-            *horizon = later;
+            // Whose history may give way, how much should then be free, and the least that would be of use.
+            let mut claims = Vec::new();
+            let most = needs.values().copied().max().filter(|_| horizon.keeps_unprotected());
+            claims.extend(most.map(|bytes| (Protection::None, bytes, bytes)));
+            for (uid, bytes) in &needs {
+                claims.extend(uid.map(|uid| (Protection::Own(uid), bytes.saturating_add(SLACK_BYTES), 1)));
+            }
+            let usage = self.0.keeper.room.usage.lock().clone().filter(|_| is_pressed(&space));
+            for (uid, user) in usage.into_iter().flat_map(|usage| usage.users) {
+                let bytes = space.headroom_bytes + user.incoming_bytes.min(margin(&space));
+                claims.extend((user.incoming_bytes > 0).then_some((Protection::Own(uid), bytes, bytes)));
+            }
+            for (of, bytes, least) in claims {
+                if short_of(bytes) > 0 && self.advance(horizon, of, short_of(bytes), short_of(least)).await {
+                    tracing::warn!(protection = ?of, "a save does not fit; giving up the oldest versions and deleted files");
+                    continue 'sweep;
+                }
+            }
+            return swept;
         }
     }
 
     /// A round for a disk that is pressed.
-    pub(crate) async fn reclaim_everything(&self) {
-        let rounds = &self.0.keeper.room.rounds;
-        let (round, _) = (rounds.begin(), rounds.take_needed_bytes());
-        let sweep = self.find_waste(Effort::Thorough, Horizon::KEEP_NONE);
-        let swept = self.0.published.retired.during(|| self.view(), sweep).await;
+    async fn relieve(&self, horizon: &mut Horizon) {
+        let round = self.0.keeper.room.rounds.begin();
+        horizon.give_up_unprotected();
+        let swept = self.0.published.retired.during(|| self.view(), self.make_room(horizon)).await;
         self.compact(Effort::Thorough, swept, Some(round)).await;
     }
 
+    /// A round as on a disk that has always been pressed.
+    #[cfg(feature = "testing")]
+    pub(crate) async fn reclaim_everything(&self) {
+        let mut horizon = Horizon::default();
+        horizon.follow(true, Default::default);
+        self.relieve(&mut horizon).await;
+    }
+
     /// A round that no call is waiting for. False if its sweep failed.
-    async fn reclaim(&self, effort: Effort, horizon: Horizon) -> bool {
+    async fn reclaim(&self, effort: Effort, horizon: &mut Horizon) -> bool {
         let swept = self.find_waste(effort, horizon).await;
         let has_worked = swept.waste.is_some();
         self.compact(effort, swept, None).await;
         has_worked
     }
 
-    async fn find_waste(&self, effort: Effort, horizon: Horizon) -> Swept {
-        let started = Instant::now();
+    async fn find_waste(&self, effort: Effort, horizon: &mut Horizon) -> Swept {
+        let (started, room) = (Instant::now(), &self.0.keeper.room);
         tokio::join!(self.release_named_pins(), self.renew_loans());
-        if horizon != Horizon::KEEP_ALL {
-            self.discard_deleted_files(horizon).await;
+        let tight = self.content().space().ok().filter(|space| shortfall(space).is_some());
+        if effort == Effort::Thorough || tight.is_some() || !horizon.keeps_all() {
+            horizon.guarantee = self.guarantee().await;
         }
-        let site = self.clone();
+        if !horizon.keeps_all() {
+            self.discard_deleted_files(horizon.clone()).await;
+        }
+        let (site, line) = (self.clone(), horizon.clone());
         let sweep = move |store: &Store| {
-            store.sweep(effort, |keep| {
-                site.name_roots(horizon, keep);
+            let mut usage = tight.map(|_| Usage::default());
+            let waste = store.sweep(effort, |keep| {
+                site.name_roots(&line, &mut usage, keep);
                 Ok(())
-            })
+            });
+            (waste.inspect_err(cannot_reclaim).ok(), usage)
         };
-        let waste = self.with_store(sweep).await.inspect_err(cannot_reclaim).ok();
+        let (waste, usage) = self.with_store(sweep).await;
+        if let (Some(usage), Some(space)) = (&usage, &tight) {
+            horizon.learn(usage, space);
+        }
+        *room.usage.lock() = usage;
         Swept { waste, started }
     }
 
@@ -306,8 +363,9 @@ impl Site {
         let revivable: Vec<ObjectId> = blocking(move || {
             let tree = view.tree();
             let revivable = tree.retained_and_past(None).filter(|(_, needs, past)| {
+                let is_revivable = |content| needs.contains(&(content, Need::Revivable));
                 needs.iter().any(|&(_, need)| need == Need::Revivable)
-                    && !past.iter().any(|past| horizon.keeps(past))
+                    && !past.iter().any(|past| is_revivable(past.content) && horizon.keeps(past))
             });
             revivable.map(|(object, ..)| object).take(DISCARDS_PER_ROUND).collect()
         })
@@ -328,10 +386,11 @@ impl Site {
     /// From one view, since a rename can hand a content from one object to another at any time.
     ///
     /// Whoever found a content in an older view may pin it too late, and must check that it is still held.
-    fn name_roots(&self, horizon: Horizon, keep: &mut dyn FnMut(Content)) {
-        for (_, needs, past) in self.view().tree().retained_and_past(None) {
-            needs.into_iter().for_each(|(content, _)| keep(content));
-            past.into_iter().filter(|past| horizon.keeps(past)).for_each(|past| keep(past.content));
+    fn name_roots(&self, horizon: &Horizon, usage: &mut Option<Usage>, keep: &mut dyn FnMut(Content)) {
+        for holding in self.view().tree().holdings(None) {
+            holding.needs.iter().for_each(|&(content, _)| keep(content));
+            holding.past.iter().filter(|past| horizon.keeps(past)).for_each(|past| keep(past.content));
+            usage.iter_mut().for_each(|usage| usage.count(&holding, horizon, self.content()));
         }
     }
 

@@ -8,17 +8,22 @@
 //! A very large store takes an hour to sweep. A call outwaits that only if room may be on its way: if files
 //! have been deleted or replaced that no sweep has yet looked for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hawser_content::{Purpose, Space};
+use hawser_content::{Purpose, Saved, Space};
+use hawser_model::{Content, NodeId, codec};
+use hawser_net::Service;
 use hawser_tree::DraftId;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::BytesError;
-use crate::Site;
+use super::room::NEIGHBOUR_DEADLINE;
+use super::serve::Give;
+use crate::{Site, address_of};
 
 /// The longest that a call waits with no sign that room is on its way.
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -38,8 +43,8 @@ pub(super) struct Rounds {
     begun: AtomicU64,
     /// The latest round that a call has asked for.
     wanted: watch::Sender<u64>,
-    /// The most room that one of those calls needs for bytes that have been written.
-    needed_bytes: AtomicU64,
+    /// The most room that one of those calls needs for bytes that have been written, by its user if that is known.
+    needs: Mutex<BTreeMap<Option<u32>, u64>>,
     outlook: watch::Sender<Outlook>,
 }
 
@@ -64,8 +69,8 @@ impl Rounds {
         self.begun.fetch_add(1, Relaxed) + 1
     }
 
-    pub fn take_needed_bytes(&self) -> u64 {
-        self.needed_bytes.swap(0, Relaxed)
+    pub fn take_needs(&self) -> BTreeMap<Option<u32>, u64> {
+        std::mem::take(&mut self.needs.lock())
     }
 
     pub fn report(&self, round: u64, reclaimable_bytes: u64) {
@@ -76,9 +81,9 @@ impl Rounds {
         self.begun.load(Relaxed) + 1
     }
 
-    fn want(&self, round: u64, needed_bytes: u64) {
+    fn want(&self, round: u64, user: Option<u32>, bytes: u64) {
         if round >= self.next() {
-            self.needed_bytes.fetch_max(needed_bytes, Relaxed);
+            self.needs.lock().entry(user).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
         }
         self.wanted.send_if_modified(|wanted| std::mem::replace(wanted, round.max(*wanted)) < round);
     }
@@ -115,9 +120,31 @@ impl Outlook {
     }
 }
 
+/// Whose saves this node is securing.
+#[derive(Default)]
+pub(super) struct Savers(Mutex<Vec<(Content, u32)>>);
+
+impl Savers {
+    pub fn of(&self, content: Content) -> Option<u32> {
+        self.0.lock().iter().find(|(saved, _)| *saved == content).map(|(_, uid)| *uid)
+    }
+}
+
+struct Saving<'a>(&'a Savers, (Content, u32));
+
+impl Drop for Saving<'_> {
+    fn drop(&mut self) {
+        let mut savers = self.0.0.lock();
+        if let Some(index) = savers.iter().position(|it| *it == self.1) {
+            savers.swap_remove(index);
+        }
+    }
+}
+
 /// One call's wait for room on this node's disk.
 pub struct RoomSearch<'a> {
     site: &'a Site,
+    user: Option<u32>,
     bytes: u64,
     /// How much of that is worth giving up history for.
     needed_bytes: u64,
@@ -136,16 +163,16 @@ struct Waiting {
 }
 
 impl Site {
-    /// For a call that needs about `bytes`, and may meet [`BytesError::Full`].
-    pub fn search_for_room(&self, bytes: u64) -> RoomSearch<'_> {
+    /// For a call that needs about `bytes`, and may meet [`BytesError::Full`]. The new history of `user` may give way to it.
+    pub fn search_for_room(&self, user: Option<u32>, bytes: u64) -> RoomSearch<'_> {
         let bytes = bytes.max(LEAST_BYTES);
-        RoomSearch { site: self, bytes, needed_bytes: bytes, waiting: None, is_over: false }
+        RoomSearch { site: self, user, bytes, needed_bytes: bytes, waiting: None, is_over: false }
     }
 
     /// Fails unless this node has, or can reclaim, room for a save of `bytes`. Nothing has been written, so no
-    /// history gives way for it.
-    pub async fn admit(&self, bytes: u64) -> Result<(), BytesError> {
-        let mut room = RoomSearch { needed_bytes: 0, ..self.search_for_room(bytes) };
+    /// more history gives way for it than for the least save.
+    pub async fn admit(&self, uid: u32, bytes: u64) -> Result<(), BytesError> {
+        let mut room = RoomSearch { needed_bytes: LEAST_BYTES, ..self.search_for_room(Some(uid), bytes) };
         loop {
             match self.content().admit(bytes, Purpose::Save).map_err(BytesError::from) {
                 Err(BytesError::Full)
@@ -153,6 +180,21 @@ impl Site {
                 admitted => return admitted,
             }
         }
+    }
+
+    /// Like [`Self::secure`]. A neighbour that is full may give up the new history of `uid` for it.
+    pub async fn secure_for(&self, uid: u32, saved: &Saved) -> Result<(), BytesError> {
+        let savers = &self.0.keeper.room.savers;
+        savers.0.lock().push((saved.content, uid));
+        let _saving = Saving(savers, (saved.content, uid));
+        self.secure(saved).await
+    }
+
+    /// The user for whom `node` is securing `content`.
+    pub(super) async fn ask_saver(&self, node: NodeId, content: Content) -> Option<u32> {
+        let node = self.nodes().iter().find(|it| it.member.id == node).map(address_of)?;
+        let answer = self.ask(&node, Service::Content, codec::encode(&Give::Saver(content)).into());
+        timeout(NEIGHBOUR_DEADLINE, answer).await.ok()??
     }
 
     fn begin_waiting(&self) -> Waiting {
@@ -212,7 +254,7 @@ impl RoomSearch<'_> {
                 }
                 Advice::Wait => {}
                 _ if is_offloading => site.content().hurry_offload(),
-                Advice::Sweep => rounds.want(waiting.round, self.needed_bytes),
+                Advice::Sweep => rounds.want(waiting.round, self.user, self.needed_bytes),
                 Advice::GiveUp => {
                     let hope = std::mem::take(&mut waiting.deleted_bytes);
                     if hope < LEAST_BYTES

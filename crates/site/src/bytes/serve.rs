@@ -55,6 +55,8 @@ pub(super) enum Give {
     Repair(BlobId),
     /// The reply is `Vec<Content>`: what it has open and lacks.
     Borrowed,
+    /// The reply is `Option<u32>`: the user who is saving this there.
+    Saver(Content),
 }
 
 impl Site {
@@ -75,7 +77,13 @@ impl Site {
             Ok(Keep::Whole { contents, purpose, offered }) => {
                 let bytes = contents.iter().fold(0, |sum, content| content.size.saturating_add(sum));
                 let mut pulled = self.vouch(&contents, purpose, offered, from).await;
-                let mut room = self.search_for_room(bytes);
+                let saver = match (&pulled, &contents[..]) {
+                    (Err(Trouble::Local(BytesError::Full)), &[content]) => {
+                        self.ask_saver(from, content).await
+                    }
+                    _ => None,
+                };
+                let mut room = self.search_for_room(saver, bytes);
                 while let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose)
                     && room.find().await
                 {
@@ -135,6 +143,7 @@ impl Site {
                 store.note_loss(id);
                 codec::encode(&())
             }
+            Ok(Give::Saver(content)) => codec::encode(&site.0.keeper.room.savers.of(content)),
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
             Ok(Give::Borrowed) => codec::encode(&site.0.keeper.reach.borrowed(store)),

@@ -140,7 +140,7 @@ async fn a_node_that_has_no_tree_yet_waits_for_it_before_it_looks_for_room() {
     }
     group.restart(0).await;
     let site = group.site(0);
-    let mut room = site.search_for_room(1);
+    let mut room = site.search_for_room(None, 1);
     let mut finding = Box::pin(room.find());
     assert_waits("the search", &mut finding).await;
     group.restart(1).await;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use conflicts::{Conflict, ConflictKind};
 pub(crate) use names::{Directory, Thing};
-pub use past::Past;
+pub use past::{Holding, Past};
 pub use progress::{DraftInfo, Need, Want};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};

@@ -27,6 +27,7 @@ fn has_cause(evidence: &Evidence, call: &Call, kind: &str) -> bool {
     };
     match kind {
         "no-majority" | "behind" => ever(evidence, &call.node, start, call.end, |it| it.is_degraded()),
+        "disk-full" => ever(evidence, &call.node, start, call.end, |it| it.is_full()),
         "forked" => evidence.may_be_forked(start, call.end),
         "older-than-log" => evidence.may_be_adopting(start, call.end),
         "retired" => evidence.is_retired(call.site(), call.end),

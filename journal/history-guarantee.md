@@ -1,0 +1,36 @@
+# History is not free space
+
+**Problem.** A tight disk gave up the oldest history, and a pressed one all of it, before any writer was refused. Files replicate, so one user
+who filled a disk erased everybody's way back at every site, with no alarm (`pilot/full-disk-erases-others-history`: 2 MiB, a minute old, lost at
+both sites). Ransomware does just that: it overwrites, and doubles what is stored.
+
+**The hard part** is a user's own new versions. Carol must get room by deleting the files that she has just written. Alice has also just deleted
+a new file of her own, and Carol must not get that room. The two versions look the same; what differs is who is acting.
+
+| Option | Outcome |
+|---|---|
+| Own new versions are always free | Fails the script by its story: Alice's are new. |
+| Those of the user with the most new bytes are free | Rejected on paper. It is a guess, and wrong if Alice has large files, or another program fills the disk. |
+| Count each user's writes, and free as much of theirs | Rejected on paper. It needs a counter on the write path, and 100 MB of history cannot be freed by 20 MB of writes. |
+| Whatever ends after the disk got tight, by the stamps | Rejected on paper. A site whose clock is a minute ahead would lose its last minute. |
+| Free them only by their author's doing | Chosen. |
+
+That doing is either of two things. The author ends the version while the disk is tight, which is told by a frontier of the log and not by a clock.
+Or a save of the author's waits for room: on this node, on a neighbour (which is asked whose it is), or on its way from another site. One case was added
+on reflection: a job that rewrites a file all day would hold the disk at the tight mark until its versions were a day old and protected. So whoever
+turns over more than the disk's margin gives up their earlier new versions too.
+
+**Age.** A stamp is by the clock of the site that made it, and a vessel's may be years out. A version's week is over only if the log's marks, which count
+running time, say so too. Those date only commits, so each node also notes frontiers in memory, for a vessel that is away. "Current a day ago" is taken as
+"saved over a day ago", which protects more, and never lapses in the middle of an attack.
+
+**Root.** At first root's delete freed every version of the file. But the natural answer to ransomware is to delete its output as root, on a pressed
+disk, and that would have erased the originals at once. Now it frees only what root deleted, and what was its author's own to give up. Root's own
+new versions have no protection: `history_gives_way_oldest_first_and_all_of_it_before_a_save_is_refused` demands that they go while root is idle.
+
+**What followed.** A new node copied history page by page along with the files. Protected history cannot make way afterwards, so a small disk could
+have been left without room for the files. It now copies the files first.
+
+**Removing a node that is down** looked only for the versions that are shown (`history/removing-a-silent-node-drops-history`). A site does not record
+which old versions it ever had, and to count all that it lacks would refuse every removal on a vessel. So it counts those that no other site
+answers for. Versions that full disks gave up count too, and cost a needless `--lose-files`.
