@@ -33,4 +33,5 @@ have been left without room for the files. It now copies the files first.
 
 **Removing a node that is down** looked only for the versions that are shown (`history/removing-a-silent-node-drops-history`). A site does not record
 which old versions it ever had, and to count all that it lacks would refuse every removal on a vessel. So it counts those that no other site
-answers for. Versions that full disks gave up count too, and cost a needless `--lose-files`.
+answers for. At first versions that full disks had given up counted too. Then every removal for a month after a full disk would have needed
+`--lose-files`, and taught people to add it. So the site log now notes when history last gave way.

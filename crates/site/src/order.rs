@@ -7,7 +7,7 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{At, Call, CallError, Event, Ino, RenameMode, Stopwatch};
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::{Cargo, release_history};
+use crate::bytes::{Cargo, note_thinned, release_history};
 use crate::leases;
 use crate::locks::{self, Family, Fence, Holding, Lock, losses};
 use crate::poison::{self, StepId};
@@ -58,6 +58,8 @@ pub(crate) enum Order {
     Nothing,
     /// An administrator lets full disks give up the history so far, of one user or of all.
     ReleaseHistory { user: Option<u32>, up_to: Frontier },
+    /// A disk has given up some of the history so far.
+    ThinnedHistory(Frontier),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -184,6 +186,8 @@ pub(crate) enum Row {
     Retired = 21,
     /// See [`Order::ReleaseHistory`].
     ReleasedHistory = 37,
+    /// See [`Order::ThinnedHistory`].
+    ThinnedHistory = 38,
 }
 
 impl Row {
@@ -368,6 +372,10 @@ impl Executor<'_> {
             }
             Order::ReleaseHistory { user, ref up_to } => {
                 release_history(&mut self.txn, user, up_to);
+                Answer::Done
+            }
+            Order::ThinnedHistory(ref at) => {
+                note_thinned(&mut self.txn, at);
                 Answer::Done
             }
             Order::ClearPoison => {

@@ -14,7 +14,7 @@ END
 users
 must writes "$alice" scan 50; must writes "$alice" survey 50; settle
 must writes "$carol" scan 1; must as "$carol" rm "$B/all/survey"; settle
-has_lost() { on bergen-1 history "all/$1" | grep "its bytes are not here"; }
+has_lost() { must on bergen-1 history "all/$1"; grep "its bytes are not here" "$T/must.out"; }
 fills "$carol"
 { has_lost scan || has_lost survey || ! is_kept bergen-1; } && shows "Alice's versions are gone"
 

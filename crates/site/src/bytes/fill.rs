@@ -34,7 +34,7 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// With more changes or missed reads than this waiting, they are left to a sweep.
 pub(super) const MAX_SUSPECTS: usize = 1 << 18;
 
-const OBJECTS_PER_PAGE: usize = 512;
+pub(super) const OBJECTS_PER_PAGE: usize = 512;
 
 /// The wait before another sweep, which doubles while a voter's sweeps leave something lacking.
 const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
@@ -400,23 +400,8 @@ impl Site {
         if filled == Filled::NoRoom { Filled::NoRoomForHistory } else { filled }
     }
 
-    /// How many old versions and deleted files are on no node that is up, of those that no other site answers for: what
-    /// was saved here, and at the primary what retired sites saved. `None` if one of those nodes does not say.
-    pub(crate) async fn count_history_out_of_reach(&self) -> Option<usize> {
-        let (mut after, mut count) = (None, 0);
-        loop {
-            let view = self.view();
-            let (last, lacked) = self.with_store(move |store| own_history_lacked(&view, store, after)).await;
-            for contents in lacked.chunks(OBJECTS_PER_PAGE) {
-                count += contents.len() - self.on_neighbours(contents).await?.len();
-            }
-            let Some(last) = last else { return Some(count) };
-            after = Some(last);
-        }
-    }
-
     /// Those of `contents` that a neighbour has. `None` if one that is up does not say.
-    async fn on_neighbours(&self, contents: &[Content]) -> Option<Vec<Content>> {
+    pub(super) async fn on_neighbours(&self, contents: &[Content]) -> Option<Vec<Content>> {
         let replies: Vec<Vec<bool>> = self.ask_all(&Give::Census(contents.to_vec())).await?;
         let is_held = |number: &usize| replies.iter().any(|has| has.get(*number) == Some(&true));
         Some((0..contents.len()).filter(is_held).map(|number| contents[number]).collect())
@@ -504,22 +489,7 @@ fn page(view: &View, store: &Store, after: Option<ObjectId>) -> Page {
     Page { last, needed: lacking(store, needed.into_iter()), history }
 }
 
-/// The last of the next page of objects, and what this node lacks of the past that its site answers for.
-fn own_history_lacked(
-    view: &View,
-    store: &Store,
-    after: Option<ObjectId>,
-) -> (Option<ObjectId>, Vec<Content>) {
-    let (tree, mut last) = (view.tree(), None);
-    let page = tree.holdings(after).take(OBJECTS_PER_PAGE).inspect(|holding| last = Some(holding.object));
-    let members = tree.members();
-    let is_own = |site| site == tree.site() || tree.is_primary() && members.iter().all(|it| it.id != site);
-    let own = page.flat_map(|holding| holding.past).filter(|past| is_own(past.saved.site));
-    let lacked = lacking(store, own.map(|past| past.content));
-    (last, lacked)
-}
-
-fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> Vec<Content> {
+pub(super) fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> Vec<Content> {
     let distinct: HashSet<_> = contents.collect();
     distinct.into_iter().filter(|&content| !store.holds(content).unwrap_or(false)).collect()
 }

@@ -387,10 +387,19 @@ impl Site {
     ///
     /// Whoever found a content in an older view may pin it too late, and must check that it is still held.
     fn name_roots(&self, horizon: &Horizon, usage: &mut Option<Usage>, keep: &mut dyn FnMut(Content)) {
-        for holding in self.view().tree().holdings(None) {
+        let (view, store, mut gives_up) = (self.view(), self.content(), false);
+        for holding in view.tree().holdings(None) {
             holding.needs.iter().for_each(|&(content, _)| keep(content));
-            holding.past.iter().filter(|past| horizon.keeps(past)).for_each(|past| keep(past.content));
-            usage.iter_mut().for_each(|usage| usage.count(&holding, horizon, self.content()));
+            for past in &holding.past {
+                match horizon.keeps(past) {
+                    true => keep(past.content),
+                    false => gives_up = gives_up || store.holds(past.content).unwrap_or(false),
+                }
+            }
+            usage.iter_mut().for_each(|usage| usage.count(&holding, horizon, store));
+        }
+        if gives_up {
+            self.report_thinning(&view);
         }
     }
 
