@@ -307,6 +307,7 @@ impl Writer {
     fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
         self.head.lamport = self.head.lamport.max(entry.lamport);
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
+        tree.note_dates(entry);
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }

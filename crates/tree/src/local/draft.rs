@@ -119,6 +119,19 @@ impl View<'_> {
             .collect()
     }
 
+    /// The drafts that have only new, closed files, of which some are in `directory`.
+    /// Logged after a time that is set on that, they would move it at other sites.
+    pub(super) fn new_files_in(&self, directory: ObjectId) -> Vec<DraftId> {
+        let is_meant = |draft: &Draft| {
+            let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
+            let slots = Vec::from_iter(sketches.flat_map(|sketch| sketch.slots));
+            slots.iter().all(|slot| slot.before == Before::New && slot.hold.is_none())
+                && slots.iter().flat_map(|slot| &slot.now).any(|face| face.place.parent == directory)
+        };
+        let waiting = self.all_drafts().into_iter().filter(|(_, it)| it.timer.is_some() && !it.is_in_doubt);
+        waiting.filter(|(_, draft)| is_meant(draft)).map(|(id, _)| id).collect()
+    }
+
     /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.
     pub(super) fn sealable_drafts(&self) -> Vec<DraftId> {
         self.all_drafts().into_iter().filter(|(_, draft)| !draft.is_stuck).map(|(id, _)| id).collect()

@@ -262,8 +262,9 @@ impl Edit<'_, '_> {
             face.mtime =
                 changes.iter().filter_map(|change| face.attrs.apply(change)).last().unwrap_or(face.mtime);
             if face.is_directory() && mtime.is_some() {
-                let key = Key::of(face.seen.object);
-                self.tree.txn.delete(Table::Listed, key);
+                let directory = face.seen.object;
+                self.tree.set_date(directory, None);
+                self.follows.extend(self.tree.view().new_files_in(directory));
             }
         }
         Ok(ino)

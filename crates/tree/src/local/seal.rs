@@ -191,7 +191,8 @@ impl Tree<'_> {
                         emit(seen, Action::ReplaceAttrs(attrs));
                         changes.clear();
                     }
-                } else if before.mtime != mtime {
+                } else if before.mtime != mtime || face.is_directory() && view.has_unlogged_date(seen.object)
+                {
                     changes.push(AttrChange::Mtime(mtime));
                 }
                 changes

@@ -73,10 +73,10 @@ impl Tree<'_> {
             && is.is_directory()
             && was.mtime != is.mtime
         {
-            self.txn.delete(Table::Listed, Key::of(id));
+            self.note_other_time(id);
         }
         self.index_inodes(id, &was, &is);
-        let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is) };
+        let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is, &new) };
         self.index_vacancies(id, &old, &new);
         self.index_remains(id, &old, &new);
         self.touched.awaited.exchange(&old, &new);
@@ -153,7 +153,13 @@ impl Tree<'_> {
         }
     }
 
-    fn index_names(&mut self, id: ObjectId, was: &[Face], is: &[Face]) -> Vec<(ObjectId, Key)> {
+    fn index_names(
+        &mut self,
+        id: ObjectId,
+        was: &[Face],
+        is: &[Face],
+        record: &Record,
+    ) -> Vec<(ObjectId, Key)> {
         let rules = self.header.names;
         let key_of = |face: &Face| name_key(face.place.parent, &rules.key(face.place.name.as_bytes()));
         let changed =
@@ -191,7 +197,7 @@ impl Tree<'_> {
                 self.header.shared_places + u64::from(shared(&new)) - u64::from(shared(&old));
             self.flag(Table::Contested, &key, old.len() > 1, new.len() > 1);
             self.put_list(Table::Names, &key, &new);
-            self.txn.put(Table::Listed, Key::of(changed.place.parent), &self.now);
+            self.note_listing(changed.place.parent, record);
             parents.push((changed.place.parent, key));
         }
         parents

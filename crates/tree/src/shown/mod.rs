@@ -11,6 +11,7 @@ pub(crate) mod face;
 pub(crate) mod frozen;
 pub(crate) mod guard;
 pub(crate) mod index;
+pub(crate) mod listing;
 pub(crate) mod locked_names;
 pub(crate) mod record;
 pub(crate) mod renamed;

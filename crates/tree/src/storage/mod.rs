@@ -39,7 +39,7 @@ pub enum Table {
     Names = 4,
     /// Inode number → the object that shows it.
     Inodes = 5,
-    /// Directory → when its listing last changed here.
+    /// Directory → when its listing last changed here, and whether a time that was set on it stands.
     Listed = 6,
     /// A bounded memory of inode numbers that were unlinked here.
     Unlinked = 7,

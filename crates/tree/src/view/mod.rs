@@ -306,13 +306,13 @@ impl<'a> View<'a> {
         let leader = thing.leader().clone();
         let record = self.record(leader.seen.object);
         let directories = thing.faces.iter().filter(|face| face.is_directory());
-        let listed =
-            directories.filter_map(|face| load(self.rows, Table::Listed, Key::of(face.seen.object))).max();
+        let listings = Vec::from_iter(directories.filter_map(|face| self.listing(face.seen.object)));
+        let listed = listings.iter().filter(|it| !it.is_dated).map(|it| it.changed).max();
         Item {
             ino: thing.ino(),
             seen: leader.seen,
             mtime: listed.unwrap_or(leader.mtime),
-            ctime: listed.map_or(record.ctime, |listed| record.ctime.max(listed)),
+            ctime: listings.iter().map(|it| it.changed).fold(record.ctime, Time::max),
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),

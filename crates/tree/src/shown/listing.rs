@@ -1,0 +1,96 @@
+//! The modification time that a directory shows.
+//!
+//! Invariant: a time that was set on purpose stands at every site, until a name comes or goes that its setter's site
+//! had not changed before setting it. From then on each site shows when its own listing last changed.
+//!
+//! So `cp -a` dates a folder 2009 after filling it, and a vessel still shows 2009 when the last file lands there a day later.
+
+use hawser_model::{Action, Added, AttrChange, Entry, Lamport, ObjectId, SiteId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::shown::record::Record;
+use crate::storage::{Key, Table, load};
+use crate::{Event, Tree, View};
+
+/// One row of `Table::Listed`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// When a name last came or went here.
+    pub changed: Time,
+    /// The directory shows its version's time, and not that.
+    #[serde(with = "Added::<9317>")]
+    pub is_dated: bool,
+    /// The entry that last gave it a time. `None` while that is still a draft.
+    #[serde(with = "Added::<9318>")]
+    dated_by: Option<(Lamport, SiteId)>,
+}
+
+impl View<'_> {
+    pub(crate) fn listing(&self, directory: ObjectId) -> Option<Listing> {
+        load(self.rows, Table::Listed, Key::of(directory))
+    }
+
+    /// The timestamp of the entry that last gave a directory its time, if this site knows it.
+    pub fn dated_at(&self, directory: ObjectId) -> Option<Lamport> {
+        Some(self.listing(directory)?.dated_by?.0)
+    }
+
+    /// Whether other sites have yet to hear that its time was set. It may be the very time that it had before.
+    pub(crate) fn has_unlogged_date(&self, directory: ObjectId) -> bool {
+        self.listing(directory).is_some_and(|it| it.is_dated && it.dated_by.is_none())
+    }
+}
+
+impl Tree<'_> {
+    /// Notes the directories to which `entry` gives a time. Call it once, before the entry is shown.
+    pub fn note_dates(&mut self, entry: &Entry) {
+        let sets_time = |changes: &[AttrChange]| changes.iter().any(|it| matches!(it, AttrChange::Mtime(_)));
+        for op in &entry.ops {
+            let (id, dated_by) = (op.seen.object, Some((entry.lamport, entry.id.origin.site)));
+            let changes = match &op.action {
+                Action::Create { body, .. } if body.is_directory() => {
+                    self.set_date(id, dated_by);
+                    continue;
+                }
+                Action::SetAttrs(changes) => changes,
+                Action::SetAccess(access) => &access.changes,
+                _ => continue,
+            };
+            if sets_time(changes) && self.view().listing(id).is_some() {
+                self.set_date(id, dated_by);
+                self.view().inodes_of(id).into_iter().for_each(|ino| self.touched.add(Event::Inode(ino)));
+            }
+        }
+    }
+
+    pub(crate) fn set_date(&mut self, directory: ObjectId, dated_by: Option<(Lamport, SiteId)>) {
+        let listing = Listing { changed: self.now, is_dated: true, dated_by };
+        self.txn.put(Table::Listed, Key::of(directory), &listing);
+    }
+
+    /// Notes that a directory's version has another time, which may be by no new entry: a whole state can bring one.
+    /// A name that has changed in this very command counts as later.
+    pub(crate) fn note_other_time(&mut self, directory: ObjectId) {
+        if let Some(old) = self.view().listing(directory).filter(|old| old.changed != self.now) {
+            self.set_date(directory, old.dated_by);
+        }
+    }
+
+    /// Notes that a name has come or gone, by which its object has come to have `record`.
+    pub(crate) fn note_listing(&mut self, directory: ObjectId, record: &Record) {
+        let old = self.view().listing(directory);
+        let dated_by = old.and_then(|old| old.dated_by);
+        let is_dated = old.is_some_and(|old| old.is_dated)
+            && last_naming(record)
+                .zip(dated_by)
+                .is_some_and(|(named, dated)| named.1 == dated.1 && named.0 <= dated.0);
+        self.txn.put(Table::Listed, Key::of(directory), &Listing { changed: self.now, is_dated, dated_by });
+    }
+}
+
+/// The last entry that made, moved or removed an object, unless a draft has it.
+fn last_naming(record: &Record) -> Option<(Lamport, SiteId)> {
+    let branches = &record.object.as_ref().filter(|_| record.draft().is_none())?.branches;
+    let removals = branches.iter().filter_map(|it| it.removal()).map(|it| (it.lamport, it.by.site));
+    branches.iter().map(|it| (it.arrival.lamport, it.arrival.by.site)).chain(removals).max()
+}
