@@ -50,7 +50,7 @@ One dependency is left: a directory's move reads the ancestors of its target.
   site deleting the original and another deleting the copy would lose both.
 - **The modification time belongs to the version**, not the file. While new bytes are on their way, the old ones must not
   be shown with the new time: `make` and `rsync` would never notice the real change.
-- **Directories' times are local.** Replicating them would make every create write its parent.
+- **Directories' times are local.** Replicating them would make every create write its parent. One that is set on purpose [now reaches every site](import-and-restore.md).
 - **Conflict names are not stored**, so a lookup must parse its way back to the contested name. A shortened name ends in
   a hash of the full one for that purpose, which also keeps two long names' copies from colliding.
 - **A full disk may drop a deleted version that a move later revives.** The rules cannot put the older version back by

@@ -208,7 +208,7 @@ pub(crate) struct Seed {
 pub(crate) struct Import {
     #[command(flatten)]
     pub(crate) node: Running,
-    /// A directory whose contents to load, or - for a tar stream on standard input
+    /// A directory whose contents to load, or - for a tar stream on standard input, plain or in gzip, bzip2, xz or zstd
     pub(crate) source: PathBuf,
     /// The directory of the tree to load into, by default its root. It is made if it is missing
     #[arg(long, value_name = "PATH")]

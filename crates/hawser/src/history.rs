@@ -96,6 +96,10 @@ fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
         restored => writeln!(out, "Restored {} at {}.", count(restored, "item"), plain(&report.path))?,
     }
     report.renamed.iter().try_for_each(|path| writeln!(out, "  under another name: {}", plain(path)))?;
+    report
+        .altered
+        .iter()
+        .try_for_each(|path| writeln!(out, "  with another owner or other rights: {}", plain(path)))?;
     report.excuses.iter().try_for_each(|excuse| writeln!(out, "  left out {}", plain(excuse)))
 }
 

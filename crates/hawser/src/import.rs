@@ -53,18 +53,24 @@ pub(crate) fn import(args: Import) -> Result<()> {
         say!("The archive does not say who may enter these directories, so only you may:");
         progress.closed.iter().for_each(|path| say!("  {}", plain(path)));
     }
-    if outcome.is_ok() && progress.failed > 0 {
+    if !progress.remarks.is_empty() {
+        say!("The destination differs from the source in what it had before:");
+        progress.remarks.iter().for_each(|remark| say!("  {}", plain(remark)));
+    }
+    if outcome.is_ok() && !progress.is_exact() {
         bail!(
-            "{} could not be imported\nhint: an import never replaces a file or changes anybody's rights; mend these and run it again",
-            progress.failed
+            "{} could not be imported{}\nhint: an import never replaces a file or changes anybody's rights; mend these and run it again",
+            progress.failed + progress.altered,
+            if progress.altered > 0 { " exactly" } else { "" }
         );
     }
     outcome
 }
 
-fn summary(ImportProgress { imported, bytes, unchanged, failed, .. }: &ImportProgress) -> String {
+fn summary(ImportProgress { imported, bytes, unchanged, failed, altered, .. }: &ImportProgress) -> String {
+    let altered = if *altered > 0 { format!("; {altered} not as in the source") } else { String::new() };
     format!(
-        "Imported {imported} ({:.1} MB); {unchanged} were there already; {failed} left out.",
+        "Imported {imported} ({:.1} MB); {unchanged} were there already; {failed} left out{altered}.",
         *bytes as f64 / 1e6
     )
 }

@@ -126,7 +126,12 @@ fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
             }
         }
     }
-    Ok(Found { path, mtime: Time::from_parts(stat.mtime(), stat.mtime_nsec() as u32), attrs })
+    Ok(Found {
+        path,
+        mtime: Time::from_parts(stat.mtime(), stat.mtime_nsec() as u32),
+        attrs,
+        losses: Vec::new(),
+    })
 }
 
 /// A file that fails at its end unless it is still as it was listed. People may be working in the source.

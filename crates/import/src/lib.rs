@@ -1,16 +1,17 @@
 //! Loads a directory or a tar stream into a site, far faster than copying it through the mount.
 //!
 //! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
-//! majority, and still earlier ones are named. Nothing that the tree had before is replaced or opened up, and a file
-//! that is there with the same size, time and rights is not read again, so an import that was interrupted is simply run again.
+//! majority, and still earlier ones are named. Nothing that the tree had before is replaced or opened up, so an
+//! import that was interrupted is simply run again. All that is not carried over exactly is in its [`Progress`].
 
 mod archive;
+mod attributes;
 mod directory;
 mod handle;
 mod header;
 mod memory;
 mod packer;
-mod pax;
+mod report;
 
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -19,22 +20,19 @@ use hawser_content::Purpose;
 use hawser_model::Name;
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_site::Site;
-use hawser_tree::CallError;
-use serde::{Deserialize, Serialize};
+use hawser_tree::{CallError, placeholder};
 use tokio::sync::{mpsc, watch};
 
 pub use header::{TAR_BLOCK_BYTES, tar_header};
-use memory::Paths;
 use packer::{Batch, Packer};
+pub use report::Progress;
+use report::{Extent, Finding, Ledger};
 
 /// Batches that may wait for each of the two later stages.
 const BATCHES_AHEAD: usize = 16;
 
 /// The most in one command, at a site that is otherwise idle. The first save after that waits for them all.
 const BATCHES_AT_ONCE: usize = 8;
-
-/// Further problems are only counted.
-const PROBLEMS_LISTED: usize = 100;
 
 /// Where the files come from.
 pub enum Source {
@@ -45,25 +43,8 @@ pub enum Source {
         /// The node's own data, which is never imported.
         data: PathBuf,
     },
-    /// An uncompressed tar stream.
+    /// A tar stream, which may be compressed.
     Tar(Box<dyn Read + Send>),
-}
-
-/// How far an import has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// Files, directories and links that are now in the tree, and durable.
-    pub imported: u64,
-    /// The size of those that were read.
-    pub bytes: u64,
-    /// Files that were there already.
-    pub unchanged: u64,
-    /// Things that were left out.
-    pub failed: u64,
-    /// What went wrong with the first of them.
-    pub problems: Vec<String>,
-    /// The first of the directories that the source did not describe, and that are therefore closed.
-    pub closed: Vec<String>,
 }
 
 /// Why an import stopped. What it had counted as imported stays.
@@ -87,6 +68,12 @@ pub enum Error {
          hint: name a new directory with --to, or give the destination the same owner, mode and access list"
     )]
     OpenDestination,
+    /// Too much depends on what an archive has yet to say.
+    #[error(
+        "over a million things wait for the archive to say who may enter their directories\n\
+         hint: name a new directory with --to, or make an archive that begins with its top directory"
+    )]
+    TooManyWaiting,
     /// Nobody is waiting for it any more.
     #[error("the import was abandoned")]
     Abandoned,
@@ -106,17 +93,19 @@ pub async fn import(
     let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
     let reader = site.clone();
     let reading = tokio::task::spawn_blocking(move || {
-        let mut packer = Packer::new(reader, to, owner, sender);
+        let mut packer = Packer::new(reader, to, owner, matches!(source, Source::Tar(_)), sender);
         let read = match source {
             Source::Directory { path, data } => directory::read(&path, &data, &mut packer),
             Source::Tar(stream) => archive::read(stream, &mut packer),
         };
         // What was read whole before an error is kept.
-        read.and_then(|()| packer.finish()).and(packer.send())
+        read.and_then(|()| packer.finish()).and(packer.give_up()).and(packer.send())
     });
     let (secured, to_load) = mpsc::channel(BATCHES_AHEAD);
+    let mut ledger = Ledger::default();
     let (securing, loading) =
-        tokio::join!(secure(site, batches, secured), load(site, to_load, owner, progress));
+        tokio::join!(secure(site, batches, secured), load(site, to_load, owner, &mut ledger, progress));
+    progress.send_replace(ledger.close());
     loading.and(securing)?;
     reading.await.expect("reading does not panic")
 }
@@ -144,10 +133,10 @@ async fn load(
     site: &Site,
     mut secured: mpsc::Receiver<Batch>,
     owner: (u32, u32),
+    ledger: &mut Ledger,
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     let (mut batches, mut position, mut at_once) = (Vec::new(), site.view().position(), 1);
-    let mut refused = Paths::default();
     while secured.recv_many(&mut batches, at_once).await > 0 {
         let shipments: Vec<_> = batches.iter().flat_map(|batch| &batch.shipments).cloned().collect();
         let mut outcomes = Vec::new().into_iter();
@@ -158,49 +147,38 @@ async fn load(
             };
             outcomes = replies.into_iter();
         }
-        progress.send_modify(|progress| {
-            batches.drain(..).for_each(|batch| progress.add(batch, &mut outcomes, &mut refused))
-        });
+        batches.drain(..).for_each(|batch| account(ledger, batch, owner, &mut outcomes));
+        progress.send_replace(ledger.counts.clone());
         let before = std::mem::replace(&mut position, site.view().position());
         at_once = if position.0 - before.0 > 1 { 1 } else { (at_once + 1).min(BATCHES_AT_ONCE) };
     }
     Ok(())
 }
 
-impl Progress {
-    fn add(
-        &mut self,
-        batch: Batch,
-        outcomes: &mut impl Iterator<Item = Result<(), CallError>>,
-        refused: &mut Paths,
-    ) {
-        let Batch { shipments, saved, unchanged, mut problems, closed, repeated, .. } = batch;
-        for path in repeated.iter().filter(|path| refused.remove(path)) {
-            self.failed -= 1;
-            let start = format!("{}: ", spell(path));
-            self.problems.extract_if(.., |problem| problem.starts_with(&start)).next();
-        }
-        let goods =
-            shipments.iter().flat_map(|shipment| shipment.goods.iter().map(move |thing| (shipment, thing)));
-        for ((shipment, thing), outcome) in goods.zip(outcomes) {
-            match outcome {
-                Ok(()) => self.imported += 1,
-                Err(error) => {
-                    let path = shipment.directory.iter().chain([&thing.name]);
-                    refused.insert(path.clone());
-                    problems.push(format!("{}: {error}", spell(path)));
-                }
+fn account(
+    ledger: &mut Ledger,
+    batch: Batch,
+    owner: (u32, u32),
+    outcomes: &mut impl Iterator<Item = Result<(), CallError>>,
+) {
+    let Batch { shipments, saved, unchanged, findings, .. } = batch;
+    findings.into_iter().for_each(|(path, finding)| ledger.note(path, finding));
+    let goods = shipments.iter().flat_map(|it| it.goods.iter().map(move |thing| (&it.directory, thing)));
+    for ((directory, thing), outcome) in goods.zip(outcomes) {
+        match outcome {
+            // The directory that it stands for has yet to come.
+            Ok(()) if thing.body.is_directory() && thing.attrs == placeholder(owner, &thing.name) => {}
+            Ok(()) => ledger.counts.imported += 1,
+            Err(error) => {
+                let path = join(directory.iter().chain([&thing.name]));
+                ledger.note(path, Finding::Short(Extent::Whole, error.to_string()));
             }
         }
-        self.bytes += saved.iter().map(|saved| saved.content.size).sum::<u64>();
-        self.unchanged += unchanged;
-        self.failed += problems.len() as u64;
-        self.problems.extend(problems);
-        self.problems.truncate(PROBLEMS_LISTED);
-        self.closed.extend(closed);
     }
+    ledger.counts.bytes += saved.iter().map(|saved| saved.content.size).sum::<u64>();
+    ledger.counts.unchanged += unchanged;
 }
 
-fn spell<'a>(path: impl IntoIterator<Item = &'a Name>) -> String {
-    Vec::from_iter(path.into_iter().map(Name::to_string)).join("/")
+fn join<'a>(path: impl IntoIterator<Item = &'a Name>) -> Vec<u8> {
+    Vec::from_iter(path.into_iter().map(Name::as_bytes)).join(&b'/')
 }

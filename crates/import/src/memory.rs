@@ -12,6 +12,10 @@ pub(crate) struct Directories {
     known: HashMap<u64, Option<Protection>>,
     /// Those that have had something put in them, and are not known.
     undescribed: BTreeSet<Vec<Name>>,
+    /// Those that the tree did not have when the source described them.
+    new: HashSet<u64>,
+    /// See [`Self::conclude`].
+    concluded: HashSet<u64>,
     /// How many names of a path lead to the source's top.
     top: usize,
     secret: RandomState,
@@ -19,13 +23,37 @@ pub(crate) struct Directories {
 
 impl Directories {
     pub fn new(top: usize) -> Self {
-        Self { known: HashMap::new(), undescribed: BTreeSet::new(), top, secret: RandomState::new() }
+        let (known, undescribed, new, concluded, secret) = Default::default();
+        Self { known, undescribed, new, concluded, top, secret }
     }
 
     /// `None` says that it was left out.
     pub fn note(&mut self, path: &[Name], protection: Option<Protection>) {
-        self.known.insert(self.keys(path)[path.len()], protection);
+        self.known.insert(self.key(path), protection);
         self.undescribed.remove(path);
+    }
+
+    pub fn note_new(&mut self, path: &[Name]) {
+        self.new.insert(self.key(path));
+    }
+
+    pub fn is_new(&self, path: &[Name]) -> bool {
+        self.new.contains(&self.key(path))
+    }
+
+    pub fn is_known(&self, path: &[Name]) -> bool {
+        self.known.contains_key(&self.key(path))
+    }
+
+    /// Whether the source has it, or anything beneath it.
+    pub fn has(&self, path: &[Name]) -> bool {
+        self.is_known(path) || self.undescribed.contains(path)
+    }
+
+    /// True only once for a path, and only with the protection that was noted for it.
+    pub fn conclude(&mut self, path: &[Name], protection: Protection) -> bool {
+        let key = self.key(path);
+        self.known.get(&key) == Some(&Some(protection)) && self.concluded.insert(key)
     }
 
     /// What to expect of each directory of `path`, unless one of them was left out.
@@ -49,6 +77,10 @@ impl Directories {
         std::mem::take(&mut self.undescribed)
     }
 
+    fn key(&self, path: &[Name]) -> u64 {
+        self.keys(path)[path.len()]
+    }
+
     /// Of the root, and of each step from there.
     fn keys(&self, path: &[Name]) -> Vec<u64> {
         let mut hasher = self.secret.build_hasher();
@@ -61,7 +93,7 @@ impl Directories {
     }
 }
 
-/// A fingerprint of the content and the rights of all that a later entry may link to, or replace.
+/// A fingerprint of the content and the rights of all but the directories.
 #[derive(Default)]
 pub(crate) struct Originals {
     prints: BTreeMap<u64, u32>,
@@ -93,23 +125,5 @@ impl Originals {
 
     fn print(&self, thing: Option<(&Body, &Attrs)>, is_new: bool) -> u32 {
         self.secret.hash_one((thing.map(|(body, attrs)| (body, attrs.access_hash())), is_new)) as u32
-    }
-}
-
-/// A set of paths.
-#[derive(Default)]
-pub(crate) struct Paths {
-    hashes: HashSet<u64>,
-    secret: RandomState,
-}
-
-impl Paths {
-    pub fn insert<'a>(&mut self, path: impl IntoIterator<Item = &'a Name>) {
-        self.hashes.insert(self.secret.hash_one(Vec::from_iter(path)));
-    }
-
-    /// Returns whether it was there.
-    pub fn remove(&mut self, path: &[Name]) -> bool {
-        self.hashes.remove(&self.secret.hash_one(Vec::from_iter(path)))
     }
 }

@@ -51,6 +51,29 @@ impl Acl {
         valid.then_some(Self(rules))
     }
 
+    /// Reads the text that star and bsdtar write, such as `user::rw-,user:kari:r--:7001,group::---,mask::r--,other::---`.
+    /// `None` if it is no list, or gives somebody only by name.
+    pub fn from_text(text: &str) -> Option<Self> {
+        let rule = |text: &str| {
+            let (tag, rights, id) = match text.split(':').collect::<Vec<_>>()[..] {
+                ["user", "", rights] => (OWNER, rights, u32::MAX),
+                ["group", "", rights] => (OWN_GROUP, rights, u32::MAX),
+                ["mask", "", rights] => (MASK, rights, u32::MAX),
+                ["other", "", rights] => (OTHERS, rights, u32::MAX),
+                ["user", id, rights] | ["user", _, rights, id] => (USER, rights, id.parse().ok()?),
+                ["group", id, rights] | ["group", _, rights, id] => (GROUP, rights, id.parse().ok()?),
+                _ => return None,
+            };
+            let rights = ["---", "--x", "-w-", "-wx", "r--", "r-x", "rw-", "rwx"]
+                .iter()
+                .position(|it| *it == rights)?;
+            Some(Rule { tag, rights: rights as u16, id })
+        };
+        let mut rules: Vec<Rule> = text.split(',').map(rule).collect::<Option<_>>()?;
+        rules.sort_by_key(|rule| (rule.tag, rule.id));
+        Self::decode(&Self(rules).encode())
+    }
+
     /// The value of the extended attribute.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = VERSION.to_vec();
@@ -80,7 +103,8 @@ impl Acl {
         }
     }
 
-    fn mode(&self) -> u16 {
+    /// The bits of a mode that it repeats.
+    pub fn mode(&self) -> u16 {
         self.0.iter().filter_map(|rule| Some(rule.rights << self.shift(rule.tag)?)).sum()
     }
 

@@ -168,6 +168,12 @@ impl AttrChange {
     }
 }
 
+/// Whether programs on Linux can use an extended attribute of this name.
+pub fn is_linux_xattr(name: &[u8]) -> bool {
+    [ACCESS_ACL, DEFAULT_ACL].contains(&name)
+        || ["user.", "security.", "trusted."].iter().any(|space| name.starts_with(space.as_bytes()))
+}
+
 fn xattr_is_valid(name: &[u8], value: &[u8]) -> bool {
     (1..=MAX_XATTR_NAME_BYTES).contains(&name.len())
         && !name.contains(&0)

@@ -24,7 +24,7 @@ mod time;
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use added::Added;
-pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES};
+pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES, is_linux_xattr};
 pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
 pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY, Moment, Sealed};

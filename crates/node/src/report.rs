@@ -322,10 +322,13 @@ pub struct RestoreReport {
     pub restored: u64,
     /// Those that it could not.
     pub left_out: u64,
-    /// The first hundred of those, each with the reason.
+    /// The first 10,000 of those, each with the reason.
     pub excuses: Vec<String>,
-    /// The first hundred paths of those that came back under another name.
+    /// The first 10,000 paths of those that came back under another name.
     pub renamed: Vec<String>,
+    /// Likewise of those that came back with another owner, mode or attributes.
+    #[serde(default, with = "hawser_model::Added::<9321>")]
+    pub altered: Vec<String>,
 }
 
 /// `4.1 MB`.

@@ -3,7 +3,7 @@
 pub(crate) mod change_times;
 pub(crate) mod opening_up;
 
-use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Seen, Time};
+use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Seen, Time, is_linux_xattr};
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
@@ -16,12 +16,11 @@ use crate::locks::lost::Program;
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::DESCRIPTORS_KNOWN_WITHIN;
 use crate::samba::REAL_NAME_XATTR;
-use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result, UNFINISHED_XATTR};
+use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
 /// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
 pub const STATE_XATTR: &[u8] = b"user.hawser.state";
 const CAPABILITY_XATTR: &[u8] = b"security.capability";
-const XATTR_NAMESPACES: [&[u8]; 3] = [b"user.", b"security.", b"trusted."];
 
 const SET_UID: u16 = 0o4000;
 pub(crate) const SET_GID: u16 = 0o2000;
@@ -324,7 +323,7 @@ impl FileSystem {
             .attrs
             .xattrs
             .keys()
-            .filter(|name| *name != UNFINISHED_XATTR)
+            .filter(|name| is_linux_xattr(name))
             .filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."))
             .cloned();
         Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
@@ -399,8 +398,7 @@ fn is_acl(name: &[u8]) -> bool {
 }
 
 fn check_namespace(name: &[u8]) -> Result<()> {
-    let is_known = is_acl(name) || XATTR_NAMESPACES.iter().any(|space| name.starts_with(space));
-    is_known.then_some(()).ok_or(Errno::OPNOTSUPP)
+    is_linux_xattr(name).then_some(()).ok_or(Errno::OPNOTSUPP)
 }
 
 fn without_privileges(attrs: &Attrs, drop_set_id: bool) -> Vec<AttrChange> {

@@ -151,24 +151,19 @@ pub(super) fn contents(
         contents.deleted_dirs.extend(directories(&deleted).into_iter().cloned());
     }
 
-    // SQLite would write an old log over its database's later commits.
     let coming: HashMap<_, _> =
         contents.files.iter().map(|(name, it)| (key(name), it.branch.clone())).collect();
     let is_stale = |(name, log): &mut (Name, Remains)| {
         let Some((_, database)) = Companion::of(name) else { return false };
-        let has_gone_on = |it: &Branch| it.head.depth > 0 && it.head.lamport > log.branch.head.lamport;
         match view.lookup(dir.ino, &database) {
-            Err(_) => coming.get(&key(&database)).is_some_and(has_gone_on),
+            Err(_) => coming.get(&key(&database)).is_some_and(|it| !is_log_of(log, it)),
             Ok(shown) if !matches!(shown.body, Body::File(_)) => false,
             Ok(shown) => {
-                // It was there with the log, or has been restored already.
-                let stayed = view.branch_of(shown.seen).filter(|it| was_beside(log, it));
+                // It has stayed, or has been restored already.
                 let deleted = sources.iter().flat_map(|dir| view.remains(*dir, Some(&database)));
-                let mut same = stayed
-                    .into_iter()
-                    .chain(deleted.map(|it| it.branch))
-                    .filter(|it| it.head.body == shown.body);
-                view.is_locked(shown.ino) || !same.any(|it| !has_gone_on(&it))
+                let past = view.branch_of(shown.seen).into_iter().chain(deleted.map(|it| it.branch));
+                let mut same = past.filter(|it| it.head.body == shown.body);
+                view.is_locked(shown.ino) || !same.any(|it| is_log_of(log, &it))
             }
         }
     };
@@ -183,6 +178,29 @@ pub(super) fn contents(
         page = next.and_then(|next| view.list(dir.ino, Some(&next), NAMES_AT_ONCE).ok());
     }
     contents
+}
+
+/// Whether a deleted `log` and the last version of `database` were a pair. SQLite would write any other log over later commits.
+///
+/// They must have been in the tree together. If the database was saved after the log, that save must not have been SQLite's,
+/// which claims the name, and the log must have gone with the database, and not because of that save.
+fn is_log_of(log: &Remains, database: &Branch) -> bool {
+    let (saved, logged) = (&database.head, log.branch.head.lamport);
+    let went_together = database.removal().is_some_and(|gone| {
+        let (stood, apart) =
+            (log.by.seconds.abs_diff(saved.by.seconds), gone.by.seconds.abs_diff(log.by.seconds));
+        gone.lamport <= removed_at(log) || apart <= TOGETHER_SECONDS && apart < stood
+    });
+    was_beside(log, database)
+        && (saved.lamport <= logged || saved.claim <= logged && (saved.depth == 0 || went_together))
+}
+
+/// The time that a deleted directory had: the last that it was given, unless something has come into it since.
+pub(super) fn date_of(view: &View, directory: &Remains) -> Time {
+    let (id, head) = (directory.seen.object, &directory.branch.head);
+    let dated = view.dated_at(id).unwrap_or(head.lamport);
+    let later = view.remains(id, None).map(|it| it.branch.arrival).filter(|it| it.lamport > dated);
+    later.map(|it| Time::from_parts(it.by.seconds, 0)).max().unwrap_or(head.mtime)
 }
 
 /// The last of `deleted`, which has the latest first, to have been shown under the name itself and not as a copy.

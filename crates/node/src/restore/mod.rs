@@ -12,14 +12,16 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
-use hawser_model::{Attrs, Body, Name, ObjectId, Special, Time};
+use hawser_model::{AttrChange, Attrs, Body, Name, ObjectId, Special, Time};
 use hawser_tree::{At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, View};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use self::choice::{Contents, Line, contents, directories, goods, holder, is_directory, names_beside};
+use self::choice::{
+    Contents, Line, contents, date_of, directories, goods, holder, is_directory, names_beside,
+};
 use crate::RestoreReport;
 use crate::access::Caller;
 use crate::history::Spot;
@@ -29,8 +31,8 @@ use crate::status::spell;
 /// Few enough that a save never queues long behind them.
 const FILES_AT_ONCE: usize = 64;
 
-/// How many of the things that could not be restored are named, and of those that got another name.
-const MAX_EXCUSES: usize = 100;
+/// How many of the things that could not be restored are named, and of those that got another name or other rights.
+const MAX_EXCUSES: usize = 10_000;
 
 const DENIED: &str = "permission denied";
 
@@ -58,6 +60,8 @@ struct Restorer<'a> {
     caller: &'a Caller,
     progress: &'a watch::Sender<Waiting>,
     report: RestoreReport,
+    /// The directories that it has made, with the times that they are to have once they are filled.
+    dates: Vec<(Ino, Time)>,
 }
 
 /// A shown directory that is to be filled.
@@ -98,8 +102,8 @@ impl Node {
             self.wan.await_logged(|_| true).await;
         }
         let report = RestoreReport { path: spell(path), ..RestoreReport::default() };
-        let mut restorer = Restorer { node: self, caller, progress, report };
-        let outcome = restorer.run(path, what).await;
+        let mut restorer = Restorer { node: self, caller, progress, report, dates: Vec::new() };
+        let outcome = restorer.run(path, what).await.and(restorer.set_dates().await);
         outcome.map(|()| restorer.report).map_err(|error| format!("{}: {error}", spell(path)))
     }
 }
@@ -116,7 +120,7 @@ impl Restorer<'_> {
             if is_unclear { Err(JUST_GONE.to_owned()) } else { Ok(trail) }
         })?;
         let spot = &trail[path.len()];
-        let (file, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
+        let (file, had, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
             (Restore::Version(id), shown, _) => {
                 let past = self.read(|view| spot.version(self.caller, view, id))?;
                 let deleted = self.read(|view| spot.deleted_with(self.caller, view, &past));
@@ -130,21 +134,24 @@ impl Restorer<'_> {
                     return self.replace(shown.as_ref().ok_or("it has just changed")?, past).await;
                 };
                 let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
+                let had = attrs.clone();
                 let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, parent.dir.seen.object));
-                (Imported { name, body: version.body, mtime: version.mtime, attrs }, parent)
+                (Imported { name, body: version.body, mtime: version.mtime, attrs }, had, parent)
             }
             (_, Some(shown), _) if !shown.body.is_directory() => {
                 return Err("it is not deleted\nhint: give --version, from `hawser history`".into());
             }
-            (_, None, Some(last)) if !is_directory(last) => {
-                (self.read(|view| goods(view, last)), self.make_way(&trail, path, last).await?)
-            }
+            (_, None, Some(last)) if !is_directory(last) => (
+                self.read(|view| goods(view, last)),
+                last.branch.attrs.clone(),
+                self.make_way(&trail, path, last).await?,
+            ),
             (Restore::Deleted { since }, ..) => return self.restore_directory(&trail, path, *since).await,
         };
         if self.read(|view| view.lookup(parent.dir.ino, &file.name).is_ok()) {
             return Err(format!("its place, {}, is in use", spell(&parent.path_of(&file.name))));
         }
-        self.make(&parent.dir, vec![file]).await?.pop().map_or(Ok(()), |(_, excuse)| Err(excuse))
+        self.make(&parent, vec![(file, &had)]).await?.pop().map_or(Ok(()), |(_, excuse)| Err(excuse))
     }
 
     async fn restore_directory(
@@ -271,12 +278,15 @@ impl Restorer<'_> {
             let path = parent.path_of(&name);
             if self.read(|view| view.lookup(parent.dir.ino, &name).is_err()) {
                 let thing = Imported { name: name.clone(), ..self.read(|view| goods(view, old)) };
-                if let Some((_, excuse)) = self.make(&parent.dir, vec![thing]).await?.pop() {
+                if let Some((_, excuse)) = self.make(parent, vec![(thing, attrs)]).await?.pop() {
                     return Err(excuse);
                 }
                 if name != *old.name() {
                     self.note_other_name(&path);
                 }
+                let made =
+                    |view: &View| Some((view.lookup(parent.dir.ino, &name).ok()?.ino, date_of(view, old)));
+                self.dates.extend(self.read(made));
             }
             if let Some(dir) = self.read(|view| view.lookup(parent.dir.ino, &name).ok()).filter(fits) {
                 return Ok(Target { dir, path, predecessors: vec![old.seen.object] });
@@ -292,10 +302,10 @@ impl Restorer<'_> {
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
             left_out.iter().for_each(|(name, excuse)| self.leave_out(&target.path_of(name), excuse));
             for files in files.chunks(FILES_AT_ONCE) {
-                let things = files
-                    .iter()
-                    .map(|(name, old)| Imported { name: name.clone(), ..self.read(|view| goods(view, old)) });
-                let excuses = self.make(&target.dir, things.collect()).await?;
+                let things = files.iter().map(|(name, old)| {
+                    (Imported { name: name.clone(), ..self.read(|view| goods(view, old)) }, &old.branch.attrs)
+                });
+                let excuses = self.make(&target, things.collect()).await?;
                 for (name, old) in files {
                     match excuses.iter().find(|(other, _)| other == name) {
                         Some((_, excuse)) => self.leave_out(&target.path_of(name), excuse),
@@ -319,10 +329,15 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    /// Makes those of `things` that it can, and says why not for each of the others.
-    async fn make(&mut self, dir: &Item, things: Vec<Imported>) -> Result<Vec<(Name, String)>, String> {
+    /// Makes those of `things` that it can, and says why not for each of the others. Each comes with the attributes that it had.
+    async fn make(
+        &mut self,
+        target: &Target,
+        things: Vec<(Imported, &Attrs)>,
+    ) -> Result<Vec<(Name, String)>, String> {
+        let (dir, mut altered) = (&target.dir, Vec::new());
         let (mut plan, mut excuses, mut pins) = (Plan::default(), Vec::new(), Vec::new());
-        for thing in things {
+        for (thing, had) in things {
             let name = thing.name.clone();
             let prepare = async {
                 let thing = self.as_callers(dir, thing)?;
@@ -330,7 +345,10 @@ impl Restorer<'_> {
                 Ok(thing)
             };
             match prepare.await {
-                Ok(thing) => plan.goods.push((dir.ino, thing)),
+                Ok(thing) => {
+                    altered.extend((thing.attrs != *had).then(|| spell(&target.path_of(&name))));
+                    plan.goods.push((dir.ino, thing));
+                }
                 Err(excuse) => excuses.push((name, excuse)),
             }
         }
@@ -345,7 +363,20 @@ impl Restorer<'_> {
             self.secure_and_carry_out(plan, &bodies).await?;
         }
         self.report.restored += bodies.len() as u64;
+        self.report.altered.extend(altered);
+        self.report.altered.truncate(MAX_EXCUSES);
         Ok(excuses)
+    }
+
+    async fn set_dates(&self) -> Result<(), String> {
+        let call =
+            |&(ino, time): &_| Call::SetAttrs { ino, changes: vec![AttrChange::Mtime(time)], atime: None };
+        for dates in self.dates.chunks(FILES_AT_ONCE) {
+            let calls =
+                self.read(|view| dates.iter().filter(|it| view.stat(it.0).is_ok()).map(call).collect());
+            self.node.carry_out(self.caller, Plan { calls, ..Plan::default() }).await?;
+        }
+        Ok(())
     }
 
     fn as_callers(&self, dir: &Item, thing: Imported) -> Result<Imported, String> {

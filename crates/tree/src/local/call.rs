@@ -354,7 +354,9 @@ pub enum CallError {
     #[error("the file is no longer known")]
     Forgotten,
     /// Only from an import: see [`crate::Shipment::protections`].
-    #[error("a directory above it is missing from the tree, or has another owner, mode or access list there")]
+    #[error(
+        "a directory above it is missing from the tree, or has another spelling, owner, mode or access list there"
+    )]
     OtherDirectory,
     /// Only from an import, which changes nobody's rights.
     #[error("the tree has it with another owner, mode or access list")]

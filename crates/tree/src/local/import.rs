@@ -68,7 +68,7 @@ pub struct Imported {
 impl Tree<'_> {
     /// Makes each thing whose name is free, and says for each how it went.
     ///
-    /// What is there already stays as it is, and is an error unless it has the same content and the same access.
+    /// What is there already stays as it is, and is an error unless it has the same spelling, content and access.
     /// Only a [`placeholder`] takes the attributes given.
     pub fn import(
         &mut self,
@@ -104,9 +104,9 @@ impl Loader<'_, '_> {
             let there = self.tree.view().thing_named(&dir, name);
             let is_meant = match (wanted, &there) {
                 (Protection::Exactly(_), None) => false,
-                (Protection::Exactly(_), Some(there)) => Protection::of(&there.leader().attrs) == *wanted,
                 // Where case is ignored, what is in `Plans` must not go into `plans`.
-                (Protection::Unknown, Some(there)) => there.name == *name,
+                (Protection::Exactly(_) | Protection::Unknown, Some(there)) if there.name != *name => false,
+                (Protection::Exactly(_), Some(there)) => Protection::of(&there.leader().attrs) == *wanted,
                 _ => true,
             };
             require(is_meant, CallError::OtherDirectory)?;
@@ -144,10 +144,9 @@ impl Loader<'_, '_> {
             self.create(dir, thing);
             return Ok(());
         };
-        require(there.leader().body == thing.body, CallError::Exists)?;
+        require(there.name == thing.name && there.leader().body == thing.body, CallError::Exists)?;
         let attrs = &there.leader().attrs;
-        if !there.is_directory() || there.name != thing.name || *attrs != placeholder(self.owner, &thing.name)
-        {
+        if !there.is_directory() || *attrs != placeholder(self.owner, &thing.name) {
             return require(attrs.access_hash() == thing.attrs.access_hash(), CallError::OtherAccess);
         }
         let call = Call::SetAttrs { ino: there.ino(), changes: attrs.changes_to(&thing.attrs), atime: None };
