@@ -180,8 +180,8 @@ pub(crate) struct Join {
     #[command(flatten)]
     pub(crate) port: Port,
     /// What `hawser invite` printed. In the environment, other users cannot see it
-    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true)]
-    pub(crate) token: String,
+    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true, required = true, num_args = 1..)]
+    pub(crate) token: Vec<String>,
     // Gains a way back for a site that has no disk left; there is no figure for that. Off because it
     // supersedes the site's earlier nodes, whose unsent saves must then be rescued by hand. Turn it on only
     // when they are all gone. See journal/foundings.md.

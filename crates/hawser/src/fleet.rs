@@ -104,8 +104,8 @@ pub(crate) struct Rekey {
     #[command(flatten)]
     node: Own,
     /// What `hawser invite --site NAME` printed at the primary
-    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true, required_unless_present = "new_authority")]
-    token: Option<String>,
+    #[arg(long, env = "HAWSER_TOKEN", hide_env_values = true, required_unless_present = "new_authority", num_args = 1..)]
+    token: Option<Vec<String>>,
     // Gains a way to shut out a thief who has the fleet's secret; there is no figure for that. Off because
     // every node must be restarted with a token, and is cut off until then. Turn it on when a node of a
     // present or former primary is stolen. See journal/bugs/former-primary-cannot-be-revoked.md.
@@ -177,7 +177,7 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
 pub(crate) fn rekey(Rekey { node, token, yes, .. }: Rekey) -> Result<()> {
     crate::privileges::become_owner_of(&node.data)?;
     let Some(token) = token else { return replace_authority(&node.data, yes) };
-    let site = tokio::runtime::Runtime::new()?.block_on(hawser_node::rekey(&node.data, &token))?;
+    let site = tokio::runtime::Runtime::new()?.block_on(hawser_node::rekey(&node.data, &token.join(" ")))?;
     say!(
         "This node has the new keys of {site}. Start it again; it works only with nodes that have them too."
     );

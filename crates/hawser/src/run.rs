@@ -29,7 +29,7 @@ pub(crate) fn join(args: args::Join) -> Result<()> {
     let joining = hawser_node::join(
         &args.node.data,
         addresses(args.port),
-        &args.token,
+        &args.token.join(" "),
         args.rebuild,
         args.seed.as_deref(),
     );

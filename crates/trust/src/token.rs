@@ -16,6 +16,9 @@ use crate::{Credentials, TrustError, tls};
 const PREFIX: &str = "hawser-";
 const SEAL: &str = "hawser 1 invitation";
 const CHECKSUM_BYTES: usize = 4;
+/// These bound the search in a pasted text. A token with five of the longest host names has half as many characters.
+const MAX_TOKEN_CHARS: usize = 4096;
+const MAX_PREFIXES: usize = 32;
 
 /// Tells one token from every other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,14 +168,35 @@ impl fmt::Display for Token {
 impl FromStr for Token {
     type Err = TokenError;
 
+    /// Finds the first token in whatever was pasted: it may be wrapped, quoted as mail, or amid other words.
     fn from_str(text: &str) -> Result<Self, TokenError> {
-        let parse = || {
-            let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
-            let (record, sum) = bytes.split_last_chunk()?;
-            codec::decode(record).ok().filter(|_| *sum == checksum(record))
-        };
-        parse().ok_or(TokenError::Malformed)
+        let text = text.replace(['\u{2010}', '\u{2011}', '\u{2212}'], "-").replace('\u{2014}', "--");
+        // Word processors make an en dash of one hyphen, or of two.
+        ["-", "--"]
+            .into_iter()
+            .find_map(|dash| find(&text.replace('\u{2013}', dash)))
+            .ok_or(TokenError::Malformed)
     }
+}
+
+/// Drops all that cannot be part of a token. One may end wherever something was dropped, and its checksum says where it does.
+fn find(text: &str) -> Option<Token> {
+    let (mut kept, mut ends) = (String::new(), Vec::new());
+    let is_foreign = |it: char| !it.is_ascii_alphanumeric() && it != '-' && it != '_';
+    for word in text.split(is_foreign).filter(|word| !word.is_empty()) {
+        kept.push_str(word);
+        ends.push(kept.len());
+    }
+    kept.to_ascii_lowercase().match_indices(PREFIX).take(MAX_PREFIXES).find_map(|(at, _)| {
+        let bodies = ends.iter().filter_map(|end| kept.get(at + PREFIX.len()..*end));
+        bodies.take_while(|body| body.len() <= MAX_TOKEN_CHARS).find_map(decode)
+    })
+}
+
+fn decode(body: &str) -> Option<Token> {
+    let bytes = URL_SAFE_NO_PAD.decode(body).ok()?;
+    let (record, sum) = bytes.split_last_chunk()?;
+    (*sum == checksum(record)).then(|| codec::decode(record).ok())?
 }
 
 /// Catches a typing mistake before it sends the joining node to a wrong address.
@@ -223,6 +247,38 @@ mod tests {
             let wrong = if &text[at..=at] == "A" { "B" } else { "A" };
             assert!(format!("{}{wrong}{}", &text[..at], &text[at + 1..]).parse::<Token>().is_err());
             assert!(text[..at].parse::<Token>().is_err());
+        }
+    }
+
+    #[test]
+    fn a_token_is_found_in_what_people_paste() {
+        let text = invitation().1.to_string();
+        let wrapped = |gap: &str| [&text[..4], &text[4..72], &text[72..]].join(gap);
+        for pasted in [
+            wrapped("\r\n"),
+            wrapped("=\n"),
+            wrapped(" \\\n  "),
+            wrapped("\u{ad}\u{200b}\u{a0}"),
+            format!("> > {}", wrapped("\n> > ")),
+            format!("\u{feff}\u{201c}{text}\u{201d}."),
+            format!("On hawser-2, run `hawser join --token {text} --listen X`\n\nRegards\nKari"),
+            text.replacen("hawser", "Hawser", 1).replace("--", "\u{2014}").replace('-', "\u{2013}"),
+        ] {
+            assert_eq!(pasted.parse::<Token>().map(|token| token.to_string()), Ok(text.clone()), "{pasted}");
+        }
+    }
+
+    #[test]
+    fn a_mangled_token_is_refused_or_read_as_it_was() {
+        let text = invitation().1.to_string();
+        for seed in 0..5000u32 {
+            let mut mangled = Vec::from_iter(text.chars());
+            for edit in blake3::hash(&seed.to_le_bytes()).as_bytes().chunks(4).take(1 + seed as usize % 4) {
+                let at = usize::from(edit[0]) % mangled.len();
+                let new = char::from_u32(u32::from(edit[1]) + 0x2000 * u32::from(edit[2] % 2));
+                mangled.splice(at..at + usize::from(edit[3] % 2), new);
+            }
+            assert!(String::from_iter(mangled).parse::<Token>().ok().is_none_or(|it| it.to_string() == text));
         }
     }
 
