@@ -227,6 +227,9 @@ fn peer(report: &PeerReport, is_link_unknown: bool) -> String {
     parts.extend(
         report.catch_up_seconds.filter(|left| *left > 0).map(|left| format!("about {} left", span(left))),
     );
+    if let (Some(problem), Some(since)) = (&report.link_problem, &report.link_problem_since) {
+        parts.push(format!("since {since}: {}", plain(problem)));
+    }
     parts.join("; ")
 }
 

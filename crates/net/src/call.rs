@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -17,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::greeting::{self, Purpose};
+use crate::socket::{Connected, Dial};
 use crate::{Net, Shared, Stream, frame, relay, socket, violation, within};
 
 /// The longest request or reply.
@@ -25,6 +28,7 @@ pub const MAX_CALL_BYTES: usize = 64 << 20;
 /// Requests that wait to be written to one connection. More make their senders wait.
 const QUEUED_REQUESTS: usize = 64;
 pub(crate) const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+pub(crate) const NEARBY: Dial = Dial::within(CONNECT_LIMIT);
 pub(crate) const GREETING_LIMIT: Duration = Duration::from_secs(5);
 /// Longer than any pause between a caller's attempts.
 const STRAY_FOR: Duration = Duration::from_secs(5);
@@ -123,10 +127,12 @@ impl Net {
 
     /// Which node of this site is at `address`.
     pub async fn identify(&self, address: &str) -> io::Result<NodeId> {
-        let tcp = socket::connect(address, CONNECT_LIMIT).await?;
-        let stream = greeting::secure(self.shared.identity.client.clone(), self.site(), tcp);
-        let peer = Peer::of(within(GREETING_LIMIT, stream).await?.get_ref().1);
-        peer.map(|peer| peer.node).ok_or_else(|| violation("its certificate names no node"))
+        let identify = |Connected { tcp, .. }| async {
+            let stream = greeting::secure(self.shared.identity.client.clone(), self.site(), tcp);
+            let peer = Peer::of(within(GREETING_LIMIT, stream).await?.get_ref().1);
+            peer.map(|peer| peer.node).ok_or_else(|| violation("its certificate names no node"))
+        };
+        self.shared.names.reach(address, NEARBY, identify).await
     }
 
     fn queue_for(&self, to: &NodeAddr, service: Service) -> mpsc::Sender<Request> {
@@ -154,7 +160,7 @@ async fn connection(
             }
             tokio::select! {
                 error = exchange(stream, &mut requests) => error,
-                error = relay::outlived(&shared.identity, &relay, &to) => error,
+                error = relay::outlived(&shared, &relay, &to) => error,
             }
         }
         Ok((stream, None)) if service == Service::Raft => {
@@ -175,13 +181,18 @@ async fn connection(
 
 /// Also returns the node that relays the connection, if it needs one.
 async fn connect(shared: &Shared, to: &NodeAddr, service: Service) -> io::Result<(Stream, Option<NodeAddr>)> {
-    let (tcp, relay) = match socket::connect(&to.address, CONNECT_LIMIT).await {
-        Ok(tcp) => (tcp, None),
-        Err(error) => {
-            relay::connect(shared, to.id).await.map(|(tcp, relay)| (tcp, Some(relay))).ok_or(error)?
-        }
+    let has_path = AtomicBool::new(false);
+    let direct = |Connected { tcp, .. }| {
+        has_path.store(true, Relaxed);
+        introduce(shared, tcp, to, service)
     };
-    Ok((introduce(shared, tcp, to, service).await?, relay))
+    match shared.names.reach(&to.address, NEARBY, direct).await {
+        Err(error) if !has_path.load(Relaxed) => {
+            let (tcp, relay) = relay::connect(shared, to.id).await.ok_or(error)?;
+            Ok((introduce(shared, tcp, to, service).await?, Some(relay)))
+        }
+        outcome => Ok((outcome?, None)),
+    }
 }
 
 async fn introduce(shared: &Shared, tcp: TcpStream, to: &NodeAddr, service: Service) -> io::Result<Stream> {

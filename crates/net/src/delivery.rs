@@ -16,9 +16,9 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::Mutex;
 
 use crate::greeting::{self, Purpose};
-use crate::{MAX_MESSAGE_BYTES, Net, Stream, frame, socket, within};
+use crate::socket::{Connected, Dial};
+use crate::{LONGEST_ROUND_TRIP, MAX_MESSAGE_BYTES, Net, Stream, frame, socket, within};
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(8);
 /// Enough for a megabyte on the slowest link.
 const MESSAGE_LIMIT: Duration = Duration::from_secs(300);
 const SIGNS_APART: Duration = Duration::from_secs(1);
@@ -104,15 +104,17 @@ impl Net {
         address: &str,
         patience: Duration,
     ) -> io::Result<(Peer, Delivery)> {
-        let tcp = socket::connect(address, CONNECT_LIMIT).await?;
-        socket::tune_for_link(&tcp)?;
-        within(CONNECT_LIMIT, async {
-            let mut stream = greeting::secure(self.shared.identity.client.clone(), site, tcp).await?;
-            let peer = Peer::of(stream.get_ref().1);
-            let peer = peer.ok_or_else(|| crate::violation("its certificate names no node"))?;
-            greeting::greet(&mut stream, Purpose::Delivery).await?;
-            greeting::welcome(&mut stream).await.map(|()| (peer, Delivery::new(stream, patience)))
-        })
-        .await
+        let greet = |connected: Connected| {
+            within(connected.greeting_limit(), async {
+                let tcp = connected.tcp;
+                socket::tune_for_link(&tcp)?;
+                let mut stream = greeting::secure(self.shared.identity.client.clone(), site, tcp).await?;
+                let peer = Peer::of(stream.get_ref().1);
+                let peer = peer.ok_or_else(|| crate::violation("its certificate names no node"))?;
+                greeting::greet(&mut stream, Purpose::Delivery).await?;
+                greeting::welcome(&mut stream).await.map(|()| (peer, Delivery::new(stream, patience)))
+            })
+        };
+        self.shared.names.reach(address, Dial::within(patience.min(LONGEST_ROUND_TRIP)), greet).await
     }
 }

@@ -4,6 +4,7 @@
 //! whether that is allowed. Calls and relays are for nodes of the same site, links for other sites of the fleet,
 //! deliveries for either, and a client without a certificate may only ask to join.
 
+mod bind;
 mod call;
 mod delivery;
 mod frame;
@@ -11,6 +12,7 @@ mod greeting;
 mod join;
 mod link;
 mod listen;
+mod names;
 mod relay;
 mod serve;
 mod socket;
@@ -28,11 +30,16 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
 pub use delivery::Delivery;
-pub use join::ask_to_join;
+pub use join::{ask_any_to_join, ask_to_join};
 pub use link::{
     FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
+    Trouble,
 };
+pub use names::{Names, Remembered};
 pub use unproven::Unproven;
+
+/// Time limits between sites follow the round trip up to this. Beyond it, no connection is made.
+const LONGEST_ROUND_TRIP: std::time::Duration = std::time::Duration::from_secs(15);
 
 type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 type Answer = Pin<Box<dyn Future<Output = bytes::Bytes> + Send>>;
@@ -47,6 +54,7 @@ pub struct Net {
 struct Shared {
     identity: Identity,
     local_addr: SocketAddr,
+    names: Names,
     udp: Option<Arc<link::Port>>,
     stopped: CancellationToken,
     advertised: Mutex<String>,
@@ -65,7 +73,12 @@ struct Shared {
 impl Net {
     /// Listens on `listen`, which is `HOST:PORT`.
     pub async fn bind(listen: &str, identity: Identity) -> io::Result<Self> {
-        let listener = socket::listen(listen).await?;
+        Self::bind_with(listen, identity, Names::default(), true).await
+    }
+
+    /// The same for a node that remembers `names`. Unless `listen` `is_new` to it, no name server need know that.
+    pub async fn bind_with(listen: &str, identity: Identity, names: Names, is_new: bool) -> io::Result<Self> {
+        let listener = bind::listen(listen, &names, is_new).await?;
         let local_addr = listener.local_addr()?;
         let udp = link::Port::bind(local_addr, &identity).inspect_err(|error| {
             tracing::warn!(%error, "cannot use UDP on {local_addr}, so links to other sites will use TCP");
@@ -73,6 +86,7 @@ impl Net {
         let shared = Arc::new(Shared {
             identity,
             local_addr,
+            names,
             udp: udp.ok().map(Arc::new),
             stopped: CancellationToken::new(),
             advertised: local_addr.to_string().into(),
@@ -94,6 +108,11 @@ impl Net {
     /// Where it listens.
     pub fn local_addr(&self) -> SocketAddr {
         self.shared.local_addr
+    }
+
+    /// What it knows of other nodes' names.
+    pub fn names(&self) -> &Names {
+        &self.shared.names
     }
 
     /// Says where other nodes reach this one, if that is not where it listens.

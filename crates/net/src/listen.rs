@@ -3,14 +3,14 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_trust::Peer;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 use crate::greeting::{self, Purpose, Refusal};
-use crate::link::{Port, answer_knock};
+use crate::link::{Port, Wire, answer_knock};
 use crate::{Delivery, Shared, Stream, Unproven, join, relay, serve, socket, violation, within};
 
 /// Beyond this many [`Unproven`], a QUIC client must first show that it is at the address which it claims.
@@ -88,14 +88,17 @@ async fn admit_link(shared: &Shared, port: Arc<Port>, incoming: quinn::Incoming)
 async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let Some(tcp) = answer_knock(tcp, || shared.gateway()).await? else { return Ok(()) };
+    let (began, host) = (Instant::now(), tcp.peer_addr()?.ip());
     let acceptor = TlsAcceptor::from(shared.identity.server.clone());
     let mut stream = Stream::from(acceptor.accept(tcp).await.map_err(greeting::explain)?);
+    let round_trip = began.elapsed();
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
     let is_neighbour = |peer: Peer| (peer.site, peer.generation) == (me.site, me.generation);
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
         (Purpose::Calls { node, service, from }, Some(peer)) if is_neighbour(peer) => {
+            shared.names.note_caller(&from, host);
             if node != me.node {
-                shared.strays.lock().insert(peer.node, (from, std::time::Instant::now()));
+                shared.strays.lock().insert(peer.node, (from, Instant::now()));
                 Refusal::OtherNode
             } else if shared.handlers.lock().contains_key(&service) {
                 greeting::answer(&mut stream, Ok(())).await?;
@@ -112,7 +115,7 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
             Some(keeper) => {
                 socket::tune_for_link(stream.get_ref().0)?;
                 greeting::answer(&mut stream, Ok(())).await?;
-                return keeper.adopt(peer.site, peer.site, stream.into());
+                return keeper.adopt(peer.site, peer.site, Wire::over_tcp(stream, round_trip));
             }
             None => Refusal::NotGateway,
         },

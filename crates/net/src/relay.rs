@@ -12,9 +12,9 @@ use hawser_trust::Identity;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::call::{CONNECT_LIMIT, GREETING_LIMIT};
+use crate::call::{CONNECT_LIMIT, GREETING_LIMIT, NEARBY};
 use crate::greeting::{self, Purpose, Refusal};
-use crate::{NodeAddr, Shared, Stream, socket, within};
+use crate::{Names, NodeAddr, Shared, Stream, socket, within};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -30,8 +30,10 @@ pub(crate) struct Relays {
 /// A connection to `to`, and the neighbour that was the first to relay one.
 pub(crate) async fn connect(shared: &Shared, to: NodeId) -> Option<(TcpStream, NodeAddr)> {
     let attempt = |relay: NodeAddr| {
-        let me = shared.identity.clone();
-        async move { within(CONNECT_LIMIT, connect_through(&me, &relay, to)).await.map(|tcp| (tcp, relay)) }
+        let (me, names) = (shared.identity.clone(), shared.names.clone());
+        async move {
+            within(CONNECT_LIMIT, connect_through(&me, &names, &relay, to)).await.map(|tcp| (tcp, relay))
+        }
     };
     let mut attempts = {
         let mut relays = shared.relays.lock();
@@ -50,8 +52,13 @@ pub(crate) async fn connect(shared: &Shared, to: NodeId) -> Option<(TcpStream, N
     None
 }
 
-async fn connect_through(me: &Identity, relay: &NodeAddr, to: NodeId) -> io::Result<TcpStream> {
-    let tcp = socket::connect(&relay.address, CONNECT_LIMIT).await?;
+async fn connect_through(
+    me: &Identity,
+    names: &Names,
+    relay: &NodeAddr,
+    to: NodeId,
+) -> io::Result<TcpStream> {
+    let tcp = names.connect(&relay.address, NEARBY).await?.tcp;
     let mut stream = greeting::secure(me.client.clone(), me.me.site, tcp).await?;
     greeting::greet(&mut stream, Purpose::Relay { to }).await?;
     greeting::welcome(&mut stream).await?;
@@ -60,9 +67,9 @@ async fn connect_through(me: &Identity, relay: &NodeAddr, to: NodeId) -> io::Res
 
 /// Returns, with the reason, once a relayed connection should be given up. The machine of a relay that is
 /// paused still acknowledges packets, so the connection would not break by itself.
-pub(crate) async fn outlived(me: &Identity, relay: &NodeAddr, to: &NodeAddr) -> io::Error {
+pub(crate) async fn outlived(shared: &Shared, relay: &NodeAddr, to: &NodeAddr) -> io::Error {
     let direct = async {
-        while socket::connect(&to.address, CONNECT_LIMIT).await.is_err() {
+        while shared.names.connect(&to.address, NEARBY).await.is_err() {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         io::Error::other("the direct path is back")
@@ -70,7 +77,9 @@ pub(crate) async fn outlived(me: &Identity, relay: &NodeAddr, to: &NodeAddr) -> 
     let relayed = async {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            if let Err(error) = within(GREETING_LIMIT, connect_through(me, relay, to.id)).await {
+            if let Err(error) =
+                within(GREETING_LIMIT, connect_through(&shared.identity, &shared.names, relay, to.id)).await
+            {
                 break error;
             }
         }
@@ -86,7 +95,7 @@ pub(crate) async fn answer(shared: &Shared, mut stream: Stream, to: NodeId) -> i
     let Some(to) = shared.relays.lock().neighbours.iter().find(|node| node.id == to).cloned() else {
         return greeting::answer(&mut stream, Err(Refusal::NoPath)).await;
     };
-    let mut onward = socket::connect(&to.address, CONNECT_LIMIT).await?;
+    let mut onward = shared.names.connect(&to.address, NEARBY).await?.tcp;
     greeting::answer(&mut stream, Ok(())).await?;
     let mut caller = without_tls(stream);
     [&caller, &onward].into_iter().try_for_each(socket::tune_for_site)?;

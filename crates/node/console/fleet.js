@@ -52,7 +52,7 @@ function peers(site) {
   };
   return table(["Site", "Link", "Last contact", ">To receive", ">To send", ">Time left"], site.peers.map((peer) => [
     [peer.site, peer.site === site.primary && faint(" (primary)")],
-    link(peer),
+    [link(peer), peer.link_problem && el("div", {}, faint(peer.link_problem), " ", faint("Began:"), " ", when(peer.link_problem_since))],
     peer.connected ? "now" : peer.last_contact ? when(peer.last_contact) : faint("not known"),
     backlog(peer.entries_to_receive, peer.bytes_to_receive, peer.out_of_touch && "at least"),
     backlog(peer.entries_to_send, peer.bytes_to_send, peer.out_of_touch && "up to"),

@@ -22,6 +22,7 @@ use crate::setup::Addresses;
 const IDENTITY: &str = "identity";
 const CONTACTS: &str = "contacts";
 const DAMAGED: &str = "damaged";
+const NAMES: &str = "names";
 const NEIGHBOURS: &str = "neighbours";
 /// It is kept with the packs, so that a directory whose volume is not mounted does not pass for a copy.
 const PLACE: &str = "content/place";
@@ -122,6 +123,19 @@ impl Home {
         let _ = fs::remove_file(self.dir.join(NEIGHBOURS)).and_then(|()| self.handle.sync_all());
     }
 
+    /// What other nodes' names stood for. A name server can say it again, so damage to this is no error.
+    pub(crate) fn names(&self) -> hawser_net::Remembered {
+        read(self.dir.join(NAMES))
+            .inspect_err(|error| tracing::warn!(%error))
+            .ok()
+            .flatten()
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn set_names(&self, names: &hawser_net::Remembered) -> Result<(), Error> {
+        self.write(NAMES, names)
+    }
+
     /// Only for reports, so damage to it is no error.
     pub(crate) fn contacts(&self) -> crate::peers::LastContacts {
         read(self.dir.join(CONTACTS)).ok().flatten().unwrap_or_default()
@@ -164,7 +178,8 @@ impl Home {
             fs::copy(self.dir.join(name), aside.join(name)).map_err(at(&aside))?;
         }
         for name in entries(&self.dir)? {
-            if ![format::FILE, IDENTITY, NEIGHBOURS].contains(&name.as_str()) && !name.starts_with(SET_ASIDE)
+            if ![format::FILE, IDENTITY, NAMES, NEIGHBOURS].contains(&name.as_str())
+                && !name.starts_with(SET_ASIDE)
             {
                 fs::rename(self.dir.join(&name), aside.join(&name)).map_err(at(&self.dir.join(name)))?;
             }

@@ -2,10 +2,11 @@
 //! It is also how nodes find each other with no list for anybody to edit.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hawser_model::{Founding, SiteId, Tenure};
-use hawser_net::{Net, NodeAddr};
+use hawser_net::{Names, Net, NodeAddr};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -80,7 +81,38 @@ async fn found_unless_called(
     home.set_identity(identity).map(|()| callers)
 }
 
+/// Writes down what names stand for, whenever that changes. Never returns.
+pub(crate) async fn remember_names(home: Arc<Home>, names: Names) {
+    let mut written = home.names();
+    loop {
+        let known = names.remembered();
+        if known != written {
+            match tokio::task::block_in_place(|| home.set_names(&known)) {
+                Ok(()) => written = known,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot record other nodes' addresses");
+                    tokio::time::sleep(Duration::from_secs(10)).await;
+                }
+            }
+        }
+        tokio::time::sleep(LOOK_EVERY / 2).await;
+    }
+}
+
 impl Node {
+    /// Looks up every name of the fleet before it is needed: any node may come to lead with no name server. Never returns.
+    pub(crate) async fn learn_names(self: Arc<Self>) {
+        let names = self.net.names();
+        loop {
+            names.keep_fresh(&Vec::from_iter(self.members().map(|member| member.address)));
+            names.keep_fresh(&self.identity.primary_addresses);
+            if let Some(Some(known)) = self.surroundings.try_lock().as_deref() {
+                names.keep_fresh(known.sites.values().flatten());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
     /// The site's nodes, this one included.
     pub(crate) fn members(&self) -> impl Iterator<Item = hawser_sitelog::Member> + use<> {
         self.site.nodes().into_iter().map(|node| node.member)

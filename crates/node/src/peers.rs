@@ -93,9 +93,13 @@ impl Node {
                 )));
             }
             let differing = contact.diverged.get(&member.id);
+            let trouble = contact.troubles.get(&member.id);
+            let since = trouble.and_then(|it| SystemTime::now().checked_sub(Duration::from_secs(it.seconds)));
             report.peers.push(PeerReport {
                 site: member.name.to_string(),
-                connected: peer.is_connected,
+                connected: peer.is_connected && trouble.is_none(),
+                link_problem: trouble.map(|it| it.reason.clone()),
+                link_problem_since: since.map(|time| Time::from(time).to_string()),
                 on_demand: peer.is_on_demand,
                 forked: peer.impasse == Some(Impasse::Fork),
                 diverged: differing.is_some(),

@@ -119,6 +119,12 @@ pub struct PeerReport {
     /// What it has saved since `last_contact` is not known, so there may be any amount more to receive.
     #[serde(with = "Added::<3904>")]
     pub out_of_touch: bool,
+    /// Why it is not reached, or its link has stalled.
+    #[serde(with = "Added::<7432>")]
+    pub link_problem: Option<String>,
+    /// Since when the site's present gateway has seen that, by this node's clock.
+    #[serde(with = "Added::<7433>")]
+    pub link_problem_since: Option<String>,
 }
 
 /// How safe a file is.

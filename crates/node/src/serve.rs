@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
 use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
-use hawser_net::Net;
+use hawser_net::{Names, Net};
 use hawser_replica::Command;
 use hawser_site::Site;
 use hawser_sitelog::Stopped;
@@ -82,7 +82,10 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     let home = Arc::new(Home::open(&options.data)?);
     let mut identity = home.identity()?;
     let listen = &options.addresses.as_ref().unwrap_or(&identity.addresses).listen.clone();
-    let net = Net::bind(listen, identity.credentials.identity(identity.node)).await;
+    let is_new = *listen != identity.addresses.listen || home.surroundings().is_none();
+    let names = Names::new(home.names());
+    let net =
+        Net::bind_with(listen, identity.credentials.identity(identity.node), names.clone(), is_new).await;
     let net = net.map_err(|error| Error::Listen(listen.clone(), error))?;
     if let Some(addresses) = options.addresses.clone().filter(|new| *new != identity.addresses) {
         identity.addresses = addresses;
@@ -90,6 +93,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     }
 
     let (starting, mut tasks) = (Starting::default(), JoinSet::new());
+    tasks.spawn(neighbours::remember_names(home.clone(), names));
     if let Some(console) = options.console.clone() {
         let node = starting.clone();
         tasks.spawn(async move { console.serve(node).await });
@@ -123,6 +127,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
         }
     };
     starting.get_or_init(|| node.clone());
+    tasks.spawn(node.clone().learn_names());
     let doorman = node.clone();
     net.serve_joins(move |request| {
         let node = doorman.clone();

@@ -2,10 +2,10 @@
 
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use hawser_model::{Founding, Genesis, NameRules, NodeId, SiteName, Tenure, Time, codec};
-use hawser_net::NodeAddr;
+use hawser_net::{Names, NodeAddr, Remembered};
 use hawser_seed::Seed;
 use hawser_trust::{Credentials, Token};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{Application, Grant};
 use crate::home::{Home, Identity};
 use crate::{Error, format};
+
+/// Long enough for a second name server to answer, when the first is silent.
+const LOOK_UP_LIMIT: Duration = Duration::from_secs(6);
 
 /// A node's one port, as `HOST:PORT`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,8 +93,25 @@ pub async fn join(
     // Before the token is spent.
     let (seed, home) = (seed.map(open_seed).transpose()?, Home::create(dir)?);
     let application = Application { token, address: addresses.advertise.clone(), rebuild };
-    let joined = apply(&application).await.and_then(|grant| settle(&home, addresses, grant, seed.as_ref()));
-    joined.inspect_err(|_| home.abandon(existed))
+    let joined = async {
+        let names = Names::default();
+        let grant = apply(&application, &names).await?;
+        let needed = grant.neighbour_addresses.iter().chain([&addresses.listen]).collect();
+        look_up_ahead(&home, &names, needed).await?;
+        settle(&home, addresses, grant, seed.as_ref())
+    };
+    joined.await.inspect_err(|_| home.abandon(existed))
+}
+
+/// The node's first start may be at sea.
+async fn look_up_ahead(home: &Home, names: &Names, needed: Vec<&String>) -> Result<(), Error> {
+    let began = Instant::now();
+    names.keep_fresh(needed.iter().copied());
+    for name in needed {
+        let _ = names.look_up(name, LOOK_UP_LIMIT.saturating_sub(began.elapsed())).await;
+    }
+    let known = names.remembered();
+    if known == Remembered::default() { Ok(()) } else { home.set_names(&known) }
 }
 
 /// Makes a seed in `to` from the stopped node in `dir`, and calls `copied` once that may run again.
@@ -156,7 +176,7 @@ pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
     }
     // With no address, it takes no node's place and founds nothing.
     let application = Application { token, address: String::new(), rebuild: false };
-    let Grant { credentials, .. } = apply(&application).await?;
+    let Grant { credentials, .. } = apply(&application, &Names::new(home.names())).await?;
     if !credentials.may_replace(old) {
         return Err(Error::Refused(format!(
             "the inviting site has no newer keys for this node\nhint: at the primary, run `hawser site revoke \
@@ -181,16 +201,14 @@ fn open_seed(dir: &Path) -> Result<Seed, Error> {
     format::check(dir).map(|()| seed)
 }
 
-async fn apply(application: &Application) -> Result<Grant, Error> {
-    let mut failures = Vec::new();
-    for address in application.token.addresses() {
-        let reply = hawser_net::ask_to_join(&application.token, address, &codec::encode(application)).await;
-        match reply.and_then(|reply| codec::decode::<Result<_, _>>(&reply).map_err(std::io::Error::other)) {
-            Ok(verdict) => return verdict.map_err(Error::Refused),
-            Err(error) => failures.push(format!("  {address}: {error}")),
-        }
-    }
-    Err(Error::InviterUnreachable(failures.join("\n")))
+async fn apply(application: &Application, names: &Names) -> Result<Grant, Error> {
+    let reply = hawser_net::ask_any_to_join(&application.token, names, &codec::encode(application)).await;
+    let reply = reply.map_err(|failures| {
+        let lines = failures.iter().map(|(address, error)| format!("  {address}: {error}"));
+        Error::InviterUnreachable(Vec::from_iter(lines).join("\n"))
+    })?;
+    let unreadable = |error| Err(format!("the inviting site's reply cannot be read: {error}"));
+    codec::decode(&reply).unwrap_or_else(unreadable).map_err(Error::Refused)
 }
 
 /// The identity is written last, so that a directory which has one is complete.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use hawser_model::{ObjectId, SiteId, codec};
+use hawser_model::{Added, ObjectId, SiteId, codec};
 use hawser_net::{Net, Route, Service};
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
@@ -96,6 +96,9 @@ pub struct Contact {
     pub transferring: bool,
     /// What has still to cross its links, as of a second ago.
     pub progress: Progress,
+    /// The sites with which no bytes move, and why.
+    #[serde(with = "Added::<7431>")]
+    pub troubles: BTreeMap<SiteId, hawser_net::Trouble>,
 }
 
 /// What a node may ask of its site's gateway.

@@ -6,8 +6,8 @@ use std::array;
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -18,10 +18,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::cap::Throttle;
-use super::pulse::Pulse;
+use super::pulse::{Health, Pulse};
 use super::quic::Path;
+use super::stall::Flow;
 use super::{LANES, Lane, MAX_MESSAGE_BYTES};
-use crate::{Stream, violation};
+use crate::{LONGEST_ROUND_TRIP, Stream, violation};
 
 /// Holds a more urgent message up for 33 ms at 2 Mbit/s.
 const TCP_FRAGMENT_BYTES: usize = 8 << 10;
@@ -43,13 +44,21 @@ pub(crate) struct Wire {
     pub(super) path: Option<Path>,
     /// Whom the other end's certificate names.
     pub(super) peer: Option<hawser_trust::Peer>,
+    /// As the handshake found it.
+    pub(super) round_trip: Duration,
 }
 
-impl From<Stream> for Wire {
-    fn from(stream: Stream) -> Self {
+impl Wire {
+    pub(crate) fn over_tcp(stream: Stream, round_trip: Duration) -> Self {
         let peer = hawser_trust::Peer::of(stream.get_ref().1);
         let (reader, writer) = tokio::io::split(stream);
-        Self { readers: vec![Box::new(reader)], writers: vec![Box::new(writer)], path: None, peer }
+        Self {
+            readers: vec![Box::new(reader)],
+            writers: vec![Box::new(writer)],
+            path: None,
+            peer,
+            round_trip,
+        }
     }
 }
 
@@ -121,6 +130,8 @@ pub(super) struct Carrier {
     pulse: Mutex<(Pulse, u64)>,
     /// Bytes of messages received, since the keeper last looked.
     pub(super) received: AtomicU64,
+    has_received: AtomicBool,
+    first_round_trip: Duration,
     signals: mpsc::Sender<Frame>,
     may_send: [Semaphore; LANES],
     may_receive: [Semaphore; LANES],
@@ -132,7 +143,7 @@ impl Carrier {
     /// Also returns the work of carrying, which ends when a stream breaks, the peer misbehaves or a
     /// lane is dropped.
     pub(super) fn new(
-        Wire { readers, writers, path, .. }: Wire,
+        Wire { readers, writers, path, round_trip, .. }: Wire,
         lanes: [Lane; LANES],
         dialled_here: bool,
         site_cap: Arc<Mutex<Throttle>>,
@@ -143,6 +154,8 @@ impl Carrier {
             path,
             pulse: (Pulse::new(now, dialled_here), 0).into(),
             received: 0.into(),
+            has_received: false.into(),
+            first_round_trip: round_trip,
             signals,
             may_send: windows(),
             may_receive: windows(),
@@ -173,8 +186,29 @@ impl Carrier {
         with(pulse)
     }
 
+    pub(super) fn round_trip(&self) -> Duration {
+        self.path.as_ref().map_or(self.first_round_trip, Path::round_trip).min(LONGEST_ROUND_TRIP)
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let round_trip = self.round_trip();
+        self.pulse(|pulse| {
+            pulse.round_trip = round_trip;
+            pulse.health(Instant::now())
+        })
+    }
+
+    /// TCP delivers in order, so there a link that moves nothing has no pulse either.
+    pub(super) fn flow(&self, now: Instant) -> Flow {
+        match self.path.as_ref().map_or(Flow::Moving, |path| path.flow(now)) {
+            Flow::Moving if !self.has_received.load(Relaxed) => Flow::Unsure,
+            flow => flow,
+        }
+    }
+
     pub(super) fn lags(&self) -> bool {
-        let round_trip = self.path.as_ref().map_or(Duration::from_secs(1), Path::round_trip);
+        let least = if self.path.is_some() { Duration::ZERO } else { Duration::from_secs(1) };
+        let round_trip = self.round_trip().max(least);
         self.pulse(|pulse| pulse.lags(Instant::now(), round_trip))
     }
 
@@ -293,6 +327,7 @@ impl Carrier {
                     self.received.fetch_add(bytes.len() as u64, Relaxed);
                     partial[lane].extend_from_slice(&bytes);
                     if last {
+                        self.has_received.store(true, Relaxed);
                         let message = std::mem::take(&mut partial[lane]).freeze();
                         let room = self.may_receive[lane].try_acquire_many(charge(&message));
                         room.map_err(|_| violation("a lane's window was overrun"))?.forget();

@@ -2,25 +2,33 @@
 //! tried by its own task.
 //!
 //! An attempt starts with a TCP connection. That costs 60 bytes if nobody is there, where QUIC would
-//! spend 1,200. If somebody is, the link goes over QUIC, or over that connection should UDP be blocked.
+//! spend 1,200. If somebody is, the link goes over QUIC, or over that connection should UDP be blocked
+//! or [have failed](super::choice).
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
-use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::Keeper;
 use super::carry::Wire;
+use super::choice::Preference;
+use super::peer::PeerState;
 use super::pulse::Health;
 use crate::greeting::{self, Purpose, Refusal};
-use crate::{socket, within};
+use crate::socket::{self, Connected, Dial};
+use crate::{LONGEST_ROUND_TRIP, within};
 
 /// Short, because the kernel resends a connection request ever more slowly and a fresh one is prompt.
 pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-pub(super) const GREETING_LIMIT: Duration = Duration::from_secs(8);
+/// Of so many attempts that nobody answers, one waits for the longest round trip. That takes twice the packets.
+const PATIENT_ONE_IN: u32 = 4;
+/// Where a wait only saves bytes, a connection that took longer than this is taken to have lost its first request.
+const LIKELY_ROUND_TRIP: Duration = Duration::from_millis(700);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 const LONGEST_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(30);
@@ -29,35 +37,49 @@ const HAIL_AFTER: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE_AFTER_HAIL: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: String) {
+    tokio::join!(
+        replace_lost_links(keeper.clone(), site, address.clone()),
+        retry_quic(&keeper, site, &address)
+    );
+}
+
+async fn replace_lost_links(keeper: Arc<Keeper>, site: SiteId, address: String) {
     let mut beat = keeper.beat.subscribe();
     let mut last_attempt: Option<Instant> = None;
     let mut refused_since: Option<Instant> = None;
     let mut last_hail: Option<Instant> = None;
     let mut short_lives_at_hail = 0;
     let mut last_complaint = String::new();
+    let mut unanswered = 0;
     loop {
-        loop {
+        let pause = loop {
             match keeper.pause_between_attempts(site, refused_since) {
-                None => refused_since = None,
-                Some(pause) if last_attempt.is_none_or(|at| at.elapsed() >= pause) => break,
+                None => (refused_since, unanswered) = (None, 0),
+                Some(pause) if last_attempt.is_none_or(|at| at.elapsed() >= pause) => break pause,
                 Some(_) => {}
             }
             let _ = beat.changed().await;
-        }
-        let started = *last_attempt.insert(Instant::now());
-        let Ok(tcp) = socket::connect(&address, CONNECT_LIMIT).await else {
-            refused_since = None;
-            keeper.note_unreached(site, &address);
-            continue;
         };
-        // At most: the first request may have been lost.
-        let round_trip = started.elapsed().min(Duration::from_millis(700));
-        let Some(tcp) = keeper.unless_spared(site, &address, tcp, round_trip).await else { continue };
-        if keeper.gateway_was_elsewhere(site, &address) {
-            // A handshake costs kilobytes, so give the likelier node time to finish its own.
-            sleep(2 * round_trip).await;
+        let started = *last_attempt.insert(Instant::now());
+        let mut dial = keeper.prompt_dial(site);
+        if unanswered % PATIENT_ONE_IN == 1 {
+            dial = Dial { limit: LONGEST_ROUND_TRIP, afresh_every: pause.max(CONNECT_LIMIT), ..dial };
         }
-        if let Err(error) = open(&keeper, site, &address, tcp, round_trip).await {
+        let is_answered = AtomicBool::new(false);
+        let attempt = |connected| {
+            is_answered.store(true, Relaxed);
+            open(&keeper, site, &address, connected)
+        };
+        let outcome = keeper.names.reach(&address, dial, attempt).await;
+        unanswered = if is_answered.into_inner() { 0 } else { unanswered + 1 };
+        keeper.with_peer(site, |peer| match &outcome {
+            Ok(()) => peer.failures.remove(&address),
+            Err(error) => peer.failures.insert(address.clone(), explain(error, unanswered == 0)),
+        });
+        if unanswered > 0 {
+            refused_since = None;
+            keeper.with_peer(site, |peer| peer.note_unreached(&address));
+        } else if let Err(error) = outcome {
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
                 tracing::warn!(%site, address, %error, "cannot link to a site");
                 last_complaint = error.to_string();
@@ -82,61 +104,125 @@ pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: St
     }
 }
 
-async fn open(
-    keeper: &Arc<Keeper>,
-    site: SiteId,
-    address: &str,
-    tcp: TcpStream,
-    round_trip: Duration,
-) -> io::Result<()> {
+/// In words that stay the same from one attempt to the next.
+fn explain(error: &io::Error, was_connected: bool) -> String {
+    match error.kind() {
+        io::ErrorKind::TimedOut if was_connected => "it takes a connection, and then says nothing".to_owned(),
+        io::ErrorKind::ConnectionRefused => "connection refused, so no node listens there".to_owned(),
+        io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => "no route to it".to_owned(),
+        _ => error.to_string(),
+    }
+}
+
+async fn open(keeper: &Arc<Keeper>, site: SiteId, address: &str, connected: Connected) -> io::Result<()> {
+    let Some(connected) = keeper.unless_spared(site, connected).await? else { return Ok(()) };
+    let (limit, Connected { tcp, round_trip: at_most }) = (connected.greeting_limit(), connected);
+    let likely = at_most.min(LIKELY_ROUND_TRIP);
+    if keeper.with_peer(site, |peer| peer.gateway_was_elsewhere(address)) {
+        // A handshake costs kilobytes, so give the likelier node time to finish its own.
+        sleep(2 * likely).await;
+    }
     // A greeting makes the other end give up the link that it has, which may have recovered meanwhile.
     let needed = || keeper.pause_between_attempts(site, None).is_some();
     if !needed() {
         return Ok(());
     }
-    // QUIC gets a start that lets it lose two packets. Where it failed last time, it must keep up.
-    let blocked = keeper.udp.is_none() || keeper.peers.lock().entry(site).or_default().udp_blocked;
-    let lead = if blocked { Duration::ZERO } else { 2 * round_trip + Duration::from_millis(500) };
+    let preference = keeper.with_peer(site, |peer| peer.choice.preference(Instant::now()));
+    let udp = keeper.udp.as_ref().filter(|_| preference != Preference::Tcp);
+    // A start that lets QUIC lose two packets.
+    let has_lead = udp.is_some() && preference == Preference::Quic;
+    let lead =
+        |round_trip| if has_lead { 2 * round_trip + Duration::from_millis(500) } else { Duration::ZERO };
     let to = tcp.peer_addr()?;
     let quic = async {
-        match keeper.udp.as_ref()?.connect(to, site, round_trip).await {
+        match udp?.connect(to, site, likely).await {
             Err(error) if !error.get_ref().is_some_and(|cause| cause.is::<Refusal>()) => None,
             answer => Some(answer),
         }
     };
     let fallback = async {
-        sleep(lead).await;
+        sleep(lead(likely)).await;
         socket::tune_for_link(&tcp)?;
-        let stream =
-            within(GREETING_LIMIT, greeting::secure(keeper.identity.client.clone(), site, tcp)).await?;
+        let began = Instant::now();
+        let stream = within(limit, greeting::secure(keeper.identity.client.clone(), site, tcp)).await;
+        if stream.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            keeper.with_peer(site, |peer| peer.choice.met_silence());
+        }
+        let (stream, round_trip) = (stream?, at_most.min(began.elapsed()));
         // A node that was only slow to answer has now seen both.
-        sleep(lead + round_trip / 4).await;
+        sleep(lead(round_trip) + round_trip / 4).await;
         io::Result::Ok(stream)
     };
     let wire = tokio::select! {
         Some(path) = quic => match path? {
-            path if needed() => within(GREETING_LIMIT, path.open()).await?,
+            path if needed() => within(limit, path.open()).await?,
             _ => return Ok(()),
         },
         stream = fallback => match stream? {
             mut stream if needed() => {
+                let began = Instant::now();
                 greeting::greet(&mut stream, Purpose::Link).await?;
-                within(GREETING_LIMIT, greeting::welcome(&mut stream)).await?;
-                Wire::from(stream)
+                within(limit, greeting::welcome(&mut stream)).await?;
+                Wire::over_tcp(stream, began.elapsed())
             }
             _ => return Ok(()),
         },
     };
-    if wire.path.is_none() && !blocked {
+    if preference == Preference::Tcp {
+        tracing::warn!(%site, address, "links over UDP keep stalling, so this one uses TCP, which is slower");
+    } else if wire.path.is_none() && has_lead {
         tracing::warn!(%site, address, "UDP does not get through, so the link uses TCP, which is slower");
     }
-    keeper.peers.lock().entry(site).and_modify(|peer| {
-        (peer.gateway_address, peer.udp_blocked) = (Some(address.to_owned()), wire.path.is_none());
-    });
-    keeper.clone().adopt(site, keeper.identity.me.site, wire)
+    keeper.adopt_dialled(site, address, wire)
+}
+
+/// Now and then puts a link over QUIC in the place of one over TCP, which is left alone if the handshake fails.
+async fn retry_quic(keeper: &Arc<Keeper>, site: SiteId, address: &str) {
+    let Some(udp) = &keeper.udp else { return };
+    let takes_turn = |peer: &mut PeerState| {
+        let is_ours = peer.link.as_ref().is_some_and(|held| !held.is_quic() && held.dialler != site);
+        let is_due =
+            is_ours && !peer.gateway_was_elsewhere(address) && peer.choice.is_quic_due(Instant::now());
+        is_due.then(|| peer.choice.postpone_quic(Instant::now())).is_some()
+    };
+    let handshake = |connected: Connected| {
+        within(connected.greeting_limit(), async move {
+            udp.connect(connected.tcp.peer_addr()?, site, connected.round_trip).await?.open().await
+        })
+    };
+    loop {
+        sleep(CONNECT_LIMIT).await;
+        if keeper.with_peer(site, takes_turn)
+            && let Ok(wire) = keeper.names.reach(address, keeper.prompt_dial(site), handshake).await
+            && keeper.adopt_dialled(site, address, wire).is_ok()
+        {
+            tracing::info!(%site, address, "the link tries UDP again");
+        }
+    }
 }
 
 impl Keeper {
+    fn with_peer<T>(&self, site: SiteId, work: impl FnOnce(&mut PeerState) -> T) -> T {
+        work(self.peers.lock().entry(site).or_default())
+    }
+
+    /// How to connect to `site`, if the path is as it was.
+    pub(super) fn prompt_dial(&self, site: SiteId) -> Dial {
+        self.with_peer(site, |peer| Dial {
+            limit: (2 * peer.round_trip).clamp(CONNECT_LIMIT, LONGEST_ROUND_TRIP),
+            afresh_every: CONNECT_LIMIT,
+            small_segments: peer.choice.needs_small_segments(),
+        })
+    }
+
+    fn adopt_dialled(self: &Arc<Self>, site: SiteId, address: &str, wire: Wire) -> io::Result<()> {
+        self.with_peer(site, |peer| {
+            peer.gateway_address = Some(address.to_owned());
+            peer.choice.dialled(Instant::now(), wire.path.is_some());
+        });
+        self.clone().adopt(site, self.identity.me.site, wire)
+    }
+
     /// How often to try `site`, or `None` if its link is well.
     ///
     /// Every attempt is paid for, and a vessel behind a NAT never answers one. So the site that is cut
@@ -155,10 +241,5 @@ impl Keeper {
         let for_trouble =
             for_refusals.max(SHORTEST_PAUSE * peer.short_lives).min(LONGEST_PAUSE_AFTER_REFUSAL);
         Some(for_absence.max(for_trouble).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
-    }
-
-    pub(super) fn gateway_was_elsewhere(&self, site: SiteId, address: &str) -> bool {
-        let peers = self.peers.lock();
-        peers.get(&site).and_then(|peer| peer.gateway_address.as_deref()).is_some_and(|last| last != address)
     }
 }

@@ -20,8 +20,8 @@ use super::pace::{Pace, Report};
 /// A sender that has been idle, or kept from the processor, may send this much at once, or what
 /// it would between two reports.
 const BURST_BYTES: f64 = 24_000.0;
-/// What a packet holds, with room left for an acknowledgement.
-const PAYLOAD_BYTES: usize = 1300;
+/// What a packet needs for its headers, and for an acknowledgement.
+const OVERHEAD_BYTES: u16 = 50;
 /// A trickle is not worth timing.
 const BYTES_PER_QUESTION: u64 = 2500;
 const SPARE_WINDOW_BYTES: u64 = 32 << 10;
@@ -47,20 +47,32 @@ struct Shared {
 
 struct State {
     pace: Pace,
+    packet_bytes: u16,
     /// When the next fragment may go, in seconds since the connection opened.
     free_at: f64,
     written: u64,
     lulls: u64,
     /// Near enough: what quinn last said, and what has been written since.
     in_flight: u64,
+    /// The first write since the last acknowledgement.
+    unacknowledged_since: Option<Instant>,
     /// Newest first, each waiting to be told when it arrived.
     questions: VecDeque<(u8, Report)>,
 }
 
 impl Governor {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(packet_bytes: u16) -> Self {
         let (pace, questions) = (Pace::new(), VecDeque::new());
-        let state = State { pace, free_at: f64::MIN, written: 0, lulls: 0, in_flight: 0, questions };
+        let state = State {
+            pace,
+            packet_bytes,
+            free_at: f64::MIN,
+            written: 0,
+            lulls: 0,
+            in_flight: 0,
+            unacknowledged_since: None,
+            questions,
+        };
         Self(Arc::new(Shared { opened: Instant::now(), state: state.into(), window_opened: Notify::new() }))
     }
 
@@ -72,8 +84,13 @@ impl Governor {
         self.0.state.lock().pace.is_swamped()
     }
 
+    pub(super) fn unacknowledged_since(&self) -> Option<Instant> {
+        self.0.state.lock().unacknowledged_since
+    }
+
     pub(super) fn fragment_bytes(&self) -> usize {
-        self.0.state.lock().pace.burst_packets() * PAYLOAD_BYTES
+        let state = self.0.state.lock();
+        state.pace.burst_packets() * usize::from(state.packet_bytes - OVERHEAD_BYTES)
     }
 
     pub(super) fn resume(&self, earlier: &Pace) {
@@ -103,6 +120,7 @@ impl Governor {
         let report = Report { left: now, arrived: f64::NAN, sent: state.written, lulls: state.lulls };
         state.written += bytes as u64;
         state.in_flight += bytes as u64;
+        state.unacknowledged_since.get_or_insert_with(Instant::now);
 
         let (number, left, sent) =
             state.questions.front().map_or((0, f64::MIN, 0), |(n, last)| (*n, last.left, last.sent));
@@ -148,7 +166,9 @@ impl ControllerFactory for Governor {
 
 impl Controller for Governor {
     fn on_ack(&mut self, now: Instant, _: Instant, bytes: u64, _: bool, round_trip: &RttEstimator) {
-        self.0.state.lock().pace.handle_ack(self.seconds(now), bytes, round_trip.get().as_secs_f64());
+        let state = &mut *self.0.state.lock();
+        state.unacknowledged_since = None;
+        state.pace.handle_ack(self.seconds(now), bytes, round_trip.get().as_secs_f64());
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
@@ -165,7 +185,9 @@ impl Controller for Governor {
         state.written += lost_bytes;
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, packet_bytes: u16) {
+        self.0.state.lock().packet_bytes = packet_bytes;
+    }
 
     /// Never reached. Quinn holds back even acknowledgements while it is, and two ends that both do so
     /// wait for each other. It still uses the size to smooth out what it sends again.

@@ -15,11 +15,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::cap::{self, Demand, Throttle};
 use super::carry::{Carrier, Frame, Wire};
-use super::pace::Pace;
+use super::peer::{Held, PeerState, Trouble};
 use super::pulse::{self, Health};
+use super::stall::Flow;
 use super::thrift::Thrift;
 use super::{Link, Port, Visits, dial};
-use crate::Net;
+use crate::{Names, Net};
 
 const BEAT: Duration = Duration::from_millis(200);
 /// Longer than a round trip, so that what a peer sends reflects what it was last told.
@@ -28,8 +29,6 @@ const SHARE_OUT_EVERY: Duration = Duration::from_secs(2);
 const CROSSING: Duration = Duration::from_secs(4);
 /// See [`Links::set_taking_turns`].
 const TURN: Duration = Duration::from_secs(10);
-/// A link that ends sooner than this was probably closed for a reason that will recur.
-const SHORT_LIFE: Duration = Duration::from_secs(3);
 /// New links that their user has not yet taken. One more is closed, and dialled again.
 const UNCLAIMED_LINKS: usize = 256;
 
@@ -55,6 +54,7 @@ pub struct Links {
 pub(crate) struct Keeper {
     pub(super) identity: Identity,
     pub(super) udp: Option<Arc<Port>>,
+    pub(super) names: Names,
     cap: Option<NonZeroU64>,
     /// See [`Net::distrust`].
     distrusted: HashMap<SiteId, u32>,
@@ -69,63 +69,6 @@ pub(crate) struct Keeper {
     pub(super) beat: watch::Sender<()>,
     opened: mpsc::Sender<Link>,
     stopped: CancellationToken,
-}
-
-pub(super) struct PeerState {
-    link: Option<Held>,
-    /// What was known of the path when a link was last well.
-    pub(super) pace: Option<Pace>,
-    /// It was last reached with a knock, and neither end needed a link.
-    pub(super) spared: bool,
-    /// The last link that was dialled had to use TCP.
-    pub(super) udp_blocked: bool,
-    pub(super) last_well: Instant,
-    pub(super) short_lives: u32,
-    pub(super) gateway_address: Option<String>,
-    pub(super) vital: bool,
-    takes_turns: bool,
-}
-
-struct Held {
-    carrier: Arc<Carrier>,
-    dialler: SiteId,
-    since: Instant,
-    closed: CancellationToken,
-    /// The share of the cap that the peer has been told.
-    allowed: Option<u64>,
-}
-
-impl Default for PeerState {
-    fn default() -> Self {
-        let last_well = Instant::now();
-        Self {
-            link: None,
-            pace: None,
-            spared: false,
-            udp_blocked: false,
-            last_well,
-            short_lives: 0,
-            gateway_address: None,
-            vital: false,
-            takes_turns: false,
-        }
-    }
-}
-
-impl Held {
-    fn allow(&mut self, share: u64) {
-        if NonZeroU64::new(share).is_some_and(|share| self.carrier.signal(Frame::Allowance(share))) {
-            self.allowed = Some(share);
-        }
-    }
-}
-
-impl PeerState {
-    pub(super) fn health(&self) -> Health {
-        self.link
-            .as_ref()
-            .map_or(Health::Dead, |held| held.carrier.pulse(|pulse| pulse.health(Instant::now())))
-    }
 }
 
 impl Net {
@@ -146,6 +89,7 @@ impl Net {
         let keeper = Arc::new(Keeper {
             identity: self.shared.identity.clone(),
             udp: self.shared.udp.clone(),
+            names: self.shared.names.clone(),
             cap,
             distrusted: self.shared.distrusted.lock().clone(),
             retirement: Mutex::default(),
@@ -181,6 +125,9 @@ impl Links {
                 diallers.entry(key).or_insert_with_key(|key| old.remove(key).unwrap_or_else(start));
             }
         }
+        for (site, address) in old.into_keys() {
+            self.keeper.peers.lock().entry(site).or_default().failures.remove(&address);
+        }
     }
 
     /// The next link to open. Any earlier one to the same site has been closed.
@@ -211,12 +158,19 @@ impl Links {
         peers.iter().filter(|(_, peer)| peer.health() < Health::Dead).map(|(site, _)| *site).collect()
     }
 
+    /// The sites with which no bytes move, though a link is wanted. One whose link has stalled may be [connected](Self::connected).
+    pub fn troubles(&self) -> BTreeMap<SiteId, Trouble> {
+        let (spared, peers) = (self.spared(), self.keeper.peers.lock());
+        let wanted = peers.iter().filter(|(site, _)| !spared.contains(site));
+        wanted.filter_map(|(site, peer)| Some((*site, peer.trouble()?))).collect()
+    }
+
     /// Whether `site` has a link which answers, and is too old to have been refused.
     pub fn is_accepted_by(&self, site: SiteId) -> bool {
         let peers = self.keeper.peers.lock();
         let link =
             peers.get(&site).filter(|peer| peer.health() == Health::Well).and_then(|it| it.link.as_ref());
-        link.is_some_and(|held| held.since.elapsed() > SHORT_LIFE)
+        link.is_some_and(|held| !held.may_yet_be_refused())
     }
 
     /// If a site has said since the last call that this one is retired: the latest tenure that any such knew of.
@@ -252,13 +206,13 @@ impl Keeper {
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
-            let age = old.since.elapsed();
-            let is_kept = old.dialler < dialler && age < CROSSING || peer.takes_turns && age < TURN;
+            let is_kept = old.dialler < dialler && old.is_younger_than(CROSSING)
+                || peer.takes_turns && old.is_younger_than(TURN);
             if is_kept && peer.health() == Health::Well {
                 return Ok(());
             }
-            old.closed.cancel();
         }
+        peer.close_link();
         let closed = self.stopped.child_token();
         let (mut link, lanes) = Link::open(site, 1, &closed);
         link.round_trip = wire.path.as_ref().map_or(Duration::ZERO, |path| path.round_trip());
@@ -295,8 +249,10 @@ impl Keeper {
         }
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
-        if let Some(held) = peer.link.take_if(|held| Arc::ptr_eq(&held.carrier, carrier)) {
-            peer.short_lives = if held.since.elapsed() < SHORT_LIFE { peer.short_lives + 1 } else { 0 };
+        if peer.link.as_ref().is_some_and(|held| Arc::ptr_eq(&held.carrier, carrier))
+            && let Some(held) = peer.close_link()
+        {
+            peer.short_lives = if held.may_yet_be_refused() { peer.short_lives + 1 } else { 0 };
             if peer.short_lives > 0 {
                 self.visits.note(node);
             }
@@ -336,11 +292,7 @@ impl Keeper {
 
     fn take_pulses(&self, now: Instant) {
         let mut peers = self.peers.lock();
-        for peer in peers.values_mut().filter(|peer| peer.health() == Health::Well) {
-            peer.last_well = now;
-            peer.link.iter().for_each(|held| held.carrier.pulse(|pulse| pulse.vital = peer.vital));
-            peer.pace = peer.link.as_ref().and_then(|held| Some(held.carrier.path.as_ref()?.governor.pace()));
-        }
+        peers.values_mut().for_each(|peer| peer.observe(now));
         self.thrift.lock().take_stock(now, peers.values().map(|peer| (peer.vital, peer.health())));
         let links: Vec<_> = peers.values().filter_map(|peer| peer.link.as_ref()).collect();
         let pulses: Vec<_> = links.iter().map(|held| held.carrier.pulse(|pulse| *pulse)).collect();
@@ -348,8 +300,7 @@ impl Keeper {
             links[index].carrier.ping(now);
         }
         for (held, pulse) in links.iter().zip(pulses) {
-            let is_swamped = held.carrier.path.as_ref().is_some_and(|path| path.governor.is_swamped());
-            if pulse.health(now) == Health::Dead || is_swamped {
+            if held.carrier.health() == Health::Dead || held.carrier.flow(now) == Flow::Stalled {
                 held.closed.cancel();
             } else if pulse.owes_answer(now) {
                 held.carrier.signal(Frame::Pong);

@@ -3,19 +3,23 @@
 //! A [`Link`] is four lanes of messages, and says nothing of how they travel.
 //!
 //! - `keeper` holds one link to each site, `dial` opens them, and `thrift` says which can wait.
+//! - `peer` knows why a site has none, `stall` whether one moves bytes, and `choice` what the next should run over.
 //! - `reach` tells a node that is not the gateway which sites it could link to.
 //! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked.
 //! - `pace` decides how fast to send (`governor` fits it into QUIC), `cap` how fast at most, and `pulse` whether the other end is there.
 
 mod cap;
 mod carry;
+mod choice;
 mod dial;
 mod governor;
 mod keeper;
 mod pace;
+mod peer;
 mod pulse;
 mod quic;
 mod reach;
+mod stall;
 mod thrift;
 
 use std::array;
@@ -26,8 +30,10 @@ use hawser_model::SiteId;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub(crate) use carry::Wire;
 pub(crate) use keeper::Keeper;
 pub use keeper::{Links, Route};
+pub use peer::Trouble;
 pub(crate) use quic::Port;
 pub(crate) use reach::Visits;
 pub(crate) use thrift::answer_knock;

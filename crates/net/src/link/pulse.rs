@@ -13,6 +13,8 @@ const LAG_MARGIN: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// Soon after, it is closed, so that its users turn to other sites. Reopening it costs only a handshake.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
+/// Those two suit round trips up to this, and grow in proportion beyond it.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(1200);
 
 /// A gateway that hears from nobody for this long pings one site, to learn whether it is cut off.
 const ALL_QUIET_AFTER: Duration = Duration::from_secs(3);
@@ -39,6 +41,7 @@ pub(super) enum Health {
 pub(super) struct Pulse {
     /// It leads to the primary. Sites trade with each other only once both know that they have lost it.
     pub(super) vital: bool,
+    pub(super) round_trip: Duration,
     dialled_here: bool,
     heard: Instant,
     expecting_since: Option<Instant>,
@@ -51,6 +54,7 @@ impl Pulse {
     pub(super) fn new(now: Instant, dialled_here: bool) -> Self {
         Self {
             vital: false,
+            round_trip: Duration::ZERO,
             dialled_here,
             heard: now,
             expecting_since: None,
@@ -87,7 +91,8 @@ impl Pulse {
     }
 
     pub(super) fn health(&self, now: Instant) -> Health {
-        match self.expecting_since.map(|since| now - since) {
+        let stretch = self.round_trip.div_duration_f64(USUAL_ROUND_TRIP).max(1.0);
+        match self.expecting_since.map(|since| (now - since).div_f64(stretch)) {
             Some(waited) if waited >= DEAD_AFTER => Health::Dead,
             Some(waited) if waited >= SUSPECT_AFTER => Health::Suspect,
             _ => Health::Well,
@@ -144,6 +149,15 @@ mod tests {
             let pings = idle(&mut vec![Pulse::new(start, true); links], start, hour, hour);
             assert!((900..3000).contains(&pings), "{links} links took {pings} pings");
         }
+    }
+
+    #[test]
+    fn a_long_path_is_given_time_to_repeat_a_lost_packet() {
+        let (start, round_trip) = (Instant::now(), Duration::from_secs(10));
+        let mut pulse = Pulse { round_trip, ..Pulse::new(start, true) };
+        pulse.expect(start);
+        assert_eq!(pulse.health(start + round_trip * 9 / 4), Health::Well);
+        assert_eq!(pulse.health(start + round_trip * 5), Health::Dead);
     }
 
     #[test]

@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::Keeper;
-use super::dial::{CONNECT_LIMIT, GREETING_LIMIT};
+use super::dial::CONNECT_LIMIT;
 use super::thrift::knock;
 use crate::greeting::{self, Purpose, Refusal};
-use crate::{Net, socket, within};
+use crate::socket::Dial;
+use crate::{Net, within};
 
 /// When each site last got through to this node and had no lasting link for it, and with which keys.
 #[derive(Default)]
@@ -40,8 +41,10 @@ impl Net {
 
     /// Whether a node answers at any of `addresses`, be it a gateway or not.
     pub async fn is_answered_at(&self, addresses: Vec<String>) -> bool {
-        let ask =
-            |address: String| async move { knock(socket::connect(&address, CONNECT_LIMIT).await?).await };
+        let ask = |address: String| {
+            let names = self.shared.names.clone();
+            async move { knock(names.connect(&address, Dial::within(CONNECT_LIMIT)).await?).await }
+        };
         let mut answers = JoinSet::from_iter(addresses.into_iter().map(ask));
         while let Some(answer) = answers.join_next().await {
             if matches!(answer, Ok(Ok(_))) {
@@ -54,9 +57,9 @@ impl Net {
 
 impl Keeper {
     pub(super) async fn hail(&self, site: SiteId, address: &str) -> io::Result<()> {
-        let tcp = socket::connect(address, CONNECT_LIMIT).await?;
-        within(GREETING_LIMIT, async {
-            let mut stream = greeting::secure(self.identity.client.clone(), site, tcp).await?;
+        let connected = self.names.connect(address, self.prompt_dial(site)).await?;
+        within(connected.greeting_limit(), async {
+            let mut stream = greeting::secure(self.identity.client.clone(), site, connected.tcp).await?;
             greeting::greet(&mut stream, Purpose::Hail).await?;
             let answer = greeting::welcome(&mut stream).await;
             if let Err(error) = &answer

@@ -17,7 +17,8 @@ use tokio::net::TcpStream;
 use super::dial::CONNECT_LIMIT;
 use super::pulse::Health;
 use super::{FAR_AWAY, Keeper};
-use crate::{socket, within};
+use crate::socket::Connected;
+use crate::within;
 
 /// No TLS record starts with it.
 const KNOCK: u8 = b'?';
@@ -67,37 +68,30 @@ impl Keeper {
     pub(super) async fn unless_spared(
         &self,
         site: SiteId,
-        address: &str,
-        tcp: TcpStream,
-        round_trip: Duration,
-    ) -> Option<TcpStream> {
+        connected: Connected,
+    ) -> io::Result<Option<Connected>> {
         let can_wait = self.peers.lock().get(&site).is_some_and(|peer| {
             let was_far = peer.pace.as_ref().is_some_and(|pace| pace.round_trip() >= FAR_AWAY.as_secs_f64());
-            !peer.vital && was_far && round_trip >= FAR_AWAY
+            !peer.vital && was_far && connected.round_trip >= FAR_AWAY
         });
         if !can_wait || self.thrift.lock().accepts(Instant::now()) {
-            return Some(tcp);
+            return Ok(Some(connected));
         }
-        if knock(tcp).await.ok()? {
-            return socket::connect(address, CONNECT_LIMIT).await.ok();
+        let at = connected.tcp.peer_addr()?;
+        if knock(connected).await? {
+            return self.prompt_dial(site).connect(at).await.map(Some);
         }
         self.peers.lock().entry(site).and_modify(|peer| peer.spared = true);
-        None
-    }
-
-    pub(super) fn note_unreached(&self, site: SiteId, address: &str) {
-        if !self.gateway_was_elsewhere(site, address) {
-            self.peers.lock().entry(site).and_modify(|peer| peer.spared = false);
-        }
+        Ok(None)
     }
 }
 
 /// Whether the other end wants a link.
-pub(super) async fn knock(mut tcp: TcpStream) -> io::Result<bool> {
+pub(super) async fn knock(Connected { mut tcp, round_trip }: Connected) -> io::Result<bool> {
     // A reset ends it in one packet.
     let _ = SockRef::from(&tcp).set_linger(Some(Duration::ZERO));
     let knock = async { tcp.write_u8(KNOCK).await.and(tcp.read_u8().await) };
-    Ok(within(CONNECT_LIMIT, knock).await? != 0)
+    Ok(within(CONNECT_LIMIT.max(2 * round_trip), knock).await? != 0)
 }
 
 /// Answers a new connection if it is a knock, and otherwise hands it back.

@@ -30,10 +30,12 @@ struct Bound {
 }
 
 impl Console {
-    /// Binds `HOST:PORT` unless it is taken. Call it before giving up root, which a port under 1024 needs.
+    /// Binds `HOST:PORT` unless it is taken, or its name cannot be looked up: the node serves meanwhile.
+    /// Call it before giving up root, which a port under 1024 needs.
     pub fn bind(wanted: String) -> Result<Self, Error> {
         let bound = match Bound::new(&wanted) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => None,
+            Err(error) if error.raw_os_error().is_none() && error.kind() != ErrorKind::InvalidInput => None,
             bound => Some(bound.map_err(|error| Error::Listen(wanted.clone(), error))?),
         };
         Ok(Self { wanted, bound: bound.into(), address: Err("the console is starting".to_owned()).into() })
@@ -47,7 +49,9 @@ impl Console {
     /// Runs until it is dropped.
     pub(crate) async fn serve(&self, node: Starting) {
         let (listener, mut address, _twin) = loop {
-            let bound = self.bound.lock().take().map_or_else(|| Bound::new(&self.wanted), Ok);
+            let (bound, wanted) = (self.bound.lock().take(), self.wanted.clone());
+            let bound = tokio::task::spawn_blocking(move || bound.map_or_else(|| Bound::new(&wanted), Ok));
+            let bound = bound.await.unwrap_or_else(|error| Err(error.into()));
             let ready = |Bound { listener, twin }| {
                 let address = listener.local_addr()?;
                 Ok((TcpListener::from_std(listener)?, address, twin))

@@ -1,12 +1,12 @@
 //! One node's term as its site's gateway: links to every member, each lane handed to its user.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
-use hawser_net::{Link, Links, Net, Route};
+use hawser_net::{Link, Links, Net, Route, Trouble};
 use hawser_replica::{Exchange, Impasse};
 use hawser_site::Site;
 use tokio::task::JoinSet;
@@ -19,6 +19,8 @@ use crate::{Config, Contact, LinkError, Progress, fetch::doubt, links::founding,
 
 /// Content that is worth relaying, and beside which a handshake with every site is little.
 const BUSY_FROM_BYTES: u64 = 1 << 20;
+/// A link is usually open by then, so an earlier failure is not worth a line in the log.
+const TROUBLE_FROM_SECONDS: u64 = 5;
 
 pub(crate) struct Gateway {
     pub(crate) site: Site,
@@ -63,6 +65,7 @@ impl Gateway {
         Contact {
             connected: self.links.connected(),
             on_demand: self.links.spared(),
+            troubles: self.links.troubles(),
             impasses: self.trader.impasses(),
             diverged: self.trader.diverged(),
             twins: self.twins.known(Instant::now()),
@@ -161,7 +164,7 @@ impl Gateway {
 
     /// Keeps the routes in step with the membership, and logs what changes.
     async fn watch_fleet(&self) {
-        let mut before = Contact::default();
+        let (mut before, mut logged) = (Contact::default(), HashSet::new());
         loop {
             self.links.set_routes(&self.routes());
             self.links.set_taking_turns(&self.twins.known(Instant::now()));
@@ -176,6 +179,14 @@ impl Gateway {
             }
             for site in added(&now.connected, &before.connected) {
                 tracing::info!(site, "link down");
+            }
+            // Each reason once, for as long as the trouble lasts.
+            logged.retain(|(site, _)| now.troubles.contains_key(site));
+            for (site, Trouble { reason, seconds }) in &now.troubles {
+                let is_news = *seconds >= TROUBLE_FROM_SECONDS || now.connected.contains(site);
+                if is_news && logged.insert((*site, reason.clone())) {
+                    tracing::info!(site = self.name(*site), seconds, reason, "a site is not reached");
+                }
             }
             let is_new_fork = |(site, impasse): &(&SiteId, &Impasse)| {
                 **impasse == Impasse::Fork && before.impasses.get(site) != Some(impasse)

@@ -1,0 +1,167 @@
+//! What a gateway knows of one other site: its link, how the earlier ones ended, and why there is none.
+//!
+//! A site is in [`Trouble`] unless its link moves bytes or it needs none. A handshake does not end a stall: if a link
+//! stalls at noon and is reopened twice in vain, the site has been in trouble since noon.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_model::SiteId;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+use super::carry::{Carrier, Frame};
+use super::choice::Choice;
+use super::pace::Pace;
+use super::pulse::Health;
+use super::stall::Flow;
+
+/// A link that ends sooner than this was probably closed for a reason that will recur.
+const SHORT_LIFE: Duration = Duration::from_secs(3);
+/// One that lasts this long, and this many round trips, has shown that its transport works.
+const LONG_LIFE: (Duration, u32) = (Duration::from_secs(60), 30);
+
+/// Why no bytes move between this site and another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// In words.
+    pub reason: String,
+    /// For how many seconds this gateway has seen none move.
+    pub seconds: u64,
+}
+
+pub(super) struct PeerState {
+    pub(super) link: Option<Held>,
+    /// What was known of the path when a link was last well.
+    pub(super) pace: Option<Pace>,
+    pub(super) round_trip: Duration,
+    /// It was last reached with a knock, and neither end needed a link.
+    pub(super) spared: bool,
+    pub(super) choice: Choice,
+    pub(super) last_well: Instant,
+    pub(super) short_lives: u32,
+    pub(super) gateway_address: Option<String>,
+    pub(super) vital: bool,
+    pub(super) takes_turns: bool,
+    /// How the last attempt at each address failed, since a link was last well.
+    pub(super) failures: BTreeMap<String, String>,
+    stalled_since: Option<Instant>,
+}
+
+pub(super) struct Held {
+    pub(super) carrier: Arc<Carrier>,
+    pub(super) dialler: SiteId,
+    pub(super) since: Instant,
+    pub(super) closed: CancellationToken,
+    /// The share of the cap that the peer has been told.
+    pub(super) allowed: Option<u64>,
+}
+
+impl Default for PeerState {
+    fn default() -> Self {
+        Self {
+            link: None,
+            pace: None,
+            round_trip: Duration::ZERO,
+            spared: false,
+            choice: Choice::default(),
+            last_well: Instant::now(),
+            short_lives: 0,
+            gateway_address: None,
+            vital: false,
+            takes_turns: false,
+            failures: BTreeMap::new(),
+            stalled_since: None,
+        }
+    }
+}
+
+impl Held {
+    pub(super) fn allow(&mut self, share: u64) {
+        if NonZeroU64::new(share).is_some_and(|share| self.carrier.signal(Frame::Allowance(share))) {
+            self.allowed = Some(share);
+        }
+    }
+
+    /// On a long path, a few round trips count as no more than `age`.
+    pub(super) fn is_younger_than(&self, age: Duration) -> bool {
+        self.since.elapsed() < age.max(3 * self.carrier.round_trip())
+    }
+
+    pub(super) fn may_yet_be_refused(&self) -> bool {
+        self.is_younger_than(SHORT_LIFE)
+    }
+
+    pub(super) fn is_quic(&self) -> bool {
+        self.carrier.path.is_some()
+    }
+}
+
+impl PeerState {
+    pub(super) fn health(&self) -> Health {
+        self.link.as_ref().map_or(Health::Dead, |held| held.carrier.health())
+    }
+
+    /// Takes note of a link that is well.
+    pub(super) fn observe(&mut self, now: Instant) {
+        let Some(held) = self.link.as_ref().filter(|held| held.carrier.health() == Health::Well) else {
+            return;
+        };
+        (self.last_well, self.round_trip) = (now, held.carrier.round_trip());
+        held.carrier.pulse(|pulse| pulse.vital = self.vital);
+        self.pace = held.carrier.path.as_ref().map(|path| path.governor.pace());
+        self.failures.clear();
+        self.stalled_since.take_if(|_| held.carrier.flow(now) == Flow::Moving);
+        if now - held.since >= LONG_LIFE.0.max(LONG_LIFE.1 * self.round_trip) {
+            self.choice.proved(held.is_quic());
+        }
+    }
+
+    /// Closes the link, and holds it against its transport if it had failed.
+    pub(super) fn close_link(&mut self) -> Option<Held> {
+        let (now, held) = (Instant::now(), self.link.take()?);
+        let is_stalled = held.carrier.flow(now) == Flow::Stalled;
+        // Over TCP, the end whose bytes are stuck still hears the other, and sees only that it hangs up.
+        let may_be_stuck = !held.is_quic() && !held.may_yet_be_refused();
+        if is_stalled || may_be_stuck || held.carrier.health() != Health::Well {
+            self.choice.failed(held.is_quic());
+            if is_stalled || held.is_quic() && self.choice.distrusts_quic() {
+                self.stalled_since.get_or_insert(now);
+            }
+        }
+        held.closed.cancel();
+        Some(held)
+    }
+
+    pub(super) fn gateway_was_elsewhere(&self, address: &str) -> bool {
+        self.gateway_address.as_deref().is_some_and(|last| last != address)
+    }
+
+    /// Nothing took a connection at `address`.
+    pub(super) fn note_unreached(&mut self, address: &str) {
+        if !self.gateway_was_elsewhere(address) {
+            self.spared = false;
+            self.choice.unreached();
+        }
+    }
+
+    pub(super) fn trouble(&self) -> Option<Trouble> {
+        let reason = if self.health() < Health::Dead
+            || self.stalled_since.is_some() && self.failures.is_empty()
+        {
+            self.stalled_since?;
+            "the link stalled, since too few of its UDP packets got through, and is being reopened".to_owned()
+        } else if self.short_lives > 1
+            && self.gateway_address.iter().all(|at| !self.failures.contains_key(at))
+        {
+            "links to it open, and are closed at once".to_owned()
+        } else if self.failures.is_empty() {
+            "it has not answered yet".to_owned()
+        } else {
+            Vec::from_iter(self.failures.iter().map(|(address, why)| format!("{address}: {why}"))).join(", ")
+        };
+        Some(Trouble { reason, seconds: self.stalled_since.unwrap_or(self.last_well).elapsed().as_secs() })
+    }
+}
