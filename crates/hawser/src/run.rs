@@ -26,13 +26,9 @@ pub(crate) fn init(args: args::Init) -> Result<()> {
 
 pub(crate) fn join(args: args::Join) -> Result<()> {
     keep_files_private(&args.node.data)?;
-    let joining = hawser_node::join(
-        &args.node.data,
-        addresses(args.port),
-        &args.token.join(" "),
-        args.rebuild,
-        args.seed.as_deref(),
-    );
+    let token = args.token.join(" ");
+    let joining =
+        hawser_node::join(&args.node.data, addresses(args.port), &token, args.rebuild, args.seed.as_deref());
     let Prepared { site, neighbours } = Runtime::new()?.block_on(joining)?;
     match neighbours.join(", ").as_str() {
         "" => say!("Joined the fleet as the only node of {site}."),
