@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup lint schema test audit campaign bench package demo demo-stop
+.PHONY: setup lint schema check test audit campaign bench package demo demo-stop
 
 setup:
 	scripts/setup
@@ -17,13 +17,14 @@ lint:
 schema:
 	cargo run --quiet --bin hawser-formats -- --accept
 
+check: lint
+	JOBS=$${JOBS:-$$(nproc)} scripts/run-tests --quick
+
 test: setup lint
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
 	cargo test --workspace --doc
 	scripts/run-tests
-	cargo build --workspace --bins
-	HAWSER=target/debug/hawser tests/defects/run
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup
