@@ -48,7 +48,9 @@ def walk(path):
     history = json.loads(hawser("history", "--json", whole))
     for version in history["versions"]:
         if version["kind"] == "file" and version["here"]:
-            say("version", path, version["saved"]["site"], summary(hawser("history", "--cat", version["id"], whole)))
+            # Format 55's release named the site that had kept a version as its saver.
+            last = version.get("kept") or version["saved"]
+            say("version", path, last["site"], summary(hawser("history", "--cat", version["id"], whole)))
     for gone in history.get("deleted", []):
         say("deleted", os.path.join(path, gone["name"]), gone["deleted"]["site"], gone["deleted"]["time"])
         names.add(gone["name"])
