@@ -244,6 +244,20 @@ fn a_save_stays_in_sight_when_another_site_renames_it_over_a_file_that_is_open_h
         .shows(SKARV, &["f=open", "f (conflict from Terne)=skarv"]);
 }
 
+#[test]
+fn a_plain_file_stays_in_sight_when_another_site_renames_it_over_a_file_that_is_open_here() {
+    let story = Story::after(&[write("f", "old")]).at(SKARV, &[write("g", "skarv")]).settle();
+    story
+        .begin(SKARV, &[Act::Open("f".into()), Act::Close("open".into())])
+        .at(TERNE, &[mv("g", "f")])
+        .meet(SKARV, TERNE)
+        .at(SKARV, &[])
+        .shows(SKARV, &["f=open", "f (conflict from Terne)=skarv"])
+        .at(SKARV, &[Act::Release])
+        .commit(&[TERNE, SKARV])
+        .shows(SKARV, &["f=skarv", "f (conflict from Skarv)=open"]);
+}
+
 /// Skarv saves `f` twice and makes `g`. Terne gets the first save, and only the entries of the rest.
 fn skarv_is_about_to_lose_its_disks() -> Story {
     Story::after(&[write("f", "old")])
@@ -375,6 +389,111 @@ fn a_draft_on_a_backup_that_was_saved_over_leaves_at_most_one_copy() {
         shown.retain(|line| line.contains(".dwg="));
         let with_copy = ["f (conflict from Skarv).dwg=first", "f.dwg=second"];
         assert!(shown == with_copy || shown == with_copy[1..], "{first:?}, then {second:?}: {shown:?}");
+    }
+}
+
+#[test]
+fn a_backup_taken_in_the_middle_of_a_save_leaves_no_empty_copy() {
+    for_each_program(|save, _| {
+        // The forgotten entries come back before the site has sealed its drafts again, or after.
+        for (step, pause_ms) in (0..=save.len()).flat_map(|step| [(step, 0), (step, 5_000)]) {
+            let story = Story::after(&[write("f.dwg", "old")])
+                .begin(SKARV, &save[..step])
+                .step(Step::Backup(SKARV))
+                .at(SKARV, &save[step..])
+                .settle()
+                .step(Step::Restore(SKARV))
+                .step(Step::Wait(SKARV, pause_ms))
+                .meet(SKARV, BERGEN)
+                .settle();
+            let shown = story.0.shown(BERGEN).listing();
+            let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();
+            assert_eq!(drawings, ["f.dwg=new"], "after {step} steps: {shown:?}");
+        }
+    });
+}
+
+#[test]
+fn a_draft_on_a_backup_that_was_saved_over_at_once_leaves_no_copy() {
+    for (first, second) in
+        Program::ALL.into_iter().flat_map(|first| Program::ALL.map(|second| (first, second)))
+    {
+        let story = Story::after(&[write("f.dwg", "old")])
+            .begin(SKARV, &first.save("f.dwg", "first"))
+            .step(Step::Backup(SKARV))
+            .at(SKARV, &second.save("f.dwg", "second"))
+            .settle()
+            .step(Step::Restore(SKARV))
+            .settle();
+        let shown = story.0.shown(BERGEN).listing();
+        let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();
+        assert_eq!(drawings, ["f.dwg=second"], "{first:?}, then {second:?}: {shown:?}");
+    }
+}
+
+/// Has Skarv meet a site that has heard before the primary, if that has not. The other order is the known issue
+/// `restored-site-leaves-needless-copy`, and this goes with its fix.
+fn reminded(story: Story, heard_by: usize) -> Story {
+    if heard_by == BERGEN { story } else { story.meet(SKARV, heard_by) }
+}
+
+#[test]
+fn a_rename_on_a_backup_that_was_renamed_again_leaves_the_last_name_and_no_record() {
+    for (heard_by, pause_ms) in [(BERGEN, 0), (BERGEN, 5_000), (TERNE, 0), (TERNE, 5_000)] {
+        let story =
+            Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
+        let story = story.at(SKARV, &[mv("b", "c")]).meet(SKARV, heard_by).step(Step::Restore(SKARV));
+        reminded(story.step(Step::Wait(SKARV, pause_ms)), heard_by)
+            .commit(&[SKARV, TERNE])
+            .ends_with(&["c=old"], &[]);
+    }
+}
+
+#[test]
+fn nor_does_one_whose_later_renames_come_back_one_by_one() {
+    for heard_by in [BERGEN, TERNE] {
+        let story =
+            Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
+        let mut story = story.at(SKARV, &[]).meet(SKARV, LUNDE);
+        for (from, to) in [("b", "c"), ("c", "d")] {
+            story = story.at(SKARV, &[mv(from, to)]);
+        }
+        let story = story.meet(SKARV, heard_by).step(Step::Restore(SKARV)).at(SKARV, &[]);
+        story.meet(SKARV, LUNDE).commit(&[SKARV, TERNE]).ends_with(&["d=old"], &[]);
+    }
+}
+
+#[test]
+fn a_rename_on_a_backup_does_not_bring_back_a_file_that_was_deleted_afterwards() {
+    let endings = [
+        vec![rm("b")],
+        vec![mv("b", "c"), rm("c")],
+        vec![mv("b", "c"), write("c", "new"), rm("c")],
+        vec![write("a", "new"), rm("b"), rm("a")],
+    ];
+    for (ending, heard_by) in endings.iter().flat_map(|ending| [(ending, BERGEN), (ending, TERNE)]) {
+        for (at_once, pause_ms) in (1..=ending.len()).flat_map(|at_once| [(at_once, 0), (at_once, 5_000)]) {
+            let restored = || {
+                let story = Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]);
+                let story = story.step(Step::Backup(SKARV)).at(SKARV, &ending[..at_once]).meet(SKARV, LUNDE);
+                let story = story.at(SKARV, &ending[at_once..]).meet(SKARV, heard_by);
+                story.step(Step::Restore(SKARV)).step(Step::Wait(SKARV, pause_ms))
+            };
+            println!("{ending:?}, {at_once} at once, heard by {heard_by}, {pause_ms} ms");
+            reminded(restored(), heard_by).commit(&[SKARV, TERNE]).ends_with(&[], &[]);
+            restored().meet(SKARV, LUNDE).commit(&[TERNE, SKARV]).ends_with(&[], &[]);
+        }
+    }
+}
+
+#[test]
+fn a_save_on_a_backup_is_not_made_twice_when_its_file_was_later_renamed_or_deleted() {
+    for (later, tree) in [(vec![], &["g=new"][..]), (vec![rm("g")], &[])] {
+        let story = Story::after(&[write("f", "old")]).begin(SKARV, &Program::Word.save("f", "new"));
+        let story = story.step(Step::Backup(SKARV)).at(SKARV, &[]).meet(SKARV, LUNDE);
+        let story = story.at(SKARV, &[mv("f", "g")]).at(SKARV, &later).meet(SKARV, BERGEN);
+        let story = story.step(Step::Restore(SKARV)).at(SKARV, &[]).meet(SKARV, LUNDE);
+        story.commit(&[SKARV]).ends_with(tree, &[]);
     }
 }
 
