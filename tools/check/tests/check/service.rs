@@ -133,7 +133,12 @@ fn a_save_succeeds_as_soon_as_there_is_room() {
 
 #[test]
 fn an_alarm_has_a_cause_and_ends_with_it() {
-    let causes = [("forked", Takeover, "tug"), ("no-majority", Pause, "ship-2")];
+    let causes = [
+        ("forked", Takeover, "tug"),
+        ("no-majority", Pause, "ship-2"),
+        ("behind", Pause, "ship-2"),
+        ("disk-full", FullDisk, "ship-1"),
+    ];
     for (kind, cause, target) in causes {
         only_if_guilty(NoFalseAlarm, |story, guilty| {
             story.fault(cause, &[target], 4.0, if guilty { 6.0 } else { 19.0 });
