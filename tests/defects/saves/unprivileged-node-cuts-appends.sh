@@ -13,7 +13,7 @@ sites bergen:3
 must chmod 777 "$(mnt bergen-1)"
 cat >"$T/append.py" <<'P'
 import mmap, os, sys, threading
-import ctypes; ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE: not even its own user may look at it.
+import ctypes; os.getenv("IN_SIGHT") or ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE: not even its own user may look at it.
 way, saver, paths = sys.argv[1], sys.argv[2], sys.argv[3:]
 # The first fills its last request, and the second has one part too many for three.
 size, count = {'write': (2 << 20, 4), 'writev': (7690, 15)}[way]
