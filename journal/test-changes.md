@@ -103,3 +103,68 @@ Read at db4aeda, by somebody who had written none of them.
 | `removed-pipe-goes-stale.sh` gives its set-up 600 s; `failed-index-rebuild-deletes-all-packs.sh` waits for any table; `restore-since-undoes-database-commits.sh` lets the restore report a log that it left out; Samba's scripts share a client | Each was judged as strict as its finder's. |
 | The unit test of `node_ids.rs` (4034cf1) | Accepted. It loses only assertions on fields that are gone. |
 | The simulator's users release a merged file's former number when they save under another | Accepted: as strict as before. No check has changed. The tree used to renumber the hold for them, which [was wrong for real handles](bugs/merged-files-fsync-stays-at-home.md). It is one more call, in the rare histories that do this, and the copy on which all drafts are sealed makes it too. |
+
+## The simulator's tests of saves, in 11c8d10
+
+Judged by somebody who had written none of it. That commit changed or removed nine tests in `tools/sim/tests/all/saves.rs`, seven of them so that they demanded less.
+All nine were run in their old form at 4be6a3e: five passed, and four failed.
+
+Most went with the code that [withdrew repeated drafts](lost-saves.md#withdrawing-has-gone), which had lost saves. That was a cause then. It ended when drafts came to be
+[held in doubt](lost-saves.md#drafts-in-doubt), and the tests were not put back.
+
+| Old test | What became of it | Old form today | Verdict |
+|---|---|---|---|
+| `a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing…` | Demanded an empty copy in some cases | Passes | **Less strict, and restored** as `…leaves_no_empty_copy`. The present test forces the sealing, and stays. |
+| `a_new_file_that_was_a_draft_on_a_backup_does_not_return…` | Demanded that it returns | Passes | **It demanded a bug, and had been restored** as `…stays_deleted`. |
+| `a_draft_on_a_backup_that_was_saved_over_at_once_leaves_no_copy` | Allowed one copy | Passes | **Less strict, and restored.** The test that allows a copy forces the sealing, and stays. |
+| `nor_does_one_whose_later_renames_come_back_one_by_one` | Removed | Passes | **Restored.** |
+| `a_save_that_was_sealed_twice_stays_withdrawn…` | Removed | Passes | **Restored** as `a_save_on_a_backup_is_not_made_twice…`. |
+| `a_rename_on_a_backup_that_was_renamed_again…` | Demanded a record | Fails, with a needless record | **Less strict, and restored but for one order.** See below. |
+| `a_rename_on_a_backup_does_not_bring_back_a_file…` | Demanded that it comes back | Fails in 18 of 72 cases: the file is back | **The same.** The other 54 are back unchanged. |
+| `a_save_stays_in_sight_when_another_site_renames_it_over…` | Renamed a conflict copy instead of a plain file | Fails by one name | **A case was lost, and is restored** as `a_plain_file_stays_in_sight…`. While the file is open the other now shows as a conflict copy, and no longer under its old name. It is still in sight, and the end is the same. |
+| `a_draft_that_is_renamed_after_a_restore_is_not_withdrawn…` | Renamed | Fails | Accepted. It demanded both names, which was a bug, and ca2f3b3 has its verdict above. |
+
+The order that fails is the one in which the restored site first reaches a primary that has not heard of the change. Those tests were right, and the product has become worse there:
+it is the open bug `restored-site-leaves-needless-copy`. Until that is fixed, `reminded` has the site first meet one that has heard, and the same outcome is demanded.
+
+**"Is not made twice" became "leaves at most a copy": refused.** That narrowed a promise to fit the code. `docs/promises.md` has the old words again, and names the bug that breaks them.
+The checker still lets that one copy pass, which is less strict than before 11c8d10, and should end with the same fix.
+
+## Known issues that did not show at 0e48e28
+
+A review counted seven, and no list of them was kept. So the 29 scripts that are still open, and the nine that were fixed since 7106f08, were each played once against
+an unoptimised build of 0e48e28, on a busy machine. Ten held, so the count was not reproduced.
+
+| At 0e48e28 | Scripts |
+|---|---|
+| Held, and showed at 4be6a3e. `docs/known-issues.md` says so of each | `renumbering-beside-editor-makes-needless-copy`, `write-through-own-link-makes-needless-copy`, `samba-delete-of-renumbered-name-does-nothing`, `restored-site-leaves-needless-copy`, `one-site-makes-needless-copy`, `simulator-misjudges-rare-histories` |
+| Held, and since fixed | `restore-overwrites-running-program`, `program-starts-beside-writer-on-another-node`, and both `restore-leaves-out-log-*` |
+| Could not be tried, so nothing is known | `restart-beside-twins-gives-up-save`, `wait-at-primarys-twin-strands-save`, `delivered-save-undoes-later-delete`, `first-save-through-duplicate-loses-its-name`, `many-leased-reads-stop-all-reads` |
+| Showed | The other 23. `sqlite-gives-up-behind-long-turn` did so with another error, `no such table`. |
+
+The two that replay histories were judged by the simulator of 0e48e28, whose checks were not today's.
+
+## From 7106f08 to d2a7370
+
+Every test, script, check and audit file that was changed, moved or removed was read, by somebody who had written none of the changes. **The next reader begins at d2a7370.**
+
+| Change | Verdict |
+|---|---|
+| Paths, imports and names that follow the new layout, the known issues' new page, `codec::LABEL` and new arguments | As strict. In most reproductions only a comment changed. The four source files that are gone had no tests. |
+| `make lint`, and packages by task (0c0f141) | Stricter. `make test` runs all that it did, and two more checks. |
+| The outage test restores its backup in place (011d2cb) | Accepted. No assertion has changed, and a copy at another path has its own test. |
+| Three scripts hide their programs from the node (76d7be2) | **A case was lost, and is restored.** They needed it to keep trying hidden calls. But two of them no longer tried an ordinary program on a root node without `CAP_SYS_PTRACE`, which is what 1a234fe mended. Each has a twin that does, `…-in-sight.sh`. The third's node cannot look at the program either way. |
+| Nine names leave `known-failures`, and `hidden-append-by-flag-is-misplaced` comes | Stricter. The new one is what is left of a bug that was listed, whose script must now hold. |
+| The checker accepts the alarm `behind` (33305e0) | As strict. One alarm became two, with the same cause. |
+| The checker accepts the alarm `disk-full` (1e387dd) | **One outcome is added, and accepted as the cost of a fix,** though it was no commit of its own. It needs a full disk. Neither alarm had a guilty history among the checker's tests, and both now have. |
+| The audit's runs on a bad network (9852d50) | **Less strict, and undone.** As a seventh kind in the rotation they made each of the other six rarer, and changed which a seed gets. They are now a further run. Only there does a `wipe` wait for the name server. |
+| The lab's names, MTU, jitter and schedules (9852d50) | As strict. A link without them draws the same dice, and delivers as it did. |
+| `interface.rs` expects `all_committed` (43f1d58) | Stricter |
+| New scenes in the browser, a new path for the stranger, and new cases in tests of the lab, of rejoining and of conflict names | Stricter |
+| The unit tests of what a full disk gives up (1e387dd) | As strict. The same inputs give the same numbers. |
+| `lib.sh` passes options to the lab, and `smb.py` takes share modes | As strict. The defaults are the old values. |
+| Reproductions that were taken in, against their finders' originals | As strict. Most are the same byte for byte. Three scripts and two mocks were changed for the lint alone. |
+| Older reproductions, against the same | As strict or stricter. They share `lib.sh` now. `readme-vessel-cannot-grow.sh` and `address-cannot-be-changed.sh` wait up to 60 s for a node to start where they slept for 3, which neither judges. |
+
+**The promises.** No wording in `docs/promises.md` was narrowed in those commits. P32 is wider, and the marks that went are of scripts that must now hold.
+But P34 has become narrower in effect, and did not say so: a protected version keeps its room for a week, so a user's delete may free nothing. It now says that this was given up for P32.
