@@ -144,9 +144,9 @@ an unoptimised build of 0e48e28, on a busy machine. Ten held, so the count was n
 
 The two that replay histories were judged by the simulator of 0e48e28, whose checks were not today's.
 
-## From 7106f08 to d2a7370
+## From 7106f08 to 00960be
 
-Every test, script, check and audit file that was changed, moved or removed was read, by somebody who had written none of the changes. **The next reader begins at d2a7370.**
+Every test, script, check and audit file that was changed, moved or removed was read, by somebody who had written none of the changes. **The next reader begins at 00960be.**
 
 | Change | Verdict |
 |---|---|
@@ -163,6 +163,9 @@ Every test, script, check and audit file that was changed, moved or removed was 
 | New scenes in the browser, a new path for the stranger, and new cases in tests of the lab, of rejoining and of conflict names | Stricter |
 | The unit tests of what a full disk gives up (1e387dd) | As strict. The same inputs give the same numbers. |
 | `lib.sh` passes options to the lab, and `smb.py` takes share modes | As strict. The defaults are the old values. |
+| `make check`, and `scripts/run-tests` in phases (933596b) | As strict. `make test` still runs every program and script, the checker alone, and fails if any does. Only `--quick` skips any. |
+| Two of the bugs that `scripts/break-rules` plants (933596b) | Accepted. Neither matched the code any longer. One follows a new name, and the other breaks the rule that replaced its own in 338af32. They were not planted for this reading. |
+| The survey of kept data goes by who `kept` a version (00960be) | Accepted, after a failing run. `docs/history.md` now gives that site in that field. The recorded lists are unchanged, and are compared as before. The survey does not judge such a version's saver. |
 | Reproductions that were taken in, against their finders' originals | As strict. Most are the same byte for byte. Three scripts and two mocks were changed for the lint alone. |
 | Older reproductions, against the same | As strict or stricter. They share `lib.sh` now. `readme-vessel-cannot-grow.sh` and `address-cannot-be-changed.sh` wait up to 60 s for a node to start where they slept for 3, which neither judges. |
 
