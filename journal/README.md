@@ -41,6 +41,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [Noticing a link come and go, cheaply](links.md)
 - [Filling a long, lossy link](pacing.md)
+- [Names, and paths that are narrow, rationed or long](bad-networks.md)
 - [The log on the wire](log-on-the-wire.md)
 - [Sending only what changed](deltas.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)

@@ -394,3 +394,12 @@ After the last fix, by another new tester, three at a time at a load of up to 33
 | d534131 | 1501, 1502, 1505, 1506, 1508 | upkeep, backups, wider, editors, usual | Held |
 | | 1503, 1507 | sick, services | P20: [a needless copy of a backup](bugs/lone-writers-backup-gets-a-copy.md), which is new |
 | | 1504 | rarer | *Folder* |
+
+## On a bad network
+
+The first runs of `--network`, with a debug build, at a load of up to 337.
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| 4be6a3e | 4101 | network | P20: a needless copy of a backup, like [that known one](bugs/lone-writers-backup-gets-a-copy.md). Not traced |
+| | 4102 | network | Held |

@@ -1,0 +1,44 @@
+# Names, and paths that are narrow, rationed or long
+
+**Problem.** Ten scripts stopped replication on networks that the lab [did not have](lab-links.md). They had two roots. Names were looked up inside every time limit and never
+remembered, so a vessel that restarted at sea did not start. And a handshake was taken as proof of an address, a transport and a packet size: behind an MTU of 1,280,
+a save of 2 kB never arrived while `status` said "connected".
+
+## What was chosen
+
+The alternatives here were reasoned about. No measurements of them were kept.
+
+| Question | Choice | Instead of |
+|---|---|---|
+| When to look a name up | In the background, with answers kept on disk (`net/src/names.rs`) | Longer limits, which would slow every failover and not help a restart at sea |
+| Whom to believe | The address at which the node last proved itself, beside the name server's | The latest answer, which a harbour's portal forges |
+| Where to listen, if the name is unknown or loopback | Everywhere, with a warning (`bind.rs`) | Refusing to start. The port admits nobody without a certificate or a token |
+| Packet size | 1,200 bytes, then a probe for 1,350. A host's wide path is remembered for one link | A full search, which would gain 0.4% and cost kilobytes on each link |
+| Whether a link works | By what it loses: a fifth, in three periods running, is a stall (`link/stall.rs`) | Its pulse, since small and rare packets pass where the rest do not |
+| After a stall | Reopen once, then TCP, and QUIC again after 1 to 30 minutes (`link/choice.rs`) | TCP for good, which is [a third slower](pacing.md) on a fast satellite link |
+| A round trip of up to 15 s | One unanswered attempt in four waits that long | All of them, which doubles the packets that an absent vessel costs |
+
+A stall is often seen only by the end that cannot dial, so the code with which a link closes tells the other.
+
+## Tried afterwards, by a second person
+
+One run each, of a debug build at 4be6a3e, on a machine with a load of 80 to 290. The times show that a path works, and not how fast it could.
+
+| Path | Outcome |
+|---|---|
+| 20 Mbit/s down and 32 kbit/s up, 600 ms | 10 MiB down in 26 s, 100 KiB up in 33 s |
+| 100 Mbit/s falls to 32 kbit/s and 1.2 s | 150 KiB in 64 s, with one needless stall |
+| The low-orbit profile | 130 MiB with no stall |
+| A silent MTU of 576 | TCP, and 200 KiB after 31 s. After a cut it takes 25 s again, since an outage clears what was learnt |
+| UDP blocked, and a round trip of 10 s | The first save arrives after 93 s |
+| UDP blocked one way, under an open link | TCP, and 500 KiB after 7 s |
+| A silent proxy at the address that last worked | The new address is found in 13 s |
+| 2 Mbit/s, 600 ms, 12% loss each way | 2 MiB in 46 s and 42 s, with one stall |
+| The same with 25% | 500 KiB in 60 s and 26 s. 7106f08 took 28 s and 20 s, its QUIC handshake having failed at once |
+| A damaged `names` file | The node ran, but its log advised a restore or a new data directory. It is now passed over in silence |
+
+## What is left
+
+- Random loss of over a fifth looks like a ration. Such a link spends some 45 s on two stalls before it turns to TCP, and some 12 s at each later try of QUIC.
+- An address that takes connections and says nothing delays a name's other addresses by 8 s, since handshakes go one at a time.
+- A network that passes UDP but not TCP gives no link, because each attempt begins with a TCP connection.
