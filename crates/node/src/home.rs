@@ -125,11 +125,7 @@ impl Home {
 
     /// What other nodes' names stood for. A name server can say it again, so damage to this is no error.
     pub(crate) fn names(&self) -> hawser_net::Remembered {
-        read(self.dir.join(NAMES))
-            .inspect_err(|error| tracing::warn!(%error))
-            .ok()
-            .flatten()
-            .unwrap_or_default()
+        read(self.dir.join(NAMES)).ok().flatten().unwrap_or_default()
     }
 
     pub(crate) fn set_names(&self, names: &hawser_net::Remembered) -> Result<(), Error> {
