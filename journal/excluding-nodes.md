@@ -37,4 +37,15 @@ Samba turns `ETXTBSY` into a sharing violation, and opens a file before it empti
 - A Samba writer waits until the silent server is given up, as for any lock. That node's writers have then lost a lock, and are stopped by the same fence.
   They are spared if no other node serves Samba, or every long pause would cost a one-server office its open files.
 
-Locks on directories never reach the node: see [directory-lock-holds-on-one-node](bugs/directory-lock-holds-on-one-node.md).
+## Locks on directories
+
+Linux [never passes them on](bugs/directory-lock-holds-on-one-node.md), so the gate holds a lock in each kernel in place of the other nodes' (`fs/src/locks/directories.rs`).
+
+| Option | Outcome |
+|---|---|
+| Copy what `/proc/locks` shows to the other nodes | Late by the time of a look. Jobs that start at the same second, which are what the lock is for, would both get it. Not built |
+| A permit at every open of a directory | Two rounds for each listing, and for each save that syncs its directory. Flags do not help: a shell's `exec 3<DIR` and C's usual open before `fsync` have the same. Not built |
+| **A permit when a shell or `flock` opens it** | Chosen. Six scripts on three nodes counted to 7 of 60 before, and to 60 now |
+
+Left over are [other programs' locks](bugs/programs-directory-lock-holds-on-one-node.md), and [a refusal of a free lock](bugs/free-directory-lock-is-refused.md).
+`flock` cannot try for an exclusive lock without letting go of a shared one, so a shared stand-in is missing between two system calls of the gate.

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::callers::system_call::SystemCall;
+use crate::callers::system_call::{SystemCall, as_owner_if_refused};
 use crate::recent::Recent;
 
 /// Each takes a descriptor, and there may be twice as many.
@@ -181,6 +181,13 @@ pub(crate) fn is_reading_link(thread: u32) -> Option<bool> {
         return Some(true);
     }
     Some(number == libc::SYS_readlinkat)
+}
+
+/// By the name of its program, which any may take: this gives it no right that it lacked.
+pub(crate) fn is_shell_or_flock(thread: u32) -> Option<bool> {
+    const NAMES: [&str; 9] = ["flock", "sh", "bash", "dash", "zsh", "ksh", "ksh93", "mksh", "busybox"];
+    let program = as_owner_if_refused(&format!("/proc/{thread}/exe"), |path| std::fs::read_link(path))?;
+    Some(NAMES.contains(&program.file_name()?.to_str()?.trim_end_matches(" (deleted)")))
 }
 
 /// A thread's supplementary groups, unless it is hidden.

@@ -56,12 +56,12 @@ fn describe(thread: u32) -> Option<String> {
 }
 
 /// Root lacks `CAP_SYS_PTRACE` in most containers. Like any file server it may still act as its caller, who may look at its own programs.
-fn as_owner_if_refused<T>(path: &str, read: impl Fn(&str) -> io::Result<T>) -> Option<T> {
+pub(super) fn as_owner_if_refused<T>(path: &str, read: impl Fn(&str) -> io::Result<T>) -> Option<T> {
     match read(path) {
         Err(error)
             if error.kind() == io::ErrorKind::PermissionDenied && rustix::process::geteuid().is_root() =>
         {
-            let owner = fs::metadata(path).ok()?;
+            let owner = fs::symlink_metadata(path).ok()?;
             // Both are for this thread alone.
             let (group, user) = (setfsgid(owner.gid().into()), setfsuid(owner.uid().into()));
             let outcome = read(path);

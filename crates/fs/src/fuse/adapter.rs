@@ -26,6 +26,7 @@ use super::calls::Nature::{Change, Irrevocable, LockWait, Paging, Query};
 use super::calls::{Calls, Nature};
 use super::convert::{self, attr, bytes, caller, errno, maker};
 use super::node_ids::{Answer, BY_NUMBER, Directories, HIDDEN_THREAD, Outcome, Place, ino};
+use crate::locks::directories::DirectoryLocks;
 use crate::samba::long_names::LongNames;
 use crate::{
     Access, Caller, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Metadata, Opened, Result, Seek,
@@ -60,6 +61,7 @@ pub(super) struct Adapter {
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub long_names: Arc<Mutex<LongNames>>,
+    pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,
     /// The gate has been put up, or cannot be.
@@ -638,7 +640,24 @@ impl fuser::Filesystem for Adapter {
         if asks_in_vain && self.fs.is_samba(caller(req)) {
             return reply.fail(Errno::OPNOTSUPP);
         }
-        reply.opened(FileHandle(self.fs.open_dir(ino(id)).0), FopenFlags::empty())
+        let (dir, handle) = (ino(id), self.fs.open_dir(ino(id)));
+        if flags.0 & libc::O_DIRECTORY != 0 || !self.fs.has_neighbours() {
+            return reply.opened(FileHandle(handle.0), FopenFlags::empty());
+        }
+        let (locks, caller) = (self.directory_locks.clone(), caller(req));
+        let work = async move {
+            locks.opened(caller, dir, handle).await;
+            Ok(())
+        };
+        let (fs, locks) = (self.fs.clone(), self.directory_locks.clone());
+        self.calls.run(req, Query, work, drop, move |opened| match opened {
+            Ok(()) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
+            Err(error) => {
+                locks.released(dir, handle);
+                fs.release_dir(handle);
+                reply.fail(error)
+            }
+        })
     }
 
     fn readdir(&self, req: &Request, _: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
@@ -659,7 +678,8 @@ impl fuser::Filesystem for Adapter {
         })
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+    fn releasedir(&self, _: &Request, id: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.directory_locks.released(ino(id), HandleId(fh.0));
         self.fs.release_dir(HandleId(fh.0));
         reply.ok()
     }

@@ -59,6 +59,6 @@ impl Errand {
     }
 }
 
-pub(super) fn beneath(mountpoint: &Path, path: &[Name]) -> PathBuf {
+pub(crate) fn beneath(mountpoint: &Path, path: &[Name]) -> PathBuf {
     mountpoint.join(PathBuf::from_iter(path.iter().map(|name| OsStr::from_bytes(name.as_bytes()))))
 }

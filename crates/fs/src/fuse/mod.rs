@@ -36,6 +36,7 @@ use self::cache::KernelCache;
 use self::calls::Calls;
 pub use self::covered::Covered;
 pub use self::early::EarlyMount;
+use crate::locks::directories::DirectoryLocks;
 use crate::samba::long_names::LongNames;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
 
@@ -128,6 +129,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     });
     let (guarded_sender, guarded) = watch::channel(false);
     let adapter = Adapter {
+        directory_locks: DirectoryLocks::new(fs.clone(), gate.clone()),
         gate: gate.clone(),
         guarded,
         fs: fs.clone(),

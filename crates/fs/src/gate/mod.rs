@@ -5,6 +5,7 @@
 
 mod copies;
 mod reads;
+pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
 use std::io::{self, BufReader, Read, Write};
@@ -14,15 +15,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
-use hawser_model::codec;
+use hawser_model::{Name, codec};
+use hawser_tree::Ino;
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use self::stand_ins::StandIns;
 use crate::callers::inquiry::Inquiry;
-use crate::fuse::errands::Errand;
+use crate::fuse::errands::{Errand, beneath};
+use crate::locks::directories::Permit;
 
 /// The major and minor number of a mount.
 pub(crate) type Device = (u32, u32);
@@ -39,6 +43,8 @@ enum Request {
     Inquire(Inquiry),
     /// The reply is `Result<bool, i32>`, with an error number.
     Run(Errand),
+    /// The reply is `Option<Permit>`.
+    Limit(Vec<Name>, Ino, Permit),
 }
 
 /// Who waits for the reply to each request. `None` once the gate has ended.
@@ -97,6 +103,11 @@ impl Gate {
         reply.unwrap_or(Err(libc::EACCES)).map_err(io::Error::from_raw_os_error)
     }
 
+    /// See [`StandIns::limit`]. It blocks.
+    pub(crate) fn limit(&self, path: Vec<Name>, dir: Ino, permit: Permit) -> Option<Permit> {
+        self.ask(&Request::Limit(path, dir, permit))?
+    }
+
     #[expect(unsafe_code, reason = "no crate offers this call safely")]
     pub(crate) fn has_thread(&self, thread: u32) -> bool {
         // SAFETY: signal 0 is not sent. The kernel only looks for that thread in that process.
@@ -117,11 +128,14 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
     // The signals that ask a node to stop may come to all of its processes.
     SigSet::from_iter([Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM]).thread_block()?;
     let (mountpoint, guarded) = (Arc::<Path>::from(mountpoint), Arc::new(OnceLock::new()));
+    let (stand_ins, mounted) = (Arc::new(StandIns::default()), Arc::new(OnceLock::new()));
     while let Ok((id, request)) = receive(&mut io::stdin().lock()) {
         let (mountpoint, guarded) = (mountpoint.clone(), guarded.clone());
+        let (stand_ins, mounted) = (stand_ins.clone(), mounted.clone());
         let answer = move || {
             let reply = match codec::decode(&request) {
                 Ok(Request::Guard { device, may_bypass }) => {
+                    mounted.get_or_init(|| device);
                     let guarding =
                         reads::guard(&mountpoint, device, may_bypass).map(|()| _ = guarded.set(device));
                     codec::encode(&guarding.map_err(|error| error.to_string()))
@@ -130,6 +144,12 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
                 Ok(Request::Run(errand)) => {
                     let found = errand.run(&mountpoint, None);
                     codec::encode(&found.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO)))
+                }
+                Ok(Request::Limit(path, dir, permit)) => {
+                    let limit = |device: &Device| {
+                        stand_ins.limit(&beneath(&mountpoint, &path), *device, dir, permit).ok()
+                    };
+                    codec::encode(&mounted.get().and_then(limit))
                 }
                 _ => Vec::new(),
             };

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_site::{Family, Lock, Mode, Site, View};
+use hawser_site::{Family, Fence, Lock, Mode, Site, View};
 use hawser_tree::{At, Ino};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -101,8 +101,10 @@ pub(crate) struct Claims {
 #[derive(Default)]
 struct Table {
     held: HashMap<Ino, HashMap<u64, (Use, Program)>>,
-    /// Samba's writers that another node's Samba may have overlooked, because this node was given up.
+    /// Those that other nodes may have overlooked, because this node was given up.
     lost: HashMap<u64, (Program, Ino)>,
+    /// Those that are lost whenever it is given up.
+    fenced: HashMap<u64, (Fence, (Program, Ino))>,
     last_id: u64,
 }
 
@@ -118,11 +120,22 @@ pub struct Claim {
 impl Claims {
     /// Records a claim without looking for others, as a file that has just been made has none.
     pub fn record(&self, file: Ino, wanted: Use, by: Program) -> Claim {
+        let claim = self.next(file);
+        self.table.lock().held.entry(file).or_default().insert(claim.id, (wanted, by));
+        claim
+    }
+
+    /// `by` counts as having [lost a lock](super::lost) as soon as this node is past `fence`.
+    pub fn record_under(&self, fence: Fence, file: Ino, by: Program) -> Claim {
+        let claim = self.next(file);
+        self.table.lock().fenced.insert(claim.id, (fence, (by, file)));
+        claim
+    }
+
+    fn next(&self, file: Ino) -> Claim {
         let mut table = self.table.lock();
         table.last_id += 1;
-        let id = table.last_id;
-        table.held.entry(file).or_default().insert(id, (wanted, by));
-        Claim { table: self.table.clone(), file, id, locked_at: None }
+        Claim { table: self.table.clone(), file, id: table.last_id, locked_at: None }
     }
 
     /// Each once.
@@ -149,6 +162,7 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let (file, id, mut table) = (self.file, self.id, self.table.lock());
         table.lost.remove(&id);
+        table.fenced.remove(&id);
         if table.held.get_mut(&file).is_some_and(|all| all.remove(&id).is_some() && all.is_empty()) {
             table.held.remove(&file);
         }
@@ -287,16 +301,18 @@ impl FileSystem {
         }
     }
 
-    /// Samba's clients that take themselves for the only writer of a file, and may not be. Each has [lost a lock](super::lost).
+    /// The programs that take a file for theirs alone, and may be wrong. Each has [lost a lock](super::lost).
     pub(crate) fn lost_claims(&self) -> Vec<(Program, Ino)> {
         let claims = &self.0.claims;
-        if !claims.has_served_samba.load(Ordering::Relaxed) {
-            return Vec::new();
-        }
-        if !self.is_known_to_serve_samba() && self.is_samba_served_elsewhere() {
+        if claims.has_served_samba.load(Ordering::Relaxed)
+            && !self.is_known_to_serve_samba()
+            && self.is_samba_served_elsewhere()
+        {
             claims.lose_sambas_writers();
         }
-        claims.table.lock().lost.values().copied().collect()
+        let table = claims.table.lock();
+        let passed = table.fenced.values().filter(|(fence, _)| *fence != self.0.site.fence());
+        passed.map(|(_, holder)| holder).chain(table.lost.values()).copied().collect()
     }
 
     /// Call it before a save. It fails if the file was started elsewhere while this node did not answer.

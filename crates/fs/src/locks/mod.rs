@@ -4,6 +4,7 @@
 //! and giving one up saves it.
 
 pub(crate) mod claims;
+pub(crate) mod directories;
 pub(crate) mod lock_files;
 pub(crate) mod lost;
 pub(crate) mod mappings;

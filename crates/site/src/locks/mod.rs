@@ -37,7 +37,7 @@ pub enum Family {
     /// Stands for a mapping that is shared and writable. It is only ever shared.
     Mapping,
     /// Taken by no program: a node whose save keeps being overtaken asks the others to wait for it. So does
-    /// one that sets an attribute depending on whether it is there, on another byte.
+    /// one that sets an attribute depending on whether it is there, or whose scripts may lock a directory, on other bytes.
     RightOfWay,
     /// Taken by no program, and only ever shared: the node may have unsaved writes over bytes that not everybody may read.
     /// A node that is given up may still save those, so this lasts until it stops or starts.

@@ -1,0 +1,269 @@
+//! Makes a script's `flock` on a directory hold across the site.
+//!
+//! Linux grants such a lock by itself, and tells the node only of the open. So while a script has a directory open, its node holds a
+//! [`Permit`] in the site's table, and the gate takes a *stand-in* lock in the kernel that leaves programs no more than that.
+//! The table always has at least what the kernel allows: a permit is taken before its stand-in goes, and given up after that is back.
+//!
+//! Say two nodes run `flock DIR job`. The first takes the exclusive permit. The second puts a stand-in in its script's way, and
+//! asks. The first keeps trying to take a stand-in itself, succeeds once its job has ended, and gives the permit up.
+//!
+//! Other programs open directories to list or sync them, which must take no round, so their locks hold on their own node only.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_site::{Family, Fence, Lock, Mode};
+use hawser_tree::Ino;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::callers::inquiry::Inquiry;
+use crate::gate::stand_ins::awaited_locks;
+use crate::locks::claims::Claim;
+use crate::locks::lost::Program;
+use crate::{Caller, FileSystem, Gate, HandleId};
+
+/// How long a node keeps a permit for a script that is about to use it.
+const TIME_TO_LOCK: Duration = Duration::from_millis(200);
+/// How long an open waits for another node to give up a permit that it does not use.
+const PATIENCE: Duration = Duration::from_millis(600);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
+/// The bytes of [`Family::RightOfWay`] that stand for the permit, and for asking for it. Each is also its lock's owner.
+const PERMIT: u64 = 2;
+const REQUEST: u64 = 3;
+
+/// The strongest lock that a node's programs may have on a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Permit {
+    Nothing,
+    Shared,
+    Exclusive,
+}
+
+/// The directories that scripts on this node have open.
+pub(crate) struct DirectoryLocks {
+    fs: FileSystem,
+    gate: Arc<Gate>,
+    keepers: Mutex<HashMap<Ino, mpsc::UnboundedSender<Event>>>,
+}
+
+enum Event {
+    /// The open returns when the sender is dropped.
+    Opened(HandleId, Program, oneshot::Sender<()>),
+    Released(HandleId),
+}
+
+impl DirectoryLocks {
+    pub fn new(fs: FileSystem, gate: Arc<Gate>) -> Arc<Self> {
+        Arc::new(Self { fs, gate, keepers: Mutex::default() })
+    }
+
+    /// If the caller is a script, it can from now on take no lock that conflicts with another node's. [`Self::released`] must follow.
+    pub async fn opened(self: &Arc<Self>, caller: Caller, dir: Ino, handle: HandleId) {
+        let (shared, inquiry) = (self.fs.0.clone(), Inquiry::IsShellOrFlock { thread: caller.thread });
+        if hawser_site::blocking(move || shared.inquire(inquiry)).await != Some(true) {
+            return;
+        }
+        let (script, (ready, is_ready)) =
+            (Program::of(caller.uid, self.fs.0.threads.process_of(caller.thread)), oneshot::channel());
+        let start = || {
+            let (sender, events) = mpsc::unbounded_channel();
+            tokio::spawn(Keeper::new(self.clone(), dir).run(events));
+            sender
+        };
+        let _ =
+            self.keepers.lock().entry(dir).or_insert_with(start).send(Event::Opened(handle, script, ready));
+        let _ = is_ready.await;
+    }
+
+    pub fn released(&self, dir: Ino, handle: HandleId) {
+        self.keepers.lock().get(&dir).inspect(|keeper| _ = keeper.send(Event::Released(handle)));
+    }
+}
+
+/// The task that has one directory's permit.
+struct Keeper {
+    locks: Arc<DirectoryLocks>,
+    dir: Ino,
+    /// Each with the claim that stops it if it [loses its lock](super::lost).
+    scripts: HashMap<HandleId, (Program, Claim)>,
+    /// The opens that have not returned, each with when it must.
+    opening: Vec<(Instant, oneshot::Sender<()>)>,
+    /// What the site's table has, as of `fence`.
+    permit: Permit,
+    fence: Fence,
+    /// What the kernel allows.
+    limit: Permit,
+    keep_until: Instant,
+    is_asking: bool,
+}
+
+impl Keeper {
+    fn new(locks: Arc<DirectoryLocks>, dir: Ino) -> Self {
+        let (fence, keep_until, (scripts, opening)) =
+            (locks.fs.0.site.fence(), Instant::now(), Default::default());
+        let (permit, limit) = (Permit::Nothing, Permit::Exclusive);
+        Self { locks, dir, scripts, opening, permit, fence, limit, keep_until, is_asking: false }
+    }
+
+    async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
+        let (site, mut batch) = (self.locks.fs.0.site.clone(), Vec::new());
+        loop {
+            let is_at_rest =
+                || self.permit == Permit::Exclusive && !self.is_asked() && site.fence() == self.fence;
+            let next_look = async {
+                tokio::time::sleep(LOOK_EVERY).await;
+                site.watch_locks(|| !is_at_rest() || !self.opening.is_empty()).await
+            };
+            tokio::select! {
+                _ = events.recv_many(&mut batch, usize::MAX) => {}
+                () = next_look => {}
+            }
+            batch.drain(..).for_each(|event| self.note(event));
+            if !self.scripts.is_empty() {
+                self.step().await;
+                continue;
+            }
+            self.opening.clear();
+            self.set_limit(Permit::Exclusive).await;
+            self.hold(Permit::Nothing).await;
+            self.ask(false).await;
+            let mut keepers = self.locks.keepers.lock();
+            if events.is_empty() {
+                keepers.remove(&self.dir);
+                return;
+            }
+        }
+    }
+
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::Opened(handle, script, ready) => {
+                let shared = &self.locks.fs.0;
+                self.scripts.insert(
+                    handle,
+                    (script, shared.claims.record_under(shared.site.fence(), self.dir, script)),
+                );
+                self.opening.push((Instant::now() + PATIENCE, ready));
+            }
+            Event::Released(handle) => drop(self.scripts.remove(&handle)),
+        }
+    }
+
+    async fn step(&mut self) {
+        let site = self.locks.fs.0.site.clone();
+        site.fresh().await;
+        if site.fence() != self.fence {
+            self.lose_permit().await;
+        }
+        let (now, before, is_asked) = (Instant::now(), self.permit, self.is_asked());
+        if is_asked && self.keep_until <= now {
+            self.set_limit(Permit::Nothing).await;
+            self.hold(self.limit.min(before)).await;
+        }
+        // Having given way, it lets the asker go first.
+        if self.permit == before {
+            self.take_what_is_needed(now).await;
+        }
+        self.set_limit(self.permit).await;
+
+        // A stream of scripts must not keep the permit from a node that asks.
+        let is_ready = self.permit == Permit::Exclusive && (!is_asked || self.permit > before);
+        let returned = self.opening.extract_if(.., |(due, _)| is_ready || *due <= now).count();
+        if self.permit > before || returned > 0 && !is_asked {
+            self.keep_until = Instant::now() + TIME_TO_LOCK;
+        }
+    }
+
+    async fn take_what_is_needed(&mut self, now: Instant) {
+        if self.permit == Permit::Exclusive {
+            return;
+        }
+        // An open does not say which lock will follow, so it makes do with a shared permit only at last.
+        let mut needs = Vec::from_iter(self.opening.first().map(|_| Permit::Exclusive));
+        needs.extend(self.opening.iter().filter(|(due, _)| *due <= now).map(|_| Permit::Shared));
+        if let Some(&device) = self.locks.fs.0.device.get().filter(|_| self.limit < Permit::Exclusive) {
+            let dir = self.dir;
+            needs.extend(hawser_site::blocking(move || awaited_locks(device, dir)).await);
+        }
+        for permit in [Permit::Exclusive, Permit::Shared] {
+            // What nobody else wants is taken too, since a lock that does not wait leaves no trace.
+            if permit > self.permit && (needs.contains(&permit) || !self.is_asked()) {
+                self.hold(permit).await;
+            }
+        }
+        self.ask(needs.iter().any(|need| *need > self.permit)).await;
+    }
+
+    /// The site has given this node up.
+    async fn lose_permit(&mut self) {
+        let fs = self.locks.fs.clone();
+        self.fence = fs.0.site.fence();
+        self.set_limit(Permit::Nothing).await;
+        // If no program held a lock, none has lost one.
+        if self.limit == Permit::Nothing {
+            for (script, claim) in self.scripts.values_mut() {
+                *claim = fs.0.claims.record_under(self.fence, self.dir, *script);
+            }
+        }
+        self.hold(Permit::Nothing).await;
+        self.ask(false).await;
+    }
+
+    /// The limit stays higher if a program holds more.
+    async fn set_limit(&mut self, limit: Permit) {
+        if limit == self.limit {
+            return;
+        }
+        let (gate, dir) = (self.locks.gate.clone(), self.dir);
+        let path = self.locks.fs.0.site.view().tree().path(dir).unwrap_or_default();
+        // It fails if the directory has gone, or has just moved. The next step tries again.
+        self.limit = hawser_site::blocking(move || gate.limit(path, dir, limit)).await.unwrap_or(self.limit);
+    }
+
+    /// Does nothing if another node's permit is in the way.
+    async fn hold(&mut self, permit: Permit) {
+        let site = &self.locks.fs.0.site;
+        let lock = self.lock(PERMIT, if permit == Permit::Shared { Mode::Shared } else { Mode::Exclusive });
+        if permit == Permit::Nothing {
+            site.unlock(self.dir, Family::RightOfWay, PERMIT, byte(PERMIT)).await;
+        } else if permit == self.permit || !site.seems_free(&lock) || site.try_lock(lock).await.is_err() {
+            return;
+        }
+        self.permit = permit;
+    }
+
+    async fn ask(&mut self, asks: bool) {
+        let site = &self.locks.fs.0.site;
+        match (std::mem::replace(&mut self.is_asking, asks), asks) {
+            (false, true) => site.lock(self.lock(REQUEST, Mode::Shared)).await,
+            (true, false) => site.unlock(self.dir, Family::RightOfWay, REQUEST, byte(REQUEST)).await,
+            _ => {}
+        }
+    }
+
+    fn is_asked(&self) -> bool {
+        !self.locks.fs.0.site.seems_free(&self.lock(REQUEST, Mode::Exclusive))
+    }
+
+    fn lock(&self, owner: u64, mode: Mode) -> Lock {
+        Lock {
+            file: self.dir,
+            place: None,
+            family: Family::RightOfWay,
+            owner,
+            pid: 0,
+            uid: 0,
+            range: byte(owner),
+            mode,
+        }
+    }
+}
+
+fn byte(offset: u64) -> RangeInclusive<u64> {
+    offset..=offset
+}
