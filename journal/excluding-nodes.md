@@ -47,5 +47,7 @@ Linux [never passes them on](bugs/directory-lock-holds-on-one-node.md), so the g
 | A permit at every open of a directory | Two rounds for each listing, and for each save that syncs its directory. Flags do not help: a shell's `exec 3<DIR` and C's usual open before `fsync` have the same. Not built |
 | **A permit when a shell or `flock` opens it** | Chosen. Six scripts on three nodes counted to 7 of 60 before, and to 60 now |
 
+An open with `O_DIRECTORY`, as for a listing, and any open in a site of one node cost nothing more. Others, such as SQLite's before it syncs a directory, cost one look in `/proc` and no round.
+
 Left over are [other programs' locks](bugs/programs-directory-lock-holds-on-one-node.md), and [a refusal of a free lock](bugs/free-directory-lock-is-refused.md).
 `flock` cannot try for an exclusive lock without letting go of a shared one, so a shared stand-in is missing between two system calls of the gate.

@@ -2,43 +2,36 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../docs/known-issues.md).
 
-## Tried, and still open (16)
+## Tried, and still open (15)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
-- [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
+- [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
+- [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that has emptied a file holds back another's whole save
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
+- [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
-- [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
-- [restore-leaves-out-log-that-was-copied-first](restore-leaves-out-log-that-was-copied-first.md): A restore leaves out a log that was copied in just before its database
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
-- [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 - [write-through-own-link-makes-needless-copy](write-through-own-link-makes-needless-copy.md): Writing through a link that the program has made leaves a needless copy
 
-## Open, and not reached (23)
+## Open, and not reached (17)
 
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
-- [closed-root-cuts-hidden-appends](closed-root-cuts-hidden-appends.md): A node that may neither trace programs nor enter the root cuts long appends
 - [delivered-save-undoes-later-delete](delivered-save-undoes-later-delete.md): A delivered save undoes an absent site's delete
 - [emptied-by-rename-leaves-no-copy](emptied-by-rename-leaves-no-copy.md): A stale script that has an empty file moved into place, and appends, leaves no copy
 - [empty-file-deletes-previewed-copy](empty-file-deletes-previewed-copy.md): Making an empty file in place of a conflict's original deletes the copy that the program had previewed
-- [import-brings-log-that-is-listed-first](import-brings-log-that-is-listed-first.md): An import brings a log beside another database if the source lists the log first
-- [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
-- [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
 - [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen
 - [renumbering-beside-editor-makes-needless-copy](renumbering-beside-editor-makes-needless-copy.md): Renumbering with `mv` beside an idle editor leaves a needless copy
-- [reopened-output-of-appender-publishes-fragment](reopened-output-of-appender-publishes-fragment.md): A job that appends to its output, and opens that again, publishes a fragment
 - [restart-beside-twins-gives-up-save](restart-beside-twins-gives-up-save.md): While a site runs twice, a restart of another site gives up a save that is under way
-- [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
 - [retiring-at-another-node-gives-up-history](retiring-at-another-node-gives-up-history.md): Repeating a refused retirement at another node gives the site's history up
 - [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
@@ -47,7 +40,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 
-## Fixed (445)
+## Fixed (460)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -92,11 +85,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [checker-forgot-that-a-lost-node-was-killed](checker-forgot-that-a-lost-node-was-killed.md): The checker forgot that a disaster had killed the node that it loses
 - [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
+- [chmod-takes-over-authorship](chmod-takes-over-authorship.md): A `chmod` took over the authorship of a version
 - [chown-outruns-silent-node](chown-outruns-silent-node.md): A file's new owner read bytes that were written over on a node that cannot save
 - [clean-stop-panics-at-unlock](clean-stop-panics-at-unlock.md): A node panicked as it was stopped
 - [clock-jump-destroys-history](clock-jump-destroys-history.md): A clock that jumped ahead at the primary destroyed the history everywhere
 - [clock-jump-stops-reclaiming](clock-jump-stops-reclaiming.md): A clock that was briefly ahead stopped the fleet from dropping history
 - [closed-files-lock-passes-to-next-open](closed-files-lock-passes-to-next-open.md): A closed file's lock passed to the next open
+- [closed-root-cuts-hidden-appends](closed-root-cuts-hidden-appends.md): A node that may neither trace programs nor enter the root cuts long appends
 - [colleagues-slow-save-hides-unseen-version](colleagues-slow-save-hides-unseen-version.md): A colleague's file that is moved to a name hides another site's version from a stale editor
 - [commands-misread-symbolic-links](commands-misread-symbolic-links.md): Commands took a path through a symbolic link for another path
 - [commit-between-renames-shows-version-twice](commit-between-renames-shows-version-twice.md): A commit between the steps of a save showed one version twice
@@ -126,6 +121,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
+- [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
@@ -152,6 +148,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [file-named-like-index-loses-its-save](file-named-like-index-loses-its-save.md): A file that was only named like a database's index was deleted after a crash
 - [file-renamed-over-forgotten-one-vanishes](file-renamed-over-forgotten-one-vanishes.md): At a restored site, a file that was renamed over another was missing until a third's bytes arrived
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
+- [folder-with-unsent-work-says-committed](folder-with-unsent-work-says-committed.md): A folder with unsent work was called committed
 - [forged-handshake-test-outlasts-the-greeting-limit](forged-handshake-test-outlasts-the-greeting-limit.md): The test of forged handshakes could take longer than a silent connection may stay open
 - [forgotten-in-one-batch-hides-own-save](forgotten-in-one-batch-hides-own-save.md): A restored site hid its own save until it had fetched it again
 - [fork-takes-replacers-owner](fork-takes-replacers-owner.md): A private edit became a conflict copy with another user's owner and mode
@@ -171,6 +168,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md): A program that had written to a file and sat idle kept another's whole save from other sites, and a restart undid it
 - [import-again-undoes-database-commits](import-again-undoes-database-commits.md): Repeating an import brought an old log back beside a live database
 - [import-brings-log-of-another-database](import-brings-log-of-another-database.md): An import brought a log beside a database that was not its own
+- [import-brings-log-that-is-listed-first](import-brings-log-that-is-listed-first.md): An import brings a log beside another database if the source lists the log first
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
 - [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
@@ -202,6 +200,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
 - [late-chown-opens-old-bytes](late-chown-opens-old-bytes.md): A site that had not heard of an overwrite gave the old bytes away for good
+- [late-move-takes-anothers-file](late-move-takes-anothers-file.md): A late move took another user's file out of a sticky directory
 - [late-rename-sends-no-delta](late-rename-sends-no-delta.md): A save whose rename came late was not sent as a delta
 - [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
 - [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
@@ -211,6 +210,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [link-hides-deleted-directorys-history](link-hides-deleted-directorys-history.md): `history` and `restore` refused a deleted directory whose name a link had taken
 - [link-over-a-file-deletes-its-copy](link-over-a-file-deletes-its-copy.md): Putting a link in a file's place deleted a conflict copy of it
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
+- [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
@@ -248,6 +248,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
+- [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
@@ -299,6 +300,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasted a pause of its node ended as a conflict copy
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
+- [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [racing-moves-confuse-the-kernel](racing-moves-confuse-the-kernel.md): When nodes race to move the same directories, a call gets `ESTALE`, or one node lists a directory as empty
 - [readers-unlock-drops-anothers-writes](readers-unlock-drops-anothers-writes.md): On a full disk, a reader's unlock threw another user's writes away
 - [reading-a-link-is-not-seeing-it](reading-a-link-is-not-seeing-it.md): A program that had read a symbolic link still made a conflict by replacing it
@@ -329,6 +331,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [renamed-draft-hides-its-first-sealing](renamed-draft-hides-its-first-sealing.md): A restored site that renamed a draft left other sites without that file for a while
 - [renames-crawl-on-a-full-disk](renames-crawl-on-a-full-disk.md): On a full disk, a rename that needed no room took 5 s
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
+- [reopened-output-of-appender-publishes-fragment](reopened-output-of-appender-publishes-fragment.md): A job that appends to its output, and opens that again, publishes a fragment
 - [reopened-output-publishes-half-a-file](reopened-output-publishes-half-a-file.md): A job that opened its own output again published half a file
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
@@ -357,7 +360,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
 - [restore-leaves-out-live-database-log](restore-leaves-out-live-database-log.md): A restore left out a log that its database needed
+- [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
+- [restore-leaves-out-log-that-was-copied-first](restore-leaves-out-log-that-was-copied-first.md): A restore leaves out a log that was copied in just before its database
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
+- [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
 - [restore-puts-old-log-beside-replaced-database](restore-puts-old-log-beside-replaced-database.md): A restore put an old log beside a database that had been copied over with its date
 - [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
@@ -396,6 +402,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-handle-follows-rename-on-the-mount](samba-handle-follows-rename-on-the-mount.md): A rename on the mount made the node forget what a Samba client had open
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
 - [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived
+- [samba-on-two-nodes-replaces-save](samba-on-two-nodes-replaces-save.md): Clients of two nodes' Samba servers both wrote a file that each had to itself
 - [samba-pending-delete-after-renumbering-on-the-mount](samba-pending-delete-after-renumbering-on-the-mount.md): A pending delete through Samba removed a drawing that was renumbered on the same node
 - [samba-pending-delete-behind-attribute-handle](samba-pending-delete-behind-attribute-handle.md): A pending delete behind a handle for attributes removed a newer version
 - [samba-pending-delete-removes-newer-version](samba-pending-delete-removes-newer-version.md): Samba's pending delete removed a version that had arrived since
@@ -478,6 +485,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unmounted-volume-gives-up-every-file](unmounted-volume-gives-up-every-file.md): A start without the `content` volume gave up every file
 - [unprivileged-node-cuts-appends](unprivileged-node-cuts-appends.md): A node that may not trace its users' programs cut their long appends in two
+- [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
