@@ -1,12 +1,13 @@
 #!/bin/bash
 # Harm: wrong answer
 # Needs: ordinary use; one fault for the last part
-# Story: Relatives of directory-lock-holds-on-one-node, on nodes that run as the service. Scripts on three nodes count under one directory's lock. Shared locks
+# Story: Relatives of directory-lock-holds-on-one-node, with nodes that run as the service. Scripts on three nodes count under one directory's lock. Shared locks
 #   are held together. A lock is free once it is given up, though its directory stays open. One that a paused node has lost stops its script.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3
-as_service bergen-2 bergen-3
+# The lab can pause only a node that it has started itself.
+as_service bergen-1 bergen-3
 A=$(mnt bergen-1)/project B=$(mnt bergen-2)/project C=$(mnt bergen-3)/project
 must mkdir -m 700 "$A"
 must save "$A/count" 0
@@ -38,4 +39,10 @@ must lab resume bergen-2
 [ "$(cat "$A/count")" = 60 ] || shows "a script saved after losing its lock"
 exec 4<&-
 within 60 save "$B/count" 61 || shows "the script is still stopped after closing the directory"
+
+exec 3<"$A" 4<"$B"
+must flock -w 60 3
+lab stop bergen-2 || shows "a node does not stop while its gate holds a lock"
+exec 3<&- 4<&-
+flock -w 60 "$C" true || shows "a stopped node keeps others out"
 holds
