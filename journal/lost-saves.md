@@ -1,5 +1,7 @@
 # When a site loses the only copy of a save
 
+The voting described here has been replaced by [missing versions](missing-versions.md).
+
 ## The problem
 
 Entries travel ahead of bytes. If a site then loses all its disks, or is restored from a backup, the fleet knows of versions that

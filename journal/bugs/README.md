@@ -20,27 +20,20 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [write-through-own-link-makes-needless-copy](write-through-own-link-makes-needless-copy.md): Writing through a link that the program has made leaves a needless copy
 
-## Open, and not reached (17)
+## Open, and not reached (10)
 
-- [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
-- [delivered-save-undoes-later-delete](delivered-save-undoes-later-delete.md): A delivered save undoes an absent site's delete
 - [emptied-by-rename-leaves-no-copy](emptied-by-rename-leaves-no-copy.md): A stale script that has an empty file moved into place, and appends, leaves no copy
 - [empty-file-deletes-previewed-copy](empty-file-deletes-previewed-copy.md): Making an empty file in place of a conflict's original deletes the copy that the program had previewed
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
-- [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
 - [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen
 - [renumbering-beside-editor-makes-needless-copy](renumbering-beside-editor-makes-needless-copy.md): Renumbering with `mv` beside an idle editor leaves a needless copy
-- [restart-beside-twins-gives-up-save](restart-beside-twins-gives-up-save.md): While a site runs twice, a restart of another site gives up a save that is under way
-- [retiring-at-another-node-gives-up-history](retiring-at-another-node-gives-up-history.md): Repeating a refused retirement at another node gives the site's history up
 - [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
-- [stopping-before-retiring-loses-history](stopping-before-retiring-loses-history.md): A site that is switched off before it is retired takes its history with it
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 
-## Fixed (460)
+## Fixed (467)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -54,6 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
+- [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
@@ -118,6 +112,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [delivered-save-is-given-up](delivered-save-is-given-up.md): A save was given up after it had been delivered
+- [delivered-save-undoes-later-delete](delivered-save-undoes-later-delete.md): A delivered save undoes an absent site's delete
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
@@ -320,6 +315,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
+- [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
 - [removed-pipe-goes-stale](removed-pipe-goes-stale.md): `fstat` of a named pipe that had been removed failed with `ESTALE`
@@ -351,6 +347,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [resolve-does-not-keep-withheld-version](resolve-does-not-keep-withheld-version.md): A withheld version that one site kept was lost when another kept the copy
 - [resolve-drops-saves-of-open-file](resolve-drops-saves-of-open-file.md): Settling a conflict dropped the saves of a program that had the losing file open
 - [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
+- [restart-beside-twins-gives-up-save](restart-beside-twins-gives-up-save.md): While a site runs twice, a restart of another site gives up a save that is under way
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
 - [restarted-node-lets-editor-replace-its-copy](restarted-node-lets-editor-replace-its-copy.md): After a restart, an editor's save replaced a conflict copy that it was not made from
@@ -385,6 +382,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retiring-after-wait-loses-relayed-file](retiring-after-wait-loses-relayed-file.md): Retiring a site after `hawser wait` lost a file that it held for another
 - [retiring-again-gives-up-known-history](retiring-again-gives-up-known-history.md): Retiring a site again after its link broke gives up its history
+- [retiring-at-another-node-gives-up-history](retiring-at-another-node-gives-up-history.md): Repeating a refused retirement at another node gives the site's history up
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
@@ -465,6 +463,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made
 - [stop-calls-half-a-file-finished](stop-calls-half-a-file-finished.md): After a stop, status did not say that a half-written new file was unfinished
 - [stop-loses-commits-that-wait-for-room](stop-loses-commits-that-wait-for-room.md): A clean stop lost a database's commits that were waiting for room
+- [stopping-before-retiring-loses-history](stopping-before-retiring-loses-history.md): A site that is switched off before it is retired takes its history with it
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
 - [strayed-copy-takes-over-a-draft](strayed-copy-takes-over-a-draft.md): The copy of a strayed edit made its author the one who had deleted it
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
@@ -491,6 +490,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
+- [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site

@@ -1,8 +1,9 @@
 # While a site runs twice, a restart of another site gives up a save that is under way
-Status: open
+Status: fixed
 
 **How it showed.** Found by a tester of the fixes. It is what the fix of [original-returns-beside-restored-backup](original-returns-beside-restored-backup.md) has left.
 **Cause.** What is known of the two copies is only in the gateway's memory (`wan/src/twins.rs`), so a new gateway answers before any link is up.
-**Fix.** None was tried. It could be kept in the site's rows.
-**Test.** `tests/defects/recovery/restart-beside-twins-gives-up-save.sh`, which is expected to fail.
+**Not tried.** It could be kept in the site's rows.
+**Fix.** Nothing gives a save up any more. A new gateway also gives a second copy time to show itself, so the save is not even called missing. See [missing versions](../missing-versions.md).
+**Test.** `tests/defects/recovery/restart-beside-twins-gives-up-save.sh`.
 **Cost.** None.

@@ -32,8 +32,11 @@ pub(crate) fn console(node: Running) -> Result<()> {
 
 pub(crate) fn wait(args: args::Wait) -> Result<()> {
     let goal = if args.readable { Goal::Readable } else { Goal::Committed };
-    follow(Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?, args.timeout)
-        .map(drop)
+    let client = Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?;
+    if let Response::Consequences(remark) = follow(client, args.timeout)? {
+        crate::escape::say!("{remark}");
+    }
+    Ok(())
 }
 
 pub(crate) fn fetch(args: args::Fetch) -> Result<()> {

@@ -48,10 +48,15 @@ pub(crate) enum Primary {
 pub(crate) enum Site {
     /// At the primary: take a site out of the fleet for good, whether it is running or not
     ///
-    /// If it is running, the old versions and deleted files that it has are fetched first.
+    /// The old versions and deleted files that it has are fetched first. If that fails, it stays a member.
     Retire {
         /// The site
         name: SiteName,
+        // Gains a way to retire a site that will never answer. Off because what only that site has can then
+        // not be restored. Turn it on for a site that is lost or stolen. See journal/missing-versions.md.
+        /// Retire it even if the old versions and deleted files that only it has cannot be fetched
+        #[arg(long)]
+        lose_history: bool,
         #[command(flatten)]
         change: Change,
     },
@@ -132,7 +137,10 @@ pub(crate) fn primary(command: Primary) -> Result<()> {
 
 pub(crate) fn site(command: Site) -> Result<()> {
     match command {
-        Site::Retire { name, change } => order(change, FleetOrder::Retire(name)).map(drop),
+        Site::Retire { name, lose_history: true, change } => {
+            order(change, FleetOrder::RetireLosingHistory(name)).map(drop)
+        }
+        Site::Retire { name, change, .. } => order(change, FleetOrder::Retire(name)).map(drop),
         Site::Revoke { name, change } => order(change, FleetOrder::Revoke(name)).map(drop),
         Site::Rescue { file, node } => rescue(&find(node)?, &file),
         Site::Unsent { node, null } => match ask(&find(node)?, Request::Unsent)? {

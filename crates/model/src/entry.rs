@@ -150,6 +150,7 @@ impl Entry {
             | Action::Missing
             | Action::Lack { .. }
             | Action::Abandon
+            | Action::Absent(_)
             | Action::Forget
             | Action::Close { .. }
             | Action::Claim { .. } => Ok(()),

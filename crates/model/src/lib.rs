@@ -33,5 +33,5 @@ pub use founding::{Founding, SignedFounding};
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
 pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
 pub use office::{SealedAuthority, Succession, Tenure};
-pub use op::{Action, Keeper, Op, Place};
+pub use op::{Absence, Action, Keeper, Op, Place};
 pub use time::Time;

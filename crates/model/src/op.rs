@@ -75,12 +75,12 @@ pub enum Action {
         /// Its author saw a conflict copy with the same bytes, which must not vanish into it.
         apart: bool,
     },
-    /// The version's author has lost its bytes, and this entry's site does not have them either.
+    /// The version's author has lost its bytes, and this entry's site does not have them either. No longer written.
     Lack {
         /// How many versions precede the newest one that the site does have of the same file.
         has: Option<u64>,
     },
-    /// Every site lacks the version. The same entry puts an earlier one back, or deletes the file.
+    /// Every site lacks the version. The same entry puts an earlier one back, or deletes the file. No longer written.
     Abandon,
     /// Closes the conflict records that one site left at one time. Any that its author had not seen stay open.
     Close {
@@ -126,7 +126,7 @@ pub enum Action {
     /// The version is being deleted or saved over behind these barriers. When they go, that must not open it to more
     /// people: neither in the history, nor at a site that goes on showing it for want of the new bytes.
     Conceal(Barriers),
-    /// Leaves a record with a directory of a file in it that has been lost, with nothing to put in its place.
+    /// Leaves a record with a directory of a file in it that has been lost, with nothing to put in its place. No longer written.
     NoteLoss {
         /// The file's name.
         name: Name,
@@ -147,6 +147,19 @@ pub enum Action {
     CopiedBack,
     /// Changes attributes, and with them who may use the file.
     SetAccess(AccessChange),
+    /// The version's bytes cannot be had for now. It stays wanted, and [`Self::Stored`] ends this.
+    Absent(Absence),
+}
+
+/// What an [`Action::Absent`] says. Each says more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Absence {
+    /// The site that saved the version no longer has the bytes.
+    AtAuthor,
+    /// Neither has any site that the primary can reach, so the version is missing.
+    Everywhere,
+    /// Somebody has closed the record of that.
+    Noticed,
 }
 
 /// Names one [`Action::Keep`] of a file.

@@ -154,8 +154,8 @@ impl Node {
         }
         let saves = match self.wan.delivered().await {
             Delivered::To(site) => format!(
-                "Their unsent saves have been delivered to {site}, but for any that are damaged, or that the fleet had \
-                 given up before (`lost-save` in `hawser conflicts` there): get those out with `hawser site rescue`"
+                "Their unsent saves have been delivered to {site}, but for any that are damaged: \
+                 get those out with `hawser site rescue`"
             ),
             Delivered::NotYet(why) => format!(
                 "DO NOT ERASE THEM: their unsent saves have yet to be delivered ({why}). If that lasts, get the \

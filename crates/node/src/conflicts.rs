@@ -38,6 +38,16 @@ impl Node {
         }))
     }
 
+    /// What a wait adds when it ends, if the caller could find the records of missing versions.
+    pub(crate) fn remark_on_missing(&self, caller: &Caller) -> Option<String> {
+        let rows = self.site.view();
+        let view = rows.tree();
+        let dirs = block_in_place(|| view.directories_of_missing());
+        let files = dirs.into_iter().filter(|dir| caller.may_list(&view, *dir)).count();
+        (files > 0)
+            .then(|| format!("The newest version of {files} file(s) is missing: see `hawser conflicts`."))
+    }
+
     pub(crate) async fn resolve(
         &self,
         caller: &Caller,
@@ -207,11 +217,16 @@ fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
         ConflictKind::Recovered => format!(
             "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."
         ),
+        ConflictKind::LostSave if conflict.missing.is_some() => format!(
+            "{person} saved it, and that version is missing: no site within reach of the primary has its bytes. The \
+             newest one that can be had is shown, if there is any. The missing one comes back by itself if a site, a \
+             bundle or an old disk brings it."
+        ),
         ConflictKind::LostSave if conflict.is_of_lost_file() => format!(
             "{person} saved it, and the bytes were lost with that site's disks. Nothing is left of that save."
         ),
         ConflictKind::LostSave => format!(
-            "{person} saved it, and the bytes were lost with that site's disks. An earlier version is back."
+            "{person} replaced it with a version whose bytes could not be found, so it was brought back."
         ),
     }
 }

@@ -6,7 +6,7 @@ use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
 use hawser_replica::{Command, Log};
 use hawser_tree::View;
 use hawser_trust::Credentials;
-use hawser_wan::{HistoryError, Waiting};
+use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -27,6 +27,8 @@ pub enum FleetOrder {
     Retire(SiteName),
     /// At the primary: voids this site's keys.
     Revoke(SiteName),
+    /// Like [`Self::Retire`], even if the old versions and deleted files that it has cannot be fetched.
+    RetireLosingHistory(SiteName),
 }
 
 /// A change, and what it would do in words.
@@ -42,6 +44,7 @@ impl Node {
     ) -> Result<String, String> {
         self.require_current().await?;
         let (rows, contact) = (self.fresh().await?, self.wan.contact().await.unwrap_or_default());
+        let may_lose_history = matches!(order, FleetOrder::RetireLosingHistory(_));
         let (change, plan) = block_in_place(|| {
             let reached = [contact.connected, contact.on_demand].concat();
 
@@ -52,7 +55,7 @@ impl Node {
             return Ok(plan);
         }
         let remark = match change {
-            FleetChange::Retire(site) => self.take_history_of(site, progress).await?,
+            FleetChange::Retire(site) => self.take_history_of(site, may_lose_history, progress).await?,
             _ => String::new(),
         };
         tracing::warn!(plan, remark, "an administrator is changing the fleet");
@@ -60,27 +63,24 @@ impl Node {
         Ok(remark)
     }
 
-    /// A site that is away can be retired all the same, since it may be lost. That is then remarked on.
-    /// Not so one that has answered an earlier try.
+    /// Fails unless this site gets all the history that `site` has, or it `may_lose` that, which is then remarked on.
     async fn take_history_of(
         &self,
         site: SiteId,
+        may_lose: bool,
         progress: &watch::Sender<Waiting>,
     ) -> Result<String, String> {
         let name = name_of(&self.site.view().tree(), site);
         match self.wan.fetch_history_of(site, progress).await {
             Ok(()) => Ok(String::new()),
-            Err(HistoryError::Away) if !self.owing_history.lock().contains(&site) => Ok(format!(
-                "This site lacks some old versions or deleted files, and {name} did not answer. Any that only it has \
+            Err(error) if may_lose => Ok(format!(
+                "{name} may have old versions or deleted files that this site lacks, and {error}. Any that only it has \
                  can now be had only there, with `hawser history --cat`."
             )),
-            Err(error) => {
-                self.owing_history.lock().insert(site);
-                Err(format!(
-                    "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
-                 hint: run this again once `hawser status` shows it as connected. To give them up, restart this node first"
-                ))
-            }
+            Err(error) => Err(format!(
+                "{name} has not been retired: it may have old versions or deleted files that this site lacks, and {error}\n\
+                 hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
+            )),
         }
     }
 
@@ -158,7 +158,9 @@ impl Planner<'_> {
                 );
                 Ok((FleetChange::Succession(Succession::Nominate { during, heir: None }), plan))
             }
-            FleetOrder::Retire(name) => Ok(self.retire(&self.other(&name)?)),
+            FleetOrder::Retire(name) | FleetOrder::RetireLosingHistory(name) => {
+                Ok(self.retire(&self.other(&name)?))
+            }
             FleetOrder::Revoke(name) => self.revoke(&self.other(&name)?),
         }
     }
@@ -233,8 +235,8 @@ impl Planner<'_> {
         let mut plan = format!(
             "{name} will leave the fleet for good. Every site that hears of it refuses its nodes, and its name \
              cannot be used again.\n\
-             {unsent} file(s) that it saved have not arrived here. Those that no other site has go back to their \
-             previous versions.\n\
+             {unsent} file(s) that it saved have not arrived here. Those that no other site has will be missing, and \
+             show their previous versions until the bytes turn up.\n\
              What it has not sent stays on its disks: see `hawser site unsent --help`."
         );
         let others = self.view.wants(None).filter(|want| want.author != *id).count();
@@ -249,7 +251,7 @@ impl Planner<'_> {
                  Its old versions and deleted files will be fetched before it leaves, so keep it running until then."
             );
         } else {
-            plan += "\nIt cannot be reached, so old versions and deleted files that only it has leave with it. \
+            plan += "\nIt cannot be reached, so old versions and deleted files that only it has cannot be fetched. \
                      If it can still run, start it first.";
         }
         if self.view.has_authority(*id) {

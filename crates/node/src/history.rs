@@ -206,6 +206,7 @@ impl Node {
         let PastVersion { version, standing, .. } = past;
         let (state, deleted) = match standing {
             Standing::Incoming => ("incoming", None),
+            Standing::Missing => ("missing", None),
             Standing::Current => ("current", None),
             Standing::Superseded => ("old", None),
             Standing::Deleted(by) => ("deleted", Some(who.deed(view, *by))),

@@ -289,7 +289,7 @@ pub struct HistoryReport {
 pub struct VersionReport {
     /// The same at every site.
     pub id: String,
-    /// `incoming`, `current`, `old` or `deleted`.
+    /// `incoming`, `missing`, `current`, `old` or `deleted`.
     pub state: String,
     /// `file`, `symlink` or `special`.
     pub kind: String,

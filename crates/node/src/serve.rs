@@ -66,8 +66,6 @@ pub(crate) struct Node {
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
-    /// The sites whose retirement has been refused, since their history had yet to be fetched.
-    pub(crate) owing_history: parking_lot::Mutex<std::collections::HashSet<hawser_model::SiteId>>,
     /// What bundles have brought of files that go on, on another disk.
     pub(crate) unfinished: hawser_bundle::Unfinished,
     /// Set once the mount is usable.
@@ -198,7 +196,6 @@ impl Node {
             fs: OnceLock::new(),
             covered: OnceLock::new(),
             confined_tokens: Default::default(),
-            owing_history: Default::default(),
             unfinished: Default::default(),
             data: home.dir().into(),
             console: options.console.clone(),

@@ -88,6 +88,7 @@ pub enum Command {
     /// This site gives up the bytes of these objects' deleted versions.
     Discard(Vec<ObjectId>),
     /// No node of this site has the bytes of these versions, which are [doubted](hawser_tree::View::doubted).
+    /// If this is the primary, neither has any site that it can reach.
     Lack(Vec<Seen>),
     /// No node of this site has the bytes of these versions any more, though they had landed. Each comes
     /// with the newest earlier one whose bytes are durable here.
@@ -127,7 +128,7 @@ pub enum Command {
     HoldUnseen(hawser_tree::At, Vec<hawser_tree::Witness>),
     /// Deals with some of [`View::strays`](hawser_tree::View::strays).
     CopyStrays(Vec<hawser_model::ObjectId>),
-    /// Like [`Self::Land`], for a version that was incoming and that superseded nodes have delivered.
+    /// Like [`Self::Land`], for one version. No longer written.
     LandDelivered(Seen),
 }
 
@@ -327,10 +328,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             tree.read_ahead_of_landing(versions);
             writer.land(tree, versions);
         }
-        Command::LandDelivered(seen) => match &tree.save_delivered(*seen)[..] {
-            [] => writer.land(tree, &[*seen]),
-            ops => writer.write_from_here(tree, ops),
-        },
+        Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);
@@ -343,8 +341,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         }
         Command::Lack(versions) => {
             for seen in versions {
-                let ops = tree.lack(*seen);
-                writer.write_from_here(tree, &ops);
+                let ops = tree.view().absence_of(*seen);
+                writer.write_all(tree, &ops);
             }
         }
         Command::Reclaim { effort, elapsed_ms } => reclaim::step(tree, writer, (*effort).max(1), *elapsed_ms),

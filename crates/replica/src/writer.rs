@@ -163,13 +163,14 @@ impl Writer {
         ops.iter().filter_map(Op::made).for_each(|version| tree.land_again(version));
     }
 
-    /// Notes that the bytes of `versions` are here. The primary also tells the fleet, as does a site that has said otherwise.
+    /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
     pub fn land(&mut self, tree: &mut Tree, versions: &[Seen]) {
-        let retractions = Vec::from_iter(versions.iter().filter_map(|seen| tree.view().retraction(*seen)));
         let unstored =
             versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
         let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
-        self.write_all(tree, if Self::may_store(tree) { &stored } else { &retractions });
+        if Self::may_store(tree) {
+            self.write_all(tree, &stored);
+        }
     }
 
     /// Whether bytes that are here count as stored. An heir could never catch up if more kept coming.

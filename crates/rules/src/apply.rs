@@ -6,8 +6,8 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Barriers, Body, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op,
-    Passage, Place, Seen, Time, VersionId,
+    Absence, Action, AttrChange, Attrs, Barriers, Body, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId,
+    Op, Passage, Place, Seen, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -305,6 +305,14 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
+        Action::Absent(_) if branch.head.id != seen.version.id || branch.head.stored => {
+            Ok(Outcome::AlreadyDone)
+        }
+        Action::Absent(Absence::Noticed) if !branch.is_missing() => Ok(Outcome::AlreadyDone),
+        Action::Absent(absence) => {
+            branch.absence = branch.absence.max(Some(*absence));
+            Ok(Outcome::Applied)
+        }
         Action::Abandon => {
             branch.note(NoteKind::Lost, seen.version.by);
             Ok(Outcome::Applied)
@@ -327,6 +335,7 @@ pub fn apply(
             seen.version = Version { stored: true, dropped: false, ..seen.version };
             if branch.head.id == seen.version.id {
                 (branch.head, branch.fallback, branch.doubts) = (seen.version, None, Vec::new());
+                branch.absence = None;
             } else {
                 if !branch.head.stored {
                     branch.fallback = branch.fallback.max(Some((seen.version.depth, seen.version.id)));
@@ -376,7 +385,7 @@ fn advance(branch: &mut Branch, new: Version, context: &Context) -> Outcome {
     branch.fallback = old.or(branch.fallback).filter(|_| !new.stored);
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
     branch.doubts.clear();
-    branch.head = new;
+    (branch.head, branch.absence) = (new, None);
     // An author who knew of the move goes on to say so.
     branch.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
     let Some(removal) = removal else { return Outcome::Applied };

@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use hawser_model::bulky::Bulky;
 use hawser_model::{
-    AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin, Place, SiteId,
-    Time, VersionId,
+    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
+    Place, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,11 @@ pub struct Branch {
     pub aside: Option<Box<Aside>>,
     /// What was not applied to it as asked.
     pub notes: Vec<Note>,
-    /// The sites that have said that they lack the head's bytes.
+    /// The sites that have said that they lack the head's bytes, by [`hawser_model::Action::Lack`].
     pub doubts: Vec<Doubt>,
+    /// The most that has been said of the absence of the head's bytes, since the primary last had them.
+    #[serde(with = "Added::<6203>")]
+    pub absence: Option<Absence>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -387,6 +390,7 @@ impl Branch {
             aside: None,
             notes,
             doubts: Vec::new(),
+            absence: None,
         }
     }
 
@@ -398,6 +402,16 @@ impl Branch {
     /// That delete, if somebody asked for it. Only then does a move undo it, or its undoing leave a record.
     pub fn deletion(&self) -> Option<Dismissal> {
         self.removal().filter(|removal| !removal.absorbed)
+    }
+
+    /// Whether the primary has found no site with the bytes of its newest version, and has not had them since.
+    pub fn is_missing(&self) -> bool {
+        self.absence >= Some(Absence::Everywhere)
+    }
+
+    /// Whether the author of its newest version is known to lack the bytes.
+    pub fn is_lost_by_author(&self) -> bool {
+        self.absence.is_some() || !self.doubts.is_empty()
     }
 
     /// Makes it an ordinary file again.

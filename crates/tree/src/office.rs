@@ -223,9 +223,9 @@ impl View<'_> {
     /// Like [`Self::missing`], for the versions that it holds and has not announced.
     pub fn unannounced(&self, after: Option<ObjectId>, limit: usize) -> (Vec<Op>, Option<ObjectId>) {
         self.survey(Table::Unstored, after, limit, |object, record| {
-            let here = record.unstored().filter(|branch| record.head_is_here(branch));
+            let here = record.unstored().filter_map(|branch| record.to_offer(branch));
             let stored = |version| Op { seen: Seen { object, version }, action: Action::Stored };
-            here.map(|branch| stored(branch.head.id)).collect()
+            here.map(|(version, _)| stored(version)).collect()
         })
     }
 

@@ -177,6 +177,7 @@ impl Wan {
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {
                 () = ours.run() => {}
+                () = self.watch_for_missing() => {}
                 () = founding::until_current_is(false, site, &key) => {}
                 _ = leading.wait_for(|leading| !leading) => {}
             }
@@ -201,9 +202,6 @@ impl Wan {
 
     /// Names all that `site` had saved or received when this was called, however long it takes to reach it.
     async fn mark_of(&self, site: SiteId) -> Vector {
-        if site == self.0.net.site() {
-            return mark::take(&self.0.site).await;
-        }
         self.report_of(site, Topic::Saved).await
     }
 
@@ -219,6 +217,10 @@ impl Wan {
     }
 
     async fn report_of<T: DeserializeOwned>(&self, site: SiteId, topic: Topic) -> T {
+        if site == self.0.net.site() {
+            let report = mark::report(self.0.site.clone(), &self.0.twins, topic).await;
+            return codec::decode(&report).expect("each topic is asked for with the type of its report");
+        }
         loop {
             if let Some(Answer::Report(report)) = self.ask(Question::Report(site, topic.clone())).await
                 && let Ok(report) = codec::decode(&report)

@@ -104,8 +104,10 @@ pub enum Step {
     Restore(SiteIndex),
     /// Like `Restore`, but the bytes that it has gained since are gone too.
     Lose(SiteIndex),
-    /// A site says which doubted versions it lacks.
+    /// A site says which doubted versions it lacks. The primary calls them missing, as if no other site were within reach.
     Doubt(SiteIndex),
+    /// An old disk turns up at a site of a settled fleet, with all that is missing. The fleet then settles again.
+    Unearth(SiteIndex),
 
     /// Whoever is the primary begins to hand over to a site, or calls that off if the site is itself.
     HandOver(SiteIndex),
@@ -193,7 +195,9 @@ impl Step {
             Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {
                 vec![site]
             }
-            Restore(site) | Lose(site) | Doubt(site) | HandOver(site) | TakeOver(site) => vec![site],
+            Restore(site) | Lose(site) | Doubt(site) | Unearth(site) | HandOver(site) | TakeOver(site) => {
+                vec![site]
+            }
             _ => Vec::new(),
         }
     }

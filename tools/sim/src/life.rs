@@ -30,6 +30,7 @@ pub fn live(
             world.step(&step)?;
         }
         world.step(&Step::Settle)?;
+        world.step(&Step::Unearth(world.living().pop().expect("two sites are left")))?;
         Ok(world)
     });
     let life = life.expect("a thread can be started");

@@ -54,7 +54,7 @@ pub(super) async fn answer(
             }
             let node = serving()?;
             node.wait(caller, (&sites, goal), progress).await.map_err(text)?;
-            Ok(Response::Done)
+            Ok(node.remark_on_missing(caller).map_or(Response::Done, Response::Consequences))
         }
         Request::Fetch(path) => {
             let node = serving()?;

@@ -28,6 +28,8 @@ impl Log<'_> {
         let totals = self.view.totals();
         let is_settled = self.head.tentative_entries == 0
             && totals.incoming_files == 0
+            // A missing version is not incoming, and yet one site may have it, or lack its stand-in.
+            && totals.unstored_files + totals.owed_files == 0
             && totals.frozen == 0
             && !self.view.has_drafts()
             && !self.is_adopting();

@@ -29,7 +29,7 @@ impl Lacking {
     pub fn of(log: &Log) -> Self {
         let mut lacking = Self::after(log.csn());
         lacking.feed.held = log.held();
-        for want in log.view.wants(None) {
+        for want in log.view.sought(None) {
             match lacking.named.len() < MAX_NAMED {
                 true => _ = lacking.named.insert(want.seen, want.base),
                 false => lacking.include(want.seen),
@@ -58,6 +58,11 @@ impl Lacking {
         self.is_below_floor
             || self.named.contains_key(&seen)
             || self.from.get(&seen.version.origin).is_some_and(|from| seen.version.serial >= *from)
+    }
+
+    /// The versions whose bytes it wants, unless they were too many to name.
+    pub fn versions(&self) -> Option<impl Iterator<Item = Seen>> {
+        self.from.is_empty().then(|| self.named.keys().copied())
     }
 
     /// Whether it needs entries that only a transfer of the tree can stand in for.

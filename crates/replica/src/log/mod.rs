@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{
-    Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure, VersionId,
+    Absence, Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure, VersionId,
 };
 use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
 use hawser_tree::{Hindsight, View};
@@ -273,8 +273,8 @@ impl Tip {
     pub fn with(self, entry: &Entry, chain: Chain) -> Self {
         let serials = entry.ops.iter().filter_map(Op::made).map(|made| made.version.serial);
         let sealed = Sealed { after: self.sealed.after.or(entry.sealed.after), ..entry.sealed };
-        let gives_up = entry.ops.iter().any(|op| op.action == Action::Abandon);
-        let last_loss = if gives_up { entry.lamport } else { self.last_loss };
+        let is_loss = |op: &Op| matches!(op.action, Action::Abandon | Action::Absent(Absence::Everywhere));
+        let last_loss = if entry.ops.iter().any(is_loss) { entry.lamport } else { self.last_loss };
         Self { lamport: entry.lamport, chain, serial: serials.fold(self.serial, u64::max), sealed, last_loss }
     }
 }

@@ -190,8 +190,18 @@ impl Log<'_> {
         };
         let mut outlived = Vec::new();
         for op in entry.ops.iter().filter(is_outlived) {
+            let mut missing = self.view.once_missing(op.seen.object);
+            let was_missing = missing.extract_if(.., |it| *it == op.seen.version).count() > 0;
             if let Action::Delete { .. } | Action::Absorb = op.action {
                 outlived.extend(self.leftovers(op.seen));
+            } else if missing.iter().any(|missing| self.view.is_made_from(*missing, op.seen)) {
+                continue;
+            } else if was_missing {
+                let older = self.view.superseded(op.seen.object);
+                outlived.extend(older.filter(|old| {
+                    self.view.is_made_from(op.seen.version, *old)
+                        && !missing.iter().any(|other| self.view.is_made_from(*other, *old))
+                }));
             }
             outlived.push(op.seen);
         }

@@ -7,6 +7,7 @@
 //!
 //! It does not wait for a file that a program keeps open or locked, which may be for months. That file stays
 //! as it is shown, and if it is saved after its version has been forgotten, the save is kept as a copy.
+//! Nor does it wait for a missing version: the primary forgets nothing that may stand in for one.
 
 use hawser_model::{FleetChange, ObjectId, Seen, Time};
 use hawser_tree::storage::{Table, load};
@@ -54,7 +55,10 @@ impl Log<'_> {
 
     fn go_on_with(&self, pledge: Pledge) -> Option<Pledge> {
         // A version that has landed is not shown yet if a fork has come since, for which its name waits.
-        let is_shown = |seen: &Seen| self.view.is_readable(*seen) && !self.view.is_held_back(seen.object);
+        let is_shown = |seen: &Seen| {
+            (self.view.is_readable(*seen) || self.view.is_missing(*seen))
+                && !self.view.is_held_back(seen.object)
+        };
         if !pledge.awaited.iter().all(is_shown) {
             return None;
         } else if pledge.rest.is_some() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_content::{self as content, Store};
-use hawser_model::{Content, Name, ObjectId};
+use hawser_model::{Content, Name, ObjectId, Seen};
 use tokio::time::{Instant, sleep};
 
 use super::scrub::MAX_NAMED;
@@ -15,6 +15,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A damaged file may have been copied or restored since. A search reads the whole tree, so the pause
 /// after it is this many times as long as it took.
 const REST_FACTOR: u32 = 20;
+
+/// Likewise for each page of the search after a start.
+const SEARCH_REST_FACTOR: u32 = 4;
 
 /// Damage on one node.
 #[derive(Clone, Debug, Default)]
@@ -53,9 +56,34 @@ impl Site {
         }
     }
 
+    /// The damaged versions that other sites may be waiting for: at the primary all, and elsewhere those that it lacks.
+    pub fn damaged_unshared(&self) -> Vec<(Seen, Content)> {
+        let (files, rows) = (self.0.keeper.findings.lock().files.clone(), self.view());
+        let view = rows.tree();
+        let version = |(object, content)| view.readable_of(object).into_iter().find(|it| it.1 == content);
+        let versions = files.into_iter().filter_map(version);
+        versions.filter(|(seen, _)| view.is_primary() || !view.is_stored(*seen)).collect()
+    }
+
+    /// A node that is alone compares its bytes with no neighbour's. But some may have gone while it was stopped,
+    /// as when a disk check drops a pack, or a backup is copied over its files.
+    async fn note_what_has_gone(&self) {
+        let mut after = None;
+        while self.nodes().len() == 1 && !self.is_cut_off_from_bucket() {
+            let began = Instant::now();
+            let Ok(Some(last)) = self.note_losses(after, &mut 0).await else { return };
+            after = Some(last);
+            sleep(began.elapsed() * SEARCH_REST_FACTOR).await;
+        }
+    }
+
     /// While any blob is damaged, keeps finding out which files need it.
     pub(super) async fn watch_damage(&self) {
         self.ready().await;
+        tokio::join!(self.note_what_has_gone(), self.follow_damage());
+    }
+
+    async fn follow_damage(&self) {
         loop {
             sleep(LOOK_EVERY).await;
             if self.content().damaged().is_empty() {

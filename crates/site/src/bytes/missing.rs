@@ -2,9 +2,10 @@
 //!
 //! After a recovery, the rows may show a version whose bytes no node that is left has. So whenever the site
 //! has lost a node or a voter, or a node starts from a copy of its files, the leader looks for such versions, and makes them incoming again. They are then
-//! fetched and waited for like any other, or abandoned if no site has them.
+//! fetched and waited for like any other, or are missing if no site has them.
 //!
-//! It does so at no other time, and only on the word of every node: bytes that are missing then may come back.
+//! It does so only on the word of every node. At other times such a file counts as damaged, until the gateway finds that
+//! no other site can mend it.
 
 use std::time::Duration;
 
@@ -95,7 +96,7 @@ impl Site {
 
     /// `None` unless it has found that all that is shown of `objects` is on some node. A version that is in a
     /// draft is reported at a later call, once that is sealed.
-    async fn report_missing(&self, objects: &[ObjectId]) -> Option<()> {
+    pub async fn report_missing(&self, objects: &[ObjectId]) -> Option<()> {
         let view = self.view();
         let (lost, have_all_answered) = self.out_of_reach(&view, objects).await?;
         (lost.is_empty() || have_all_answered).then_some(())?;

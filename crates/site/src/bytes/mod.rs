@@ -216,10 +216,15 @@ impl Site {
         }
     }
 
-    /// Like [`Self::hold`], but it does not wait for nodes that are down. Returns whether it succeeded.
+    /// Like [`Self::hold`], but it does not wait for nodes that are down. Returns whether all of it is now here, and sound.
     pub async fn try_hold(&self, content: Content) -> bool {
         self.mend().await;
         self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await.is_ok()
+            && self
+                .with_store(move |store| {
+                    store.damaged().is_empty() || store.has_damage_in(content).is_ok_and(|it| !it)
+                })
+                .await
     }
 
     /// Whether every node has said that it cannot supply some of `content`. A store that fails has said nothing.

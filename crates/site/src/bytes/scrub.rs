@@ -217,7 +217,7 @@ impl Site {
         scrub
     }
 
-    fn is_cut_off_from_bucket(&self) -> bool {
+    pub(super) fn is_cut_off_from_bucket(&self) -> bool {
         self.content().bucket_state() == Some(BucketState::Down)
     }
 
@@ -272,6 +272,16 @@ impl Site {
     }
 
     async fn check_files(&self, scrub: &mut Scrub, after: Option<ObjectId>) -> content::Result<Stage> {
+        let last = self.note_losses(after, &mut scrub.damaged).await?;
+        Ok(last.map_or(Stage::Mending, |last| Stage::Files(Some(last))))
+    }
+
+    /// Counts as damaged what the next page of objects shows and no node has. Returns the last of those objects.
+    pub(super) async fn note_losses(
+        &self,
+        after: Option<ObjectId>,
+        count: &mut u64,
+    ) -> content::Result<Option<ObjectId>> {
         let (last, lacking) = self.find_shown(after, |store, content| Ok(!store.holds(content)?)).await?;
         for (object, content) in lacking {
             // It may only be on its way from a neighbour, or have been replaced and reclaimed.
@@ -284,10 +294,10 @@ impl Site {
                     let is_shown = view.tree().retained_of(object).contains(&(content, Need::Shown));
                     is_shown.then(|| store.note_loss(content.into()))
                 };
-                scrub.damaged += u64::from(blocking(note).await.is_some());
+                *count += u64::from(blocking(note).await.is_some());
             }
         }
-        Ok(last.map_or(Stage::Mending, |last| Stage::Files(Some(last))))
+        Ok(last)
     }
 
     async fn blame(&self, scrub: &mut Scrub, after: Option<ObjectId>) -> content::Result<Stage> {

@@ -66,6 +66,8 @@ pub struct PastVersion {
 pub enum Standing {
     /// It is the newest, and its bytes are on their way.
     Incoming,
+    /// It is the newest, and no site within reach has its bytes.
+    Missing,
     /// It is shown.
     Current,
     /// Somebody has saved over it.
@@ -137,7 +139,13 @@ impl View<'_> {
         let standing = |version: &Version| match branch.removal() {
             Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
             None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
-            None if version.depth == head.depth && !record.has_reached(head) => Standing::Incoming,
+            None if version.depth == head.depth && !record.has_reached(head) => {
+                if branch.is_missing() {
+                    Standing::Missing
+                } else {
+                    Standing::Incoming
+                }
+            }
             _ => Standing::Superseded,
         };
         let mut reachable = BTreeMap::new();
@@ -178,11 +186,25 @@ impl View<'_> {
             let real = self.object(object).filter(|_| !object.is_shown_on_demand());
             let branches = real.into_iter().flat_map(|object| object.branches);
             branches.filter_map(move |branch| {
+                let branch = if branch.is_missing() { self.as_deleted(object, branch)? } else { branch };
                 let by = branch.removal()?.by;
                 let seen = Seen { object, version: branch.head.id };
                 (row_key(rules, object, &branch).as_ref() == key).then_some(Remains { seen, branch, by })
             })
         })
+    }
+
+    /// A missing branch as its deleter saw it. They had only the stand-in, so that is what can be restored.
+    fn as_deleted(&self, id: ObjectId, branch: Branch) -> Option<Branch> {
+        if branch.removal().is_some() {
+            return Some(branch);
+        }
+        let object = self.object(id)?;
+        let index = object.branches.iter().position(|it| it.head.id == branch.head.id)?;
+        let deleted = Position { branch: index, depth: branch.dismissed?.depth };
+        let mut older = self.superseded(id).filter_map(|old| self.find(&object, old));
+        let old = older.find(|old| old.position() == deleted)?;
+        Some(Branch { attrs: object.attrs_of(&old), head: old.version, ..branch })
     }
 
     /// The objects whose drafts have taken a name out of a directory object.
@@ -214,7 +236,9 @@ impl Tree<'_> {
         let rules = self.header.names;
         let keys = |record: &Record| -> Vec<Key> {
             let branches = record.object.iter().flat_map(|object| &object.branches);
-            branches.filter(|it| it.removal().is_some()).map(|it| row_key(rules, id, it)).collect()
+            let is_deleted =
+                |it: &&Branch| it.removal().is_some() || it.is_missing() && it.dismissed.is_some();
+            branches.filter(is_deleted).map(|it| row_key(rules, id, it)).collect()
         };
         let (was, is) = (keys(old), keys(new));
         was.iter().filter(|key| !is.contains(key)).for_each(|key| self.txn.delete(Table::Deleted, key));

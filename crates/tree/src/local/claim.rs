@@ -128,7 +128,10 @@ impl Edit<'_, '_> {
         }
         rivals.extend(others.into_iter().flat_map(|id| view.record(id).faces(id)));
         rivals.retain(|face| self.wants(face, dir, name) && !own.contains(face));
-        for slot in slots.iter().filter(|_| !rivals.is_empty()) {
+        // A missing version that turns up must not take the name from the work that has gone on without it.
+        let is_contested = !rivals.is_empty()
+            || self.records.iter().any(|(_, record)| record.missing().any(|it| it.place == own[0].place));
+        for slot in slots.iter().filter(|_| is_contested) {
             let Some(face) = &mut self.slot(*slot).now else { continue };
             let kept = rivals.iter().filter_map(|rival| rival.kept).filter(|kept| *kept >= Kept::Name);
             face.kept = kept.max().or(face.kept);

@@ -58,7 +58,7 @@ pub struct Hindsight {
     pub sealed: Vec<(Origin, Sealed)>,
     /// For each of them, a version after which none has been forgotten.
     pub forgotten: Vec<VersionId>,
-    /// The timestamp of the last entry, by any site, that gave up a version for lost. Unlike the record of a loss,
+    /// The timestamp of the last entry, by any site, that called a version missing. Unlike the record of a loss,
     /// this is never dismissed or forgotten. Nothing tells which draft that version had come from.
     pub last_loss: Lamport,
 }
@@ -122,9 +122,7 @@ impl View<'_> {
 
     /// The drafts in doubt that can be spared, and those that are to be sealed now.
     fn sort_drafts(&self, hindsight: &Hindsight, has_heard: bool) -> (Vec<(DraftId, Draft)>, Vec<DraftId>) {
-        let is_at_risk = self.may_lose_bytes();
-        let can_spare =
-            |(id, draft): &(DraftId, Draft)| !is_at_risk && hindsight.can_spare(&self.doubt(*id, draft));
+        let can_spare = |(id, draft): &(DraftId, Draft)| hindsight.can_spare(&self.doubt(*id, draft));
         let (spare, others): (Vec<_>, Vec<_>) = self.drafts_in_doubt().into_iter().partition(can_spare);
         (spare, others.into_iter().filter(|_| has_heard).map(|(id, _)| id).collect())
     }

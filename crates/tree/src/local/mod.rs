@@ -87,6 +87,7 @@ impl Tree<'_> {
         if let Call::Withhold(ino) = call {
             self.withhold(uid, *ino, journal);
         }
+        self.close_missing_records(uid, call, journal);
         self.seal_lingering_save(uid, call, journal);
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);

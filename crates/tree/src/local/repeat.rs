@@ -95,7 +95,7 @@ impl Tree<'_> {
         let view = self.view();
         let (mut due, later): (Vec<_>, Vec<_>) =
             view.repeats().into_iter().partition(|repeat| view.can_settle(repeat, hindsight));
-        let may_be_needed = |repeat: &Repeat| hindsight.last_loss > repeat.since || view.may_lose_bytes();
+        let may_be_needed = |repeat: &Repeat| hindsight.last_loss > repeat.since;
         due.retain(|repeat| !may_be_needed(repeat) && view.is_needless(repeat, hindsight));
         self.put_repeats(&later);
         for Repeat { face, .. } in due {

@@ -79,21 +79,24 @@ impl Tree<'_> {
         let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is, &new) };
         self.index_vacancies(id, &old, &new);
         self.index_remains(id, &old, &new);
+        self.index_missing(id, &old, &new);
         self.touched.awaited.exchange(&old, &new);
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
         let (old_share, new_share) = (share(id, &old, &gone), share(id, &new, &come));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
-        self.flag(Table::Incoming, &Key::of(id), old_share.incoming_files > 0, new_share.incoming_files > 0);
+        let seeks = |record: &Record| record.incoming().chain(record.missing()).next().is_some();
+        self.flag(Table::Incoming, &Key::of(id), seeks(&old), seeks(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
-        self.touched.conflicts |= noted(&was) || noted(&is);
+        let is_missing = old.missing().chain(new.missing()).next().is_some();
+        self.touched.conflicts |= noted(&was) || noted(&is) || is_missing;
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let confined = |record: &Record| record.confined().next().is_some();
         self.flag(Table::Meta, &confined_key(id), confined(&old), confined(&new));
         self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
-        let doubted = |record: &Record| record.doubted(&self.view()).next().is_some();
+        let doubted = |record: &Record| record.is_doubted(&self.view());
         self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
         let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
         let version = |landed: &Landed| landed.version;
@@ -101,6 +104,7 @@ impl Tree<'_> {
         let has_new_base = new.incoming().next().is_some()
             && !old.landed.iter().map(version).eq(new.landed.iter().map(version));
         if has_new_base
+            || is_missing && (&old.object, &old.landed) != (&new.object, &new.landed)
             || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
             || !old.owed_fallbacks().eq(new.owed_fallbacks())
         {
@@ -237,14 +241,14 @@ fn without<'a>(faces: &'a [Face], others: &[Face]) -> Vec<&'a Face> {
 /// One object's part of the totals, with only `faces` shown.
 fn share(id: ObjectId, record: &Record, faces: &[&Face]) -> Totals {
     let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
-    let outgoing = record.unstored().filter(|branch| record.head_is_here(branch));
+    let outgoing = record.unstored().filter_map(|branch| record.to_offer(branch));
     Totals {
         digest: Digest(faces.iter().map(|face| face.hash()).fold(0, u128::wrapping_add)),
         items: faces.len() as u64,
         incoming_files: record.incoming().count() as u64,
         incoming_bytes: record.incoming().map(size).fold(0, u64::wrapping_add),
         unstored_files: record.unstored().count() as u64,
-        outgoing_bytes: outgoing.map(size).fold(0, u64::wrapping_add),
+        outgoing_bytes: outgoing.map(|(_, content)| content.size).fold(0, u64::wrapping_add),
         owed_files: record.owed().count() as u64,
         timed_drafts: 0,
         drafts_in_doubt: 0,
@@ -356,7 +360,10 @@ impl Touched {
 
     /// Also says whether the open conflicts may have changed.
     pub fn into_events(self, view: &View) -> (Vec<Event>, bool) {
-        let (mut events, mut conflicts) = (self.events, self.conflicts);
+        // The record of a missing version goes with a directory, which does not know of it.
+        let may_move_records =
+            self.has_changed_directories() && view.scan_after(Table::Doubted, None).next().is_some();
+        let (mut events, mut conflicts) = (self.events, self.conflicts || may_move_records);
         for (parent, names) in self.places {
             if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name))
             {

@@ -1,7 +1,6 @@
 //! What this site shows of the replicated objects. That depends on whose bytes are here and on local locks,
 //! so it may differ between sites, and between releases. What may not is in [`hawser_rules`].
 
-pub(crate) mod abandon;
 pub(crate) mod awaited;
 pub(crate) mod choice;
 pub(crate) mod companion;
@@ -13,5 +12,6 @@ pub(crate) mod guard;
 pub(crate) mod index;
 pub(crate) mod listing;
 pub(crate) mod locked_names;
+pub(crate) mod missing;
 pub(crate) mod record;
 pub(crate) mod renamed;

@@ -146,14 +146,20 @@ impl Record {
         self.landed.iter().any(|landed| landed.version == branch.head.id)
     }
 
-    /// Branches whose newest bytes are still on their way.
-    pub fn incoming(&self) -> impl Iterator<Item = &Branch> {
-        self.living().filter(|branch| branch.head.body.bytes_apart().is_some() && !self.head_is_here(branch))
+    /// The bytes that landed last, which the next probably resemble.
+    pub fn last_bytes(&self) -> Option<Content> {
+        self.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last()
     }
 
-    /// Branches whose newest bytes the primary does not hold.
+    /// Branches whose newest bytes are still on their way. [Missing](crate::shown::missing) ones are not.
+    pub fn incoming(&self) -> impl Iterator<Item = &Branch> {
+        self.living()
+            .filter(|it| it.head.body.bytes_apart().is_some() && !self.head_is_here(it) && !it.is_missing())
+    }
+
+    /// Branches with bytes that the primary has yet to get. A missing one counts only at a site that has something to offer.
     pub fn unstored(&self) -> impl Iterator<Item = &Branch> {
-        self.living().filter(|branch| !branch.head.stored)
+        self.living().filter(|it| !it.head.stored && (!it.is_missing() || self.to_offer(it).is_some()))
     }
 
     pub fn is_removed_directory(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use hawser_model::{Name, SiteId, Time};
+use hawser_model::{Absence, Name, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::View;
@@ -15,7 +15,7 @@ use crate::{Ino, NoteKind};
 pub struct Conflict {
     /// What happened.
     pub kind: ConflictKind,
-    /// The conflict copy if there is one, or else the thing concerned. For a file that is lost altogether, its directory.
+    /// The conflict copy if there is one, or else the thing concerned. For a missing version or a lost file, its directory.
     pub ino: Ino,
     /// The directory that it is in.
     pub dir: Ino,
@@ -31,6 +31,8 @@ pub struct Conflict {
     pub uid: u32,
     /// When, by that site's clock.
     pub time: Time,
+    /// The version that is [missing](View::is_missing), if that is the record. It ends by itself when the bytes come.
+    pub missing: Option<Seen>,
 }
 
 /// What met what.
@@ -50,7 +52,7 @@ pub enum ConflictKind {
     MoveMove,
     /// A move would have put a directory inside itself, and was skipped.
     MoveCycle,
-    /// A save was lost with its site's disks before it reached another. An earlier version is back, if there was one.
+    /// No site within reach has the bytes of a save. An earlier version is shown, if there is one.
     LostSave,
     /// A site that was restored from an old backup saved a file which had been deleted and forgotten.
     Recovered,
@@ -62,7 +64,7 @@ pub enum ConflictKind {
 }
 
 impl Conflict {
-    /// Whether it is the record of a file of which nothing is left.
+    /// Whether it is the record of a missing version, or of a file of which nothing is left.
     pub fn is_of_lost_file(&self) -> bool {
         self.ino == self.dir
     }
@@ -111,7 +113,8 @@ impl View<'_> {
             let above = paths.entry(dir).or_insert_with(|| self.path(dir).expect("what is shown has a path"));
             [&above[..], std::slice::from_ref(name)].concat()
         };
-        let describe = |Finding { at, ino, original, kind, wanted, by }: Finding| Conflict {
+        let describe = |Finding { at, ino, original, kind, wanted, by, missing }: Finding| Conflict {
+            missing,
             kind,
             ino,
             dir: at.dir,
@@ -139,8 +142,10 @@ impl View<'_> {
     pub fn has_conflict(&self, ino: Ino) -> bool {
         let Ok(thing) = self.thing(ino) else { return false };
         let Face { place, seen, .. } = thing.leader();
-        let mut forks = self.record(seen.object).faces(seen.object).into_iter();
+        let record = self.record(seen.object);
+        let mut forks = record.faces(seen.object).into_iter();
         thing.faces.iter().any(Face::is_noted)
+            || record.missing().any(|it| it.absence == Some(Absence::Everywhere) && it.place == *place)
             || forks.any(|fork| fork.pinned_from.as_ref() == Some(&place.name))
             || ino != Ino::ROOT
                 && self

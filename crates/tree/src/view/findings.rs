@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use hawser_model::{Name, ObjectId, Place};
-use hawser_rules::{Note, NoteKind, Stamp};
+use hawser_model::{Absence, Name, ObjectId, Place, Seen, SiteId};
+use hawser_rules::{Ascent, Note, NoteKind, Stamp};
 
 use super::{ConflictKind, Directory, Thing, View};
 use crate::shown::face::Face;
@@ -22,6 +22,8 @@ pub(super) struct Finding {
     /// Where a skipped move wanted to put it.
     pub wanted: Option<Place>,
     pub by: Stamp,
+    /// The version that is missing, if that is the record.
+    pub missing: Option<Seen>,
 }
 
 struct Search<'v> {
@@ -41,14 +43,60 @@ impl View<'_> {
         for (id, _) in self.scan_after(Table::Noted, None) {
             self.record(id).faces(id).into_iter().filter(Face::is_noted).for_each(|face| search.notes(face));
         }
+        search.found.extend(self.missing_records());
         // Merged members have the same history, and are one conflict.
-        let identity = |it: &Finding| (it.ino, it.at.name.clone(), it.original.clone(), it.kind, it.by.site);
+        let identity =
+            |it: &Finding| (it.at.dir, it.at.name.clone(), it.original.clone(), it.kind, it.by.site);
         search.found.sort_by_cached_key(|finding| {
             let wanted = finding.wanted.clone().map(|place| (place.parent, place.name));
-            (identity(finding), finding.by.seconds, finding.by.uid, wanted)
+            (identity(finding), finding.missing.is_none(), finding.by.seconds, finding.by.uid, wanted)
         });
         search.found.dedup_by_key(|finding| identity(finding));
         search.found
+    }
+
+    /// The open records of missing versions. Each is kept with a directory, since the file may show nothing.
+    fn missing_records(&self) -> Vec<Finding> {
+        let mut found = Vec::new();
+        for (object, _) in self.scan_after(Table::Doubted, None) {
+            for branch in self.record(object).missing().filter(|it| it.absence == Some(Absence::Everywhere)) {
+                let Some(at) = self.nearest_shown(branch.place.clone()) else { continue };
+                let (kind, missing) =
+                    (ConflictKind::LostSave, Some(Seen { object, version: branch.head.id }));
+                found.push(Finding {
+                    ino: at.dir,
+                    at,
+                    original: None,
+                    kind,
+                    wanted: None,
+                    by: branch.head.by,
+                    missing,
+                });
+            }
+        }
+        found
+    }
+
+    /// The directory of each of those records.
+    pub fn directories_of_missing(&self) -> Vec<Ino> {
+        self.missing_records().iter().map(|record| record.at.dir).collect()
+    }
+
+    /// The missing versions that `site` saved, and whose record is `at` a name.
+    pub(crate) fn missing_at(&self, at: &At, site: SiteId) -> Vec<Seen> {
+        let records = self.missing_records().into_iter();
+        records.filter(|it| it.at == *at && it.by.site == site).filter_map(|it| it.missing).collect()
+    }
+
+    /// `place`, or that of the outermost directory above it which has been removed.
+    fn nearest_shown(&self, mut place: Place) -> Option<At> {
+        let mut ascent = Ascent::default();
+        loop {
+            if let Some(dir) = self.directory_of(place.parent) {
+                return Some(At { dir: dir.ino, name: place.name });
+            }
+            place = self.object(ascent.pass(place.parent))?.trunk().place.clone();
+        }
     }
 }
 
@@ -96,6 +144,7 @@ impl Search<'_> {
                     kind: kind.into(),
                     wanted: None,
                     by: *by,
+                    missing: None,
                 });
             }
         }
@@ -142,5 +191,5 @@ impl Search<'_> {
 
 fn finding(dir: &Directory, thing: &Thing, kind: ConflictKind, by: Stamp) -> Finding {
     let at = At { dir: dir.ino, name: thing.name.clone() };
-    Finding { at, ino: thing.ino(), original: None, kind, wanted: None, by }
+    Finding { at, ino: thing.ino(), original: None, kind, wanted: None, by, missing: None }
 }

@@ -76,8 +76,11 @@ impl View<'_> {
 
     /// The versions of one object that are incoming: the newest of each fork, and the newest that the primary holds.
     pub fn wants_of(&self, id: ObjectId) -> Vec<Want> {
-        let record = self.record(id);
-        let base = record.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last();
+        self.wants_in(id, &self.record(id))
+    }
+
+    pub(crate) fn wants_in(&self, id: ObjectId, record: &Record) -> Vec<Want> {
+        let base = record.last_bytes();
         let wants = record.incoming().filter_map(|branch| {
             Some(Want {
                 seen: Seen { object: id, version: branch.head.id },
@@ -106,8 +109,7 @@ impl View<'_> {
             return self.item(&file).body.bytes_apart();
         }
         let deleted = self.remains(place.parent, Some(&place.name)).take(MOST_DELETED);
-        let record = self.record(deleted.max_by_key(|it| it.order())?.seen.object);
-        record.landed_versions().filter_map(|(here, _)| here.version.body.bytes_apart()).last()
+        self.record(deleted.max_by_key(|it| it.order())?.seen.object).last_bytes()
     }
 
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
@@ -232,8 +234,10 @@ impl View<'_> {
                 (here.version.body, need)
             }));
         }
-        needs.extend(record.incoming().map(|branch| (branch.head.body.clone(), Need::Wanted)));
-        let fallbacks = record.unstored().filter_map(|branch| branch.fallback);
+        needs.extend(
+            record.incoming().chain(record.missing()).map(|branch| (branch.head.body.clone(), Need::Wanted)),
+        );
+        let fallbacks = record.living().filter(|it| !it.head.stored).filter_map(|branch| branch.fallback);
         let fallbacks = fallbacks.filter_map(|(_, version)| self.old_version(Seen { object: id, version }));
         needs.extend(fallbacks.map(|old| (old.version.body, Need::Fallback)));
         needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()

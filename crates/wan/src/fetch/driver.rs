@@ -136,11 +136,11 @@ impl Driver {
 
 impl Wants for View {
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool) {
-        self.tree().wants(after).map(|want| wanted(self, want)).all(visit);
+        self.tree().sought(after).map(|want| wanted(self, want)).all(visit);
     }
 
     fn of(&self, object: ObjectId) -> Vec<Wanted> {
-        self.tree().wants_of(object).into_iter().map(|want| wanted(self, want)).collect()
+        self.tree().sought_of(object).into_iter().map(|want| wanted(self, want)).collect()
     }
 
     fn primary(&self) -> SiteId {

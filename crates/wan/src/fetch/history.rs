@@ -85,7 +85,7 @@ impl Wan {
     }
 
     /// Those of `contents` that `site` holds, or `None` if it is away.
-    async fn held_at(&self, site: SiteId, contents: Vec<Content>) -> Option<Vec<Content>> {
+    pub(crate) async fn held_at(&self, site: SiteId, contents: Vec<Content>) -> Option<Vec<Content>> {
         let away = async {
             let mut linked_at = Instant::now();
             while linked_at.elapsed() < AWAY_AFTER {

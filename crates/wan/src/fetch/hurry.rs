@@ -59,7 +59,9 @@ impl Wan {
         while !versions.is_empty() {
             let mut round = versions.split_off(versions.len().saturating_sub(FILES_PER_ROUND));
             let rows = self.0.site.view();
-            block_in_place(|| round.retain(|&(seen, _)| !rows.tree().is_readable(seen)));
+            block_in_place(|| {
+                round.retain(|&(seen, _)| !rows.tree().is_readable(seen) && !rows.tree().is_missing(seen))
+            });
             let objects: Vec<_> = round.iter().rev().map(|(seen, _)| seen.object).collect();
             versions.extend(round);
             if objects.is_empty() {

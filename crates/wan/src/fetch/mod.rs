@@ -6,7 +6,6 @@
 
 mod backlog;
 mod class;
-pub(crate) mod doubt;
 mod driver;
 mod fresh;
 pub(crate) mod history;
@@ -16,6 +15,7 @@ mod land;
 mod ledger;
 mod link;
 mod message;
+pub(crate) mod missing;
 mod parcel;
 mod peer;
 mod puller;

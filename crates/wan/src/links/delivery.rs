@@ -5,7 +5,7 @@
 //! own, so they meet the fleet's like those of any site that was away, and delivering twice changes nothing.
 //!
 //! Bytes go before the entries that name them. Otherwise the site's present nodes would hear of a save of
-//! their own that nobody has, and have it given up.
+//! their own that nobody has, and have it called missing.
 
 use std::collections::HashSet;
 use std::io;
@@ -272,9 +272,7 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
     }
     for files in block_in_place(|| awaited_from(site, peer.site)).chunks(FILES_AT_ONCE) {
         let (versions, _pins) = fetch(site, sender, files).await?;
-        for seen in versions {
-            site.execute_remote(Command::LandDelivered(seen)).await.map_err(io::Error::other)?;
-        }
+        site.land(&versions).await.map_err(io::Error::other)?;
     }
     Ok(())
 }
@@ -314,11 +312,12 @@ fn file_made(op: &Op) -> Option<(Seen, Content)> {
     }
 }
 
-/// The saves of `author` whose entries have come without their bytes.
+/// The saves of `author` whose entries have come without their bytes, and all that are missing.
 fn awaited_from(site: &Site, author: SiteId) -> Vec<(Seen, Content)> {
     let rows = site.view();
     let view = rows.tree();
-    let wants = view.wants(None).filter(|want| want.author == author && !want.stored);
+    let wants =
+        view.sought(None).filter(|it| !it.stored && (it.author == author || view.is_missing(it.seen)));
     wants.map(|want| (want.seen, want.content)).collect()
 }
 
@@ -341,7 +340,7 @@ async fn fetch(
     Ok((versions, pins))
 }
 
-/// Returns nothing for a file that is damaged there. The fleet gives that up like any lost save, with a record.
+/// Returns nothing for a file that is damaged there. That will be missing, with a record.
 async fn fetch_one(site: &Site, sender: &mut Delivery, content: Content) -> io::Result<Option<Pin>> {
     let assembly = block_in_place(|| Assembly::new(site.content(), content, Purpose::Incoming));
     let mut assembly = assembly.map_err(io::Error::other)?;

@@ -1,8 +1,7 @@
 //! Keeps two sets of nodes from both speaking for one site.
 //!
 //! Each end of a link first says which life of its site it is, and the latest of the other's that it knows.
-//! An earlier life is traded nothing. So it never hears the later one give up on saves whose bytes are with it,
-//! and never gives up on the later one's. Told of that life, it closes its links, takes no more changes,
+//! An earlier life is traded nothing. Told of the later one, it closes its links, takes no more changes,
 //! and [delivers](crate::links::delivery) what it has saved.
 
 use std::time::{Duration, Instant};

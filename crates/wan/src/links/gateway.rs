@@ -15,7 +15,7 @@ use crate::fetch::Fetcher;
 use crate::links::twins::Twins;
 use crate::log::Trader;
 use crate::wait::mark::Marks;
-use crate::{Config, Contact, LinkError, Progress, fetch::doubt, links::founding, wait::progress};
+use crate::{Config, Contact, LinkError, Progress, links::founding, wait::progress};
 
 /// Content that is worth relaying, and beside which a handshake with every site is little.
 const BUSY_FROM_BYTES: u64 = 1 << 20;
@@ -51,7 +51,7 @@ impl Gateway {
             links: net.open_links(config.max_rate),
             trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
-            marks: Marks::new(site.clone(), net.site(), key).into(),
+            marks: Marks::new(site.clone(), net.site(), key, twins.clone()).into(),
             twins,
             first_contact: config.first_contact(),
             authorities: view.sealed_authorities().len(),
@@ -92,8 +92,7 @@ impl Gateway {
                 self.watch_fleet(),
                 self.watch_primary(),
                 self.watch_for_retirement(),
-                self.watch_uplink(),
-                doubt::answer(&self.site, &self.twins)
+                self.watch_uplink()
             )
         };
         tokio::select! {

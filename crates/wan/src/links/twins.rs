@@ -4,7 +4,7 @@
 //! Each hears of the other's saves, and says that the site has lost them. But every cold start has a number of its own,
 //! which never comes back once the site has started again. If it does, there are two.
 //!
-//! A save is given up only when all sites have said that they lack it. So this site says no such thing of theirs meanwhile.
+//! Only one of them can be asked at a time, so the primary calls none of their saves missing meanwhile.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -45,7 +45,7 @@ impl Twins {
         } else if starts.heard.contains(&cold_start) {
             starts.returned_at = Some(now);
         }
-        starts.changed_at = (!starts.heard.is_empty()).then_some(now);
+        starts.changed_at = Some(now);
         starts.heard.retain(|earlier| *earlier != cold_start);
         starts.heard.truncate(STARTS_KEPT - 1);
         starts.heard.push_front(cold_start);

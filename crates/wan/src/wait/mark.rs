@@ -7,7 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use futures_util::future::join_all;
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use crate::links::twins::Twins;
 use crate::{LinkError, Wait};
 
 /// How many copies of a question relays may make in all. A chain of sites is followed for this many
@@ -48,6 +49,8 @@ pub(crate) enum Topic {
     Landed(Vec<Seen>),
     /// For each of these, whether it can supply all the bytes, likewise.
     Holds(Vec<Content>),
+    /// The sites of which it has seen two copies running, as a `Vec<SiteId>`.
+    Twins,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,6 +91,7 @@ pub(crate) struct Marks {
     site: Site,
     me: SiteId,
     key: SigningKey,
+    twins: Arc<Twins>,
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
     waits: Mutex<HashMap<SiteId, Wait>>,
     asking: Mutex<HashMap<u64, Asking>>,
@@ -124,12 +128,32 @@ pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> boo
     }
 }
 
+/// What this site has to say on `topic`, encoded.
+pub(crate) async fn report(site: Site, twins: &Twins, topic: Topic) -> Vec<u8> {
+    match topic {
+        Topic::Saved => codec::encode(&take(&site).await),
+        Topic::Lacking => {
+            hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
+        }
+        Topic::Landed(versions) => {
+            let rows = site.fresh().await;
+            let landed = move || Vec::from_iter(versions.into_iter().map(|it| rows.tree().has_landed(it)));
+            codec::encode(&hawser_site::blocking(landed).await)
+        }
+        Topic::Twins => codec::encode(&twins.known(Instant::now())),
+        Topic::Holds(contents) => {
+            codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
+        }
+    }
+}
+
 impl Marks {
-    pub(crate) fn new(site: Site, me: SiteId, key: SigningKey) -> Self {
+    pub(crate) fn new(site: Site, me: SiteId, key: SigningKey, twins: Arc<Twins>) -> Self {
         Self {
             site,
             me,
             key,
+            twins,
             links: watch::Sender::default(),
             asking: Mutex::default(),
             waits: Mutex::default(),
@@ -227,22 +251,7 @@ impl Marks {
     }
 
     async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
-        let site = self.site.clone();
-        let report = match topic.clone() {
-            Topic::Saved => codec::encode(&take(&site).await),
-            Topic::Lacking => {
-                hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
-            }
-            Topic::Landed(versions) => {
-                let rows = site.fresh().await;
-                let landed =
-                    move || Vec::from_iter(versions.into_iter().map(|it| rows.tree().has_landed(it)));
-                codec::encode(&hawser_site::blocking(landed).await)
-            }
-            Topic::Holds(contents) => {
-                codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
-            }
-        };
+        let report = report(self.site.clone(), &self.twins, topic.clone()).await;
         let signature = self.key.sign(&statement(nonce, &topic, &report));
         self.pass_back(nonce, path, report, signature);
     }

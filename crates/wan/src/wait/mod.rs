@@ -5,6 +5,7 @@
 //! so it ends however busy the fleet stays.
 
 pub(crate) mod drain;
+mod holders;
 pub(crate) mod mark;
 pub(crate) mod progress;
 
@@ -12,18 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use hawser_content::Purpose;
-use hawser_model::{Content, Member, ObjectId, Seen, SiteId, SiteName};
+use hawser_model::{Member, ObjectId, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::Wan;
-use crate::wait::mark::Topic;
-
-const VERSIONS_PER_QUESTION: usize = 4096;
-const FETCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// How far the saves must have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +136,7 @@ impl Wan {
         }
 
         // The entries that arrive may admit sites which were members already when this was called.
-        let mut sites = BTreeSet::new();
+        let (mut sites, mut witnesses) = (BTreeSet::new(), Vec::new());
         loop {
             let wanted =
                 |member: &Member| member.id == me || names.is_empty() || names.contains(&member.name);
@@ -148,15 +144,17 @@ impl Wan {
             if more.is_empty() {
                 break;
             }
-            self.await_entries(more, goal, progress).await;
+            let (seen, ()) = tokio::join!(
+                self.witnesses_of_twin(&more, goal),
+                self.await_entries(more.clone(), goal, progress)
+            );
+            witnesses.extend(seen);
         }
-        let mut relayed = Vec::new();
-        if goal == Goal::Committed {
-            for site in members().into_iter().filter(|member| names.contains(&member.name)) {
-                relayed.extend(self.relayed_by(site, &sites, progress).await);
-            }
+        if let Some(&witness) = witnesses.first() {
+            self.await_copies_at(witness, progress).await;
         }
-        self.await_bytes(&sites, relayed, names.is_empty(), goal, progress).await;
+        self.await_bytes(&sites, names.is_empty(), goal, progress).await;
+        self.await_holdings(&sites, &names, goal, progress).await;
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
@@ -218,75 +216,16 @@ impl Wan {
         .await;
     }
 
-    /// The versions that `site` has and the primary lacks, other than those of `authors`. It may have the only copy.
-    async fn relayed_by(
-        &self,
-        site: Member,
-        authors: &BTreeSet<SiteId>,
-        progress: &watch::Sender<Waiting>,
-    ) -> Vec<Seen> {
-        let rows = self.0.site.view();
-        if site.id == rows.tree().primary() {
-            return Vec::new();
-        }
-        let (mut unstored, mut earlier) = (Vec::new(), BTreeMap::new());
-        block_in_place(|| {
-            let view = rows.tree();
-            for newest in view.unstored() {
-                // The primary asks only for the newest, which may be at sea. So only a wait there can bring an earlier one.
-                let older = if view.is_primary() { view.earlier_versions(newest) } else { Vec::new() };
-                unstored.extend([newest].into_iter().chain(older.iter().map(|(seen, _)| *seen)));
-                earlier.extend(older);
-            }
-            unstored.retain(|it| !authors.contains(&it.version.origin.site) && !view.is_stored(*it));
-        });
-        if site.id == rows.tree().site() {
-            block_in_place(|| unstored.retain(|seen| rows.tree().has_landed(*seen)));
-            return unstored;
-        }
-        drop(rows);
-        let mut landed = Vec::new();
-        for versions in unstored.chunks(VERSIONS_PER_QUESTION) {
-            progress.send_replace(Waiting::Answers(vec![site.name.clone()]));
-            tokio::select! {
-                more = self.which_at(site.id, versions, Topic::Landed) => landed.extend(more),
-                () = self.retirement_of(site.id) => break,
-            }
-        }
-        for (seen, content) in landed.iter().filter_map(|seen| Some((*seen, *earlier.get(seen)?))) {
-            let is_safe = || {
-                let rows = self.0.site.view();
-                rows.tree().has_landed(seen) || rows.tree().is_stored(seen)
-            };
-            while !block_in_place(is_safe) && self.land_earlier(seen, content, progress).await.is_none() {
-                tokio::time::sleep(FETCH_AGAIN_AFTER).await;
-            }
-        }
-        landed
-    }
-
-    async fn land_earlier(
-        &self,
-        seen: Seen,
-        content: Content,
-        progress: &watch::Sender<Waiting>,
-    ) -> Option<()> {
-        let _pin = self.recall(content, progress).await.ok()?;
-        self.0.site.secure_all(&[content], Purpose::Incoming).await.ok()?;
-        self.0.site.land(&[seen]).await.ok()
-    }
-
-    /// Only the bytes of `sites`, and what they have `relayed`: those of other sites may be out of reach for weeks.
+    /// Only the bytes of `sites`: those of other sites may be out of reach for weeks.
     /// What retired sites saved counts if `sites` are the whole fleet, and as the primary's if that holds it.
     async fn await_bytes(
         &self,
         sites: &BTreeSet<SiteId>,
-        relayed: Vec<Seen>,
         is_fleet: bool,
         goal: Goal,
         progress: &watch::Sender<Waiting>,
     ) {
-        let (mut incoming, mut outgoing) = block_in_place(|| {
+        let (incoming, outgoing) = block_in_place(|| {
             let rows = self.0.site.view();
             let view = rows.tree();
             let (retired, has_primary) = (view.retired(), sites.contains(&view.primary()));
@@ -302,13 +241,24 @@ impl Wan {
             };
             let incoming: Vec<_> = view.wants(None).map(|want| want.seen).flat_map(theirs_in).collect();
             let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
-            (incoming, unstored.flat_map(theirs_in).chain(relayed).collect::<Vec<_>>())
+            (incoming, unstored.flat_map(theirs_in).collect::<Vec<_>>())
         });
+        self.await_versions(incoming, outgoing, |view, seen| view.is_missing(seen), progress).await;
+    }
+
+    /// Until `incoming` are readable here and the primary holds `outgoing`, but for those that are excused.
+    async fn await_versions(
+        &self,
+        mut incoming: Vec<Seen>,
+        mut outgoing: Vec<Seen>,
+        is_excused: fn(&hawser_tree::View, Seen) -> bool,
+        progress: &watch::Sender<Waiting>,
+    ) {
         self.until(progress, |rows| {
-            // Stopping at the first that is missing keeps each look cheap, with a million files to come.
+            // Stopping at the first that is late keeps each look cheap, with a million files to come.
             let view = rows.tree();
-            while incoming.pop_if(|seen| view.is_readable(*seen)).is_some() {}
-            while outgoing.pop_if(|seen| view.is_stored(*seen)).is_some() {}
+            while incoming.pop_if(|seen| view.is_readable(*seen) || is_excused(&view, *seen)).is_some() {}
+            while outgoing.pop_if(|seen| view.is_stored(*seen) || is_excused(&view, *seen)).is_some() {}
             match (incoming.len(), outgoing.len()) {
                 (0, 0) => None,
                 (0, files) => Some(Waiting::Outgoing(files.min(view.totals().unstored_files as usize))),

@@ -112,7 +112,8 @@ impl<'a> Injector<'a> {
             sleep(SPELL / 2);
             let mut ongoing = self.begin(Retire, &name, "");
             let primary = &self.fleet.0[self.primary()].name;
-            ongoing.lasts(|| self.insist(primary, &["site", "retire", &name[0], "--yes"]))?;
+            ongoing
+                .lasts(|| self.insist(primary, &["site", "retire", &name[0], "--lose-history", "--yes"]))?;
             self.retired.get_or_init(|| site);
             ongoing.finish();
             self.clients.await_all(scribes, PATIENCE)

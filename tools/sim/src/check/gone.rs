@@ -28,6 +28,11 @@ impl Gone {
         }
     }
 
+    /// These bytes were only missing.
+    pub fn allow_found(&mut self, found: &Body) {
+        self.bytes.retain(|(_, body)| body != found);
+    }
+
     /// Entries have been lost with the last site that held them, and may have been the deletes.
     pub fn allow_all(&mut self) {
         self.bytes.clear();

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use hawser_model::{Attrs, Body, Name, Seen, Time};
-use hawser_tree::{Digest, View};
+use hawser_model::{Attrs, Body, Name, ObjectId, Place, Seen, SiteId, Time};
+use hawser_tree::{Conflict, Digest, View};
 
 use super::{Checked, Promise, ensure};
 use crate::history::Path;
@@ -13,7 +13,9 @@ use crate::shown::{Node, Tree, describe};
 /// Compares a site that has no drafts with the reference.
 pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thing>) -> Checked {
     let mut records = BTreeMap::<_, BTreeSet<_>>::new();
-    for conflict in view.conflicts() {
+    let (missing, others): (Vec<_>, Vec<_>) =
+        view.conflicts().into_iter().partition(|it| it.missing.is_some());
+    for conflict in others {
         records.entry(conflict.ino).or_default().insert((conflict.kind, conflict.site));
     }
     for node in tree.nodes() {
@@ -36,7 +38,13 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         let right = (&thing.body, &thing.attrs, time(thing.mtime), thing.is_copy);
         ensure!(shown == right, Promise::Reference, "{path} is {shown:?}, not {right:?}");
 
-        let listed = records.remove(&item.ino).unwrap_or_default();
+        let mut listed = records.remove(&item.ino).unwrap_or_default();
+        // A file that is back in the place of a missing version shares that one's record.
+        let is_here = |it: &&Conflict| {
+            node.at.as_ref().is_some_and(|at| (at.dir, Some(&at.name)) == (it.dir, it.path.last()))
+        };
+        let shared = missing.iter().filter(is_here).map(|it| (it.kind, it.site));
+        listed.extend(shared.filter(|record| thing.records.contains(record)));
         ensure!(listed == thing.records, Promise::Records, "{path} has {listed:?}, not {:?}", thing.records);
         ensure!(
             listed.is_empty() || view.has_conflict(item.ino),
@@ -58,6 +66,36 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         Promise::ValidTree,
         "{counted} things are counted, and the root leads to {reached}"
     );
+    Ok(())
+}
+
+/// A site takes for missing just what the reference does. Each such version has a record until somebody closes it,
+/// and is asked for in any case.
+pub fn misses_the_same(view: &View, expected: &BTreeMap<Seen, Option<SiteId>>) -> Checked {
+    let (conflicts, sought) = (view.conflicts(), BTreeSet::from_iter(view.sought(None).map(|it| it.seen)));
+    for (seen, site) in conflicts.iter().filter_map(|it| Some((it.missing?, it.site))) {
+        ensure!(expected.get(&seen) == Some(&Some(site)), Promise::Records, "{seen:?} is listed as missing");
+    }
+    for (seen, author) in expected {
+        let is_sought = sought.contains(seen) || view.has_landed(*seen);
+        ensure!(is_sought, Promise::Bytes, "{seen:?} has been given up");
+        let is_incoming = view.wants_of(seen.object).iter().any(|want| want.seen == *seen);
+        ensure!(!is_incoming, Promise::Reference, "{seen:?} is missing, and is waited for");
+        // Those of one author share a record if they have one name, or lie in one directory that has been removed.
+        let above = |place: &Place| {
+            Some(view.object(place.parent).filter(|_| place.parent != ObjectId::ROOT)?.trunk().place.clone())
+        };
+        let mut places = std::iter::successors(view.branch_of(*seen).map(|branch| branch.place), above);
+        let has_record = |place: Place| {
+            let mut records = conflicts.iter().filter(|it| it.missing.is_some());
+            records.any(|it| (Some(it.site), it.path.last()) == (*author, Some(&place.name)))
+        };
+        ensure!(
+            author.is_none() || places.any(has_record),
+            Promise::Records,
+            "no record says that {seen:?} is missing"
+        );
+    }
     Ok(())
 }
 

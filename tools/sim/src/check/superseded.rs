@@ -55,9 +55,10 @@ impl Overwrites {
     }
 
     /// A save that never reached the log, such as one deleted in its draft, has overwritten nothing.
-    pub fn check_settled(&self, tree: &Tree, archive: &Archive) -> Checked {
+    /// An old version may show only if it `stands_in` for one that no site has.
+    pub fn check_settled(&self, tree: &Tree, archive: &Archive, stands_in: impl Fn(Seen) -> bool) -> Checked {
         let logged: HashSet<Seen> = archive.versions().map(|(seen, _)| seen).collect();
-        for (old, _) in self.0.iter().filter(|(_, heir)| logged.contains(heir)) {
+        for (old, _) in self.0.iter().filter(|(old, heir)| logged.contains(heir) && !stands_in(*old)) {
             let node = tree.nodes().find(|node| node.members.contains(old));
             let path = node.map(|node| &node.path);
             ensure!(path.is_none(), NoSupersededSave, "{path:?} was overwritten, and all show {tree}");

@@ -11,7 +11,8 @@ mod show;
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, SiteId, Time, VersionId,
+    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId, Time,
+    VersionId,
 };
 use hawser_tree::ConflictKind;
 
@@ -81,6 +82,19 @@ struct Version {
     /// It is a deleted head, and is to be forgotten once no later line of its file is left.
     outlived: bool,
     forgotten: bool,
+    bytes: Bytes,
+}
+
+/// What the log says of a version's bytes.
+#[derive(Clone, Copy, PartialEq)]
+enum Bytes {
+    /// They have yet to reach the primary.
+    Expected,
+    Stored,
+    /// The primary has found no site that has them.
+    Missing,
+    /// Likewise, and somebody has closed the record.
+    Noticed,
 }
 
 /// When an operation was applied, and whose it was.
@@ -89,6 +103,8 @@ pub struct Deed {
     order: usize,
     lamport: Lamport,
     uid: u32,
+    /// It was made at the primary.
+    ashore: bool,
     /// The author's site.
     pub site: SiteId,
     /// The author's clock.
@@ -114,7 +130,14 @@ impl Reference {
         };
         let (uid, gid) = genesis.root_owner;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
-        let founded = Deed { order: 0, lamport: Lamport(0), uid, site: genesis.primary.id, time: Time(0) };
+        let founded = Deed {
+            order: 0,
+            lamport: Lamport(0),
+            uid,
+            ashore: true,
+            site: genesis.primary.id,
+            time: Time(0),
+        };
         tree.begin_line(ObjectId::ROOT, ObjectId::ROOT.0, place, founded);
         tree.add_version(
             ObjectId::ROOT.0,
@@ -152,6 +175,17 @@ impl Reference {
             && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
     }
 
+    /// The files' newest versions that are missing, each with its author if its record is open.
+    pub fn missing(&self) -> BTreeMap<Seen, Option<SiteId>> {
+        let missing = |line: &Line| {
+            let (seen, head) = (Seen { object: line.object, version: line.head }, &self.versions[&line.head]);
+            let is_missing =
+                matches!(head.bytes, Bytes::Missing | Bytes::Noticed) && self.deleter(line).is_none();
+            is_missing.then_some((seen, (head.bytes == Bytes::Missing).then_some(head.made.site)))
+        };
+        self.lines.iter().filter_map(missing).collect()
+    }
+
     fn redo(&mut self, entry: &Entry) {
         for op in &entry.ops {
             let rule = self.apply(
@@ -160,6 +194,7 @@ impl Reference {
                     order: self.fired.len() + 1,
                     lamport: entry.lamport,
                     uid: entry.uid,
+                    ashore: entry.ashore,
                     site: entry.id.origin.site,
                     time: entry.time(),
                 },
@@ -211,6 +246,11 @@ impl Reference {
                 absorbed: false,
                 outlived: false,
                 forgotten: false,
+                bytes: if made.ashore || body.bytes_apart().is_none() {
+                    Bytes::Stored
+                } else {
+                    Bytes::Expected
+                },
             },
         );
         assert!(earlier.is_none(), "two operations make the version {id}");

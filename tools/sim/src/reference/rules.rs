@@ -1,9 +1,11 @@
 //! What each operation does to a tree that may not be as its author saw it.
 
-use hawser_model::{Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Seen, VersionId};
+use hawser_model::{
+    Absence, Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Seen, VersionId,
+};
 use hawser_tree::ConflictKind::{self, *};
 
-use super::{Deed, Reference};
+use super::{Bytes, Deed, Reference};
 
 macro_rules! rules {
     ($($rule:ident => $name:literal,)+) => {
@@ -59,7 +61,8 @@ rules! {
     Dropped => "rule: dropped",
     Missing => "rule: a new primary lacks what was stored",
     Lack => "rule: a site lacks a lost save",
-    Abandon => "rule: a lost save is abandoned",
+    Absent => "rule: a version is missing",
+    Found => "rule: a missing version is stored after all",
     Close => "rule: a record is closed",
     ForgetVersion => "rule: an old version is forgotten",
     ForgetFork => "rule: a deleted fork is forgotten, or waits to be",
@@ -172,7 +175,7 @@ impl Reference {
                 if is_known {
                     self.revive(index, LostSave, deed);
                 }
-                Rule::Abandon
+                Rule::Absent
             }
             Action::Absorb => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
@@ -200,21 +203,22 @@ impl Reference {
                 )
             }
             Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
-            Action::Stored | Action::Create { .. } => Rule::Stored,
+            Action::Create { .. } => unreachable!("dealt with above"),
+            Action::Stored | Action::Dropped | Action::Missing | Action::Absent(_) => {
+                self.hear_of_bytes(seen.version, line.head == seen.version, action, deed)
+            }
             Action::Conceal(_) | Action::Confine(_) => Rule::Conceal,
             Action::SavedAt(_) | Action::CopiedBack => Rule::SavedAt,
             Action::Forget => self.forget(*seen),
-            Action::Dropped => Rule::Dropped,
-            Action::Missing => Rule::Missing,
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
                 self.lines[index]
                     .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });
-                Rule::Abandon
+                Rule::Absent
             }
             Action::NoteLoss { site, seconds, .. } => {
                 self.lines[index].losses.push((*site, *seconds));
-                Rule::Abandon
+                Rule::Absent
             }
             Action::Close { site, seconds } => {
                 self.lines[index].losses.retain(|loss| *loss != (*site, *seconds));
@@ -227,6 +231,26 @@ impl Reference {
                 if *apart { Rule::ClaimApart } else { Rule::Claim }
             }
         }
+    }
+
+    /// None of these changes what a version is or where, only what is known of its bytes.
+    fn hear_of_bytes(&mut self, version: VersionId, is_head: bool, action: &Action, deed: Deed) -> Rule {
+        let bytes = &mut self.versions.get_mut(&version).expect("it was made").bytes;
+        let (now, rule) = match (action, *bytes) {
+            (Action::Stored, Bytes::Missing | Bytes::Noticed) => (Bytes::Stored, Rule::Found),
+            (Action::Stored, _) => (Bytes::Stored, Rule::Stored),
+            (Action::Missing, Bytes::Stored) => (Bytes::Expected, Rule::Missing),
+            (Action::Missing, was) => (was, Rule::Missing),
+            (Action::Dropped, Bytes::Stored) if is_head && deed.ashore => (Bytes::Expected, Rule::Dropped),
+            (Action::Dropped, was) => (was, Rule::Dropped),
+            (Action::Absent(Absence::Everywhere), Bytes::Expected) if is_head => {
+                (Bytes::Missing, Rule::Absent)
+            }
+            (Action::Absent(Absence::Noticed), Bytes::Missing) => (Bytes::Noticed, Rule::Close),
+            (_, was) => (was, Rule::Lack),
+        };
+        *bytes = now;
+        rule
     }
 
     /// Returns whether there was a delete to undo.

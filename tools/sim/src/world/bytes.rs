@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use hawser_model::Body;
+use hawser_model::{Body, Seen};
 use hawser_replica::Command;
 
 use super::World;
@@ -13,7 +13,7 @@ use crate::shown::describe;
 impl World {
     pub(super) fn fetch(&mut self, site: SiteIndex, from: SiteIndex, mask: u8) {
         let from = if self.are_estranged(site, from) { site } else { from };
-        let wants: Vec<_> = self.view(site).wants(None).collect();
+        let wants: Vec<_> = self.view(site).sought(None).collect();
         for (index, want) in wants.into_iter().enumerate() {
             let available =
                 [site, from].iter().any(|holder| self.sites[*holder].bytes.contains(&want.content));
@@ -32,13 +32,12 @@ impl World {
         if versions.is_empty() {
             return Ok(false);
         }
-        let superseded = |seen: &hawser_model::Seen| {
-            self.view(site).wants_of(seen.object).iter().all(|want| want.seen != *seen)
-        };
+        let superseded =
+            |seen: &Seen| self.view(site).sought_of(seen.object).iter().all(|want| want.seen != *seen);
         self.tally
             .count_if(versions.iter().any(superseded), "fault: bytes landed after they were superseded");
         self.order(site, Command::Land(versions.clone()))?;
-        let want = self.view(site).wants(None).find(|want| versions.contains(&want.seen));
+        let want = self.view(site).sought(None).find(|want| versions.contains(&want.seen));
         ensure!(want.is_none(), Bytes, "site {site} has landed {want:?}, and still wants it");
         Ok(true)
     }
@@ -48,6 +47,31 @@ impl World {
         let lacked = view.doubted().filter(|(_, content)| !self.sites[site].bytes.contains(content));
         let lacked: Vec<_> = lacked.map(|(seen, _)| seen).collect();
         if lacked.is_empty() { Ok(()) } else { self.order(site, Command::Lack(lacked)) }
+    }
+
+    /// An old disk turns up at `site`, with all that the settled fleet is missing. Each of those versions must come to be shown.
+    pub(super) fn unearth(&mut self, site: SiteIndex) -> Checked {
+        let view = self.view(site);
+        let is_newest =
+            |seen: Seen| view.branch_of(seen).is_some_and(|branch| branch.head.id == seen.version);
+        let found = Vec::from_iter(view.missing_versions().filter(|(seen, _)| is_newest(*seen)));
+        if found.is_empty() {
+            return Ok(());
+        }
+        for (_, content) in &found {
+            self.sites[site].bytes.insert(*content);
+            self.gone.allow_found(&Body::File(*content));
+        }
+        self.settle()?;
+        for (seen, _) in found {
+            let tree = self.shown(site);
+            ensure!(
+                tree.nodes().any(|it| it.members.contains(&seen)),
+                Bytes,
+                "{seen:?} has turned up, and all show {tree}"
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn reclaim(&mut self, index: SiteIndex) -> Checked {

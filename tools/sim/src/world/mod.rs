@@ -211,6 +211,7 @@ impl World {
             Step::Restore(site) => self.restore(site, true)?,
             Step::Lose(site) => self.restore(site, false)?,
             Step::Doubt(site) => self.doubt(site)?,
+            Step::Unearth(site) => self.unearth(site)?,
 
             Step::HandOver(heir) => self.hand_over(heir)?,
             Step::TakeOver(site) => self.take_over(site)?,

@@ -12,7 +12,7 @@ const SEALED: SealedAuthority = SealedAuthority([0; 32]);
 
 impl World {
     /// The sites that have not been destroyed.
-    pub(super) fn living(&self) -> Vec<SiteIndex> {
+    pub(crate) fn living(&self) -> Vec<SiteIndex> {
         (0..self.sites.len()).filter(|site| !self.sites[*site].destroyed).collect()
     }
 

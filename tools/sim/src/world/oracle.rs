@@ -43,6 +43,7 @@ impl World {
         let tree = resealed.as_ref().unwrap_or(&site.shown);
         let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
         replica::equals_reference(&view, tree, &expected)?;
+        replica::misses_the_same(&view, &reference.missing())?;
         self.digests.check(view.totals().digest, tree)?;
 
         if !drafts.is_empty() && !drafts.iter().any(|draft| draft.masking) {

@@ -83,7 +83,10 @@ impl World {
         self.ledger.check_chosen(&self.sites[primary].shown)?;
         self.ledger.end_excuses(&living);
         self.gone.check_settled(&self.sites[primary].shown, &self.archive, &self.sites[primary].disk.held)?;
-        self.overwrites.check_settled(self.shown(primary), &self.archive)?;
+        let view = self.view(primary);
+        let stands_in =
+            |old| view.missing_versions().any(|(missing, _)| view.is_made_from(missing.version, old));
+        self.overwrites.check_settled(self.shown(primary), &self.archive, stands_in)?;
         let conflicts = self.view(primary).conflicts();
         let copies = self.shown(primary).nodes().any(|node| node.item.is_copy);
         ensure!(self.concurrent || conflicts.is_empty() && !copies, NoNeedlessConflict, "{conflicts:?}");
@@ -91,7 +94,7 @@ impl World {
     }
 
     fn fetch_from_all(&mut self, site: SiteIndex) {
-        if self.view(site).wants(None).next().is_some() {
+        if self.view(site).sought(None).next().is_some() {
             (0..self.sites.len()).for_each(|from| self.fetch(site, from, u8::MAX));
         }
     }
@@ -108,6 +111,9 @@ impl World {
         );
         let want = view.wants(None).next();
         ensure!(want.is_none(), Bytes, "site {site} wants {want:?}, which no site has");
+        let is_held = |content| self.living().iter().any(|other| self.sites[*other].bytes.contains(&content));
+        let found = view.missing_versions().find(|(_, content)| is_held(*content));
+        ensure!(found.is_none(), Bytes, "site {site} goes without {found:?}, which some site has");
         let same_log = self.sites[site].disk.held == self.sites[index].disk.held;
         ensure!(
             same_log && log.tentative_entries() == 0,

@@ -65,7 +65,7 @@ impl World {
         let forked = |view: View| Vec::from_iter(forks.iter().map(|fork| view.object(fork.object)));
         let were_forked = started.then(|| forked(self.view(index)));
         let frozen = if started { self.view(index).frozen() } else { Vec::new() };
-        let wanted: Vec<_> = if started { self.view(index).wants(None).collect() } else { Vec::new() };
+        let wanted: Vec<_> = if started { self.view(index).sought(None).collect() } else { Vec::new() };
         let may_commit = started && self.view(index).is_primary();
         let regime = started.then(|| self.view(index).regime());
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
@@ -219,7 +219,8 @@ impl World {
             if let Command::Call { call: Call::Save(save), .. } = &command { Some(save.ino) } else { None };
         events::announced(&before, self.shown(index), &events)?;
         events::bytes_stay(&before, self.shown(index), saved)?;
-        for want in self.view(index).wants(None).filter(|want| wanted.iter().all(|old| old.seen != want.seen))
+        for want in
+            self.view(index).sought(None).filter(|want| wanted.iter().all(|old| old.seen != want.seen))
         {
             // A gateway begins afresh when the regime changes, and looks at all that is wanted.
             ensure!(

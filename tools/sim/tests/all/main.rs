@@ -7,6 +7,7 @@ mod editors;
 mod fuzz;
 mod locks;
 mod logs;
+mod missing;
 mod privacy;
 mod reclaiming;
 mod refusals;

@@ -42,8 +42,8 @@ pub(super) struct Intake {
     /// Waiting for the fast lane of each class.
     fresh: ByClass<Fresh>,
     unsupplied: VecDeque<ObjectId>,
-    /// The versions that have been given up since the last poll.
-    given_up: Vec<Wanted>,
+    /// The versions that nobody could supply since the last poll, and whether each may have a successor to begin at once.
+    given_up: Vec<(Wanted, bool)>,
     pub backlogs: ByClass<Backlog>,
     swept_at: ByClass<Duration>,
     /// New files that are being given a moment to turn out temporary, oldest first.
@@ -98,7 +98,10 @@ impl Puller {
 
     pub(super) fn admit(&mut self, now: Duration, wants: &dyn Wants) {
         self.take_back_what_fits(wants);
-        for wanted in std::mem::take(&mut self.intake.given_up) {
+        for (wanted, may_be_superseded) in std::mem::take(&mut self.intake.given_up) {
+            if may_be_superseded && wants.still(wanted.seen).is_none() {
+                self.handle_changed(wanted.seen.object);
+            }
             self.take_on_next_fork(now, wanted, wants);
         }
         while self.has_room(Class::Urgent)
@@ -131,7 +134,7 @@ impl Puller {
         self.take_on_repairs(now);
     }
 
-    /// An author can have several forks of one file, of which one may be lost. They share a job, so they take turns.
+    /// An author can have several forks of one file, and a missing one has stand-ins. They share a job, so they take turns.
     fn take_on_next_fork(&mut self, now: Duration, given_up: Wanted, wants: &dyn Wants) {
         let forks = wants.of(given_up.seen.object).into_iter().filter(|it| it.key() == given_up.key());
         let next = forks.skip_while(|it| it.seen != given_up.seen).nth(1);
@@ -360,7 +363,6 @@ impl Puller {
             return;
         }
         let Some(wanted) = job.wanted else { return self.intake.repairs.handle_miss(now) };
-        self.intake.given_up.push(wanted);
         // The version that has superseded it may be of any size.
         for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {
             self.intake.sweeps[class].handle_miss(now);
@@ -370,8 +372,8 @@ impl Puller {
             self.intake.unsupplied.push_front(wanted.seen.object);
         }
         let author_lacks = self.peers.get(&wanted.author).is_some_and(|author| !author.is_silent);
+        self.intake.given_up.push((wanted, job.outdated && author_lacks));
         if job.outdated && author_lacks {
-            self.handle_changed(wanted.seen.object);
             self.actions.poll_again = true;
         } else if job.begun && wanted.class() != Class::Small && self.intake.suspended.len() < MAX_SUSPENDED {
             self.intake.suspended.insert(key, job);

@@ -1,0 +1,37 @@
+# A version whose bytes nobody has is missing, and is never given up
+
+## The problem
+
+Entries travel ahead of bytes, so the fleet can know of a version that no site can supply. Until 7106f08 every site [said in the log](lost-saves.md) that it lacked
+the bytes, and the last one to speak deleted the version. That was a guess with the power to destroy. It was wrong whenever the bytes were only out of reach: on a
+second copy of a site, behind a cut at a retirement, or on superseded nodes. Each such case got a fix, and eight scripts still failed. The vote also
+needed every member, so one vessel at sea kept the file incoming, and held up every `hawser wait` and all reclaiming.
+
+## Options
+
+1. **Mend the vote**: keep the twins in the site's rows, and void all earlier words at a retirement. Not built. It would have been the next two special cases.
+2. **Store nothing**, and let each site work out what is missing. Not built. Sites must show the same tree and the same records, and only the primary can
+   tell what it has asked for in vain.
+3. **One operation that destroys nothing.** Chosen. `Absent` says that the author lacks the bytes, that the primary has found them nowhere, or that
+   somebody has closed the record. `Stored` ends all three. A wrong `Absent` costs a record until the bytes come, so absent sites are not waited for.
+
+`Lack`, `Abandon` and `NoteLoss` are no longer written, and apply as before. A `Lack` in an old log counts as the author's word.
+
+## What had to go with it
+
+- **One stand-in.** The primary fetches the newest earlier version that anybody has, and the others want what it has stored.
+- **Reclaiming.** A site acknowledges past a missing version. So the primary forgets nothing that the version was made from, until it has turned up and been replaced.
+- **Waiting.** A wait asks its sites which missing versions they hold, and waits for those alone. At one of two copies of the primary it also waits for a second holder.
+- **Damage.** Calling bytes missing is harmless now, so it also happens when a start, a read or `verify` finds that a site has lost what it shows.
+- **Retiring** remembered a refusal in one node's memory. It now remembers nothing, and refuses unless it has the site's history or is given `--lose-history`.
+  The other way was to have `wait --site` fetch the history. Every such wait would then read through the tree, and bring old versions over the vessels' links.
+
+## Costs
+
+- **The code grew**, where we had expected it to shrink. The vote was 291 lines (`tree/src/abandon.rs` 232, `wan/src/doubt.rs` 59). In their place are
+  391 (`tree/src/shown/missing.rs` 278, `wan/src/fetch/missing.rs` 113), and `wan/src/wait/holders.rs` has 169, of which about 60 were in the wait before.
+  A version that stays has a record, a stand-in and a past to keep, which a deleted one had not.
+- `displaced_by` is still a guess at which deletes made way for the version. It only brings files back. A delete that named its successor would replace it, and was not built.
+- Twins and deliveries are still handled apart from other links.
+- The primary cannot know who holds the old versions that it lacks. So `--lose-history` is needed for an absent site even if that has none of them.
+- The versions before a missing one are kept beyond the retention.
