@@ -19,6 +19,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// How long a new gateway gives its links to open, before it takes a site to be out of reach.
 const LINKS_OPEN_IN: Duration = Duration::from_secs(10);
+/// How long it leaves alone the doubts that it finds waiting. The last gateway may have known of a second copy of their author.
+const TWINS_SHOW_IN: Duration = Duration::from_secs(40);
 /// Few enough that a local save never queues long behind one command.
 const MAX_BATCH: usize = 256;
 
@@ -29,6 +31,7 @@ impl Wan {
     pub(crate) async fn watch_for_missing(&self) {
         let (site, opened) = (&self.0.site, Instant::now());
         let (mut pause, mut last, mut reported) = (PAUSE, Default::default(), 0);
+        let inherited = block_in_place(|| self.doubted_of_other_members());
         loop {
             let (began, rows) = (Instant::now(), site.view());
             let (doubted, damaged, files) = block_in_place(|| {
@@ -45,7 +48,8 @@ impl Wan {
                 );
             }
             for versions in doubted.chunks(MAX_BATCH) {
-                let lacked = self.land_those_here(versions).await;
+                let mut lacked = self.land_those_here(versions).await;
+                lacked.retain(|(seen, _)| !inherited.contains(seen) || opened.elapsed() > TWINS_SHOW_IN);
                 self.say_absent(&self.held_nowhere(lacked, opened).await).await;
             }
             // An unreadable file holds up only other sites, so it is left as it is while none is within reach.
@@ -59,6 +63,13 @@ impl Wan {
             (pause, last) = (if is_asking { LONGEST_PAUSE.min(pause + PAUSE) } else { PAUSE }, due);
             tokio::time::sleep(pause.max(rest)).await;
         }
+    }
+
+    fn doubted_of_other_members(&self) -> HashSet<Seen> {
+        let rows = self.0.site.view();
+        let view = rows.tree();
+        let is_other = |site| site != view.site() && !view.is_retired(site);
+        view.doubted().map(|(seen, _)| seen).filter(|seen| is_other(seen.version.origin.site)).collect()
     }
 
     /// Some node may have the bytes, although the site's log has forgotten them. Returns those that none has.
