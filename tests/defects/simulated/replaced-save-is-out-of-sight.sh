@@ -5,7 +5,6 @@
 #   or the site has been restored, and it shows neither.
 . "$(dirname "$0")/../lib.sh"
 
-# Only the first of these still fails.
 replays a-restored-sites-copy-has-been-saved-over \
     a-backup-arrives-before-its-delete-takes-effect \
     a-restored-sites-save-has-become-a-fork \

@@ -150,6 +150,15 @@ impl Called<'_> {
         })
     }
 
+    /// Whether the call has made a conflict copy of the file that was there, which its caller had not read.
+    pub fn sets_aside(&self) -> bool {
+        let (Some(basis), Some(there)) = self.target() else { return false };
+        let copies = |tree: &Tree| {
+            tree.nodes().filter(|node| node.item.is_copy && node.item.body == there.item.body).count()
+        };
+        there.item.seen != basis && copies(self.after) > copies(self.before)
+    }
+
     /// The files that the call takes from names where its caller had read another version, each with that version.
     fn removes_unseen(&self) -> Vec<(Seen, &Node)> {
         let mut ends = Vec::new();

@@ -78,7 +78,7 @@ impl Ledger {
             }
         }
         let left = called.predecessors().map(|old| &old.item.body);
-        for old in left.chain(called.read().filter(|_| called.is_stale())) {
+        for old in left.chain(called.read().filter(|_| called.is_stale() || called.sets_aside())) {
             self.heirs.entry(old.clone()).or_default().push(placed.clone());
         }
         if let Call::Rename { from, to, mode: RenameMode::Exchange, .. } = called.call {
