@@ -212,7 +212,7 @@ fn what_gave_way_to_a_lost_save_comes_back() {
     skarv_is_lost(moved_over).ends_with(&["f=first"], &["lost-save f: Skarv"]);
     let moved_on =
         start().at(SKARV, &[write("new", "lost")]).at(SKARV, &[mv("new", "f")]).at(SKARV, &[mv("f", "g")]);
-    skarv_is_lost(moved_on).ends_with(&["f=first"], &["lost-save f: Skarv"]);
+    skarv_is_lost(moved_on).ends_with(&["f=first"], &["lost-save f: Skarv", "lost-save g: Skarv"]);
 }
 
 #[test]

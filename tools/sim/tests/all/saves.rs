@@ -282,7 +282,7 @@ fn a_save_is_not_given_up_while_an_absent_site_may_have_its_bytes() {
     for site in [SKARV, TERNE, BERGEN].repeat(4) {
         story = story.meet(BERGEN, TERNE).meet(BERGEN, SKARV).step(Step::Doubt(site));
     }
-    story.shows(BERGEN, &["f=old"]).settle().ends_with(&["f=second", "g=new"], &[]);
+    story.shows(BERGEN, &["f=first"]).settle().ends_with(&["f=second", "g=new"], &[]);
 }
 
 #[test]
