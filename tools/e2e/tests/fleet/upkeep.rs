@@ -146,8 +146,12 @@ fn verify_fetches_files_that_a_lone_node_has_lost_without_a_trace() {
     converge(&lab);
     lab.stop("skarv").unwrap();
     sh(lab.data_dir("skarv"), "rm -r content");
+    // With a link, the search that follows a start may repair it first.
+    lab.cut("skarv").unwrap();
     lab.start("skarv").unwrap();
-    assert!(verify(&lab, "skarv", "2min", 0).contains("1 damaged, all repaired"));
+    assert!(verify(&lab, "skarv", "0s", 1).contains("1 damaged, 1 not repaired, in 1 of the files"));
+    lab.heal("skarv").unwrap();
+    verify(&lab, "skarv", "2min", 0);
     lab.cut("skarv").unwrap();
     assert!(fs::read(lab.mount("skarv").join("model")).unwrap() == noise(1, MIB));
 }
