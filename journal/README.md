@@ -16,6 +16,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [Which renames are saves](identity.md)
+- [One rule for unread work](unread-work.md)
 - [Whose two seconds](stopwatch.md)
 - [Resolving a conflict saves what it keeps](resolving.md)
 - [No outcome widens access](private-work.md)

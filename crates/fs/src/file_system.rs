@@ -140,7 +140,7 @@ impl FileSystem {
             writers: Mutex::new(Writers::new()),
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
-            documents: Mutex::default(),
+            documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),
             threads: Threads::new(),
             twins: Mutex::new(Twins::new()),

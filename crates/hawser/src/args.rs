@@ -39,6 +39,10 @@ pub(crate) enum Command {
     ///
     /// A version that is not kept stays in `hawser history`.
     Resolve(crate::conflicts::Resolve),
+    /// List other sites' versions that were replaced or deleted here, perhaps unread
+    ///
+    /// `hawser restore PATH --version ID` brings one back.
+    Unread(Query),
     /// List a file's versions or a directory's deleted names, or print one version
     History(crate::history::History),
     /// Bring back an old version, a deleted file, or a deleted directory with its contents

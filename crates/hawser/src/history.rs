@@ -55,6 +55,44 @@ pub(crate) fn list(args: History) -> Result<()> {
     }
 }
 
+pub(crate) fn unread(args: crate::args::Query) -> Result<()> {
+    let (data, under) = match &args.path {
+        Some(path) => find_past_path(args.node, path)?,
+        None => (crate::ask::find(args.node)?, Vec::new()),
+    };
+    match ask(&data, Request::Unread(under))? {
+        Response::Unread(report) => print::either(args.json, &report, unread_in_words),
+        other => Err(unexpected(other)),
+    }
+}
+
+fn unread_in_words(out: &mut dyn Write, report: &hawser_node::UnreadReport) -> io::Result<()> {
+    if report.versions.is_empty() {
+        return writeln!(out, "No other site's work has been replaced or deleted here unread.");
+    }
+    for batch in report
+        .versions
+        .chunk_by(|a, b| (a.replaced.uid, &a.replaced.time) == (b.replaced.uid, &b.replaced.time))
+    {
+        let by = &batch[0].replaced;
+        writeln!(out, "Replaced or deleted {} by {}", print::time(&by.time), person(by))?;
+        for hawser_node::UnreadVersion { path, version, .. } in batch {
+            let size = extent(&version.kind, version.size);
+            writeln!(
+                out,
+                "  {}  {size:>9}  {}  (saved by {})",
+                version.id,
+                plain(path),
+                person(&version.saved)
+            )?;
+        }
+    }
+    if !report.complete {
+        writeln!(out, "and more, too many to list. Name a directory to see its own.")?;
+    }
+    writeln!(out, "To bring one back: hawser restore PATH --version ID")
+}
+
 fn cat(data: &Path, path: &[Name], id: &str) -> Result<()> {
     let (mut out, mut offset) = (io::stdout().lock(), 0);
     loop {

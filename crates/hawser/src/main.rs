@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::status(args),
         Command::Conflicts(args) => conflicts::list(args),
         Command::Resolve(args) => conflicts::resolve(args),
+        Command::Unread(args) => history::unread(args),
         Command::History(args) => history::list(args),
         Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),

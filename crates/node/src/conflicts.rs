@@ -71,7 +71,7 @@ impl Node {
 }
 
 /// By the fleet's rules for names.
-fn is_same(view: &View, one: &[Name], other: &[Name]) -> bool {
+pub(crate) fn is_same(view: &View, one: &[Name], other: &[Name]) -> bool {
     let rules = view.genesis().names;
     one.len() == other.len() && one.iter().zip(other).all(|(a, b)| rules.same(a, b))
 }

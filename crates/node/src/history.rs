@@ -196,7 +196,7 @@ impl Node {
         self.fresh().await
     }
 
-    fn version_report(
+    pub(crate) fn version_report(
         &self,
         view: &View,
         past: &PastVersion,
@@ -227,7 +227,7 @@ impl Node {
 
 /// For each of `versions`, the first with its bytes and its modification time. To settle a conflict is to make the side that is
 /// kept a new version, and whoever does that has written none of it.
-fn first_saves(versions: &[PastVersion]) -> impl Iterator<Item = &PastVersion> {
+pub(crate) fn first_saves(versions: &[PastVersion]) -> impl Iterator<Item = &PastVersion> {
     let key = |past: &PastVersion| codec::encode(&(&past.version.body, past.version.mtime));
     let mut first = BTreeMap::new();
     for past in versions {

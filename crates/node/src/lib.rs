@@ -26,6 +26,7 @@ mod retention;
 mod serve;
 mod setup;
 mod status;
+mod unread;
 mod unsent;
 mod unshown;
 mod who;

@@ -306,6 +306,26 @@ pub struct VersionReport {
     pub kept: Option<Deed>,
 }
 
+/// Other sites' versions that were replaced or removed at this one, with no proof that they had been read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnreadReport {
+    /// The last to go first.
+    pub versions: Vec<UnreadVersion>,
+    /// False if there were too many to list.
+    pub complete: bool,
+}
+
+/// One of those.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnreadVersion {
+    /// The path whose history has it, from the tree's root.
+    pub path: String,
+    /// The version.
+    pub version: VersionReport,
+    /// Who replaced or removed it.
+    pub replaced: Deed,
+}
+
 /// The last thing to have had a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeletedReport {

@@ -35,7 +35,7 @@ pub use local::resolution::{Resolution, Unfit};
 pub use local::sketch::DraftId;
 pub use local::{
     DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Removal, Shipment,
-    Stopwatch, Witness, placeholder,
+    Stopwatch, Unread, Witness, placeholder,
 };
 pub use office::{Nomination, Regime};
 pub use part::Part;

@@ -9,7 +9,7 @@ use hawser_tree::{Call, CallError, Ino, Item};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
-use crate::editors::Editor;
+use crate::editors::{Editor, Tie};
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::lost::Program;
@@ -142,13 +142,13 @@ impl FileSystem {
         let Some((at, _)) = self.reached_by(rows, ino) else { return };
         let name = self.address_in(&rows.tree(), caller, &at);
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let basis = self.0.editors.lock().basis(editor, name, Some(seen)).filter(|it| it.seen != seen);
+        let basis = self.0.editors.lock().basis(editor, name).filter(|it| it.seen != seen);
         let earlier = basis.and_then(|it| rows.tree().branch_of(it.seen));
         if earlier.is_some_and(|it| matches!(it.head.body, Body::Symlink(_)))
             && self.ask(Inquiry::IsReadingLink { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await
                 == Some(true)
         {
-            self.0.editors.lock().saw(editor, name, seen);
+            self.0.editors.lock().saw(editor, name, seen, Tie::Link);
         }
     }
 

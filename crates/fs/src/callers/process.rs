@@ -18,6 +18,8 @@ use crate::recent::Recent;
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
 
+const SAMBA_THREADS: usize = 1 << 16;
+
 const LONGEST_LINEAGE: usize = 256;
 
 /// How many of a process and its descendants are searched for a descriptor.
@@ -32,25 +34,37 @@ pub(crate) struct Process {
 }
 
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
-pub(crate) struct Threads(Mutex<Recent<u32, Arc<(File, Process)>>>);
+pub(crate) struct Threads {
+    latest: Mutex<Recent<u32, Arc<(File, Process)>>>,
+    /// Kept apart, so that other callers cannot crowd an idle client out.
+    of_samba: Mutex<Recent<u32, ()>>,
+}
 
 impl Threads {
     pub fn new() -> Self {
-        Self(Mutex::new(Recent::new(REMEMBERED_THREADS)))
+        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: Recent::new(SAMBA_THREADS).into() }
     }
 
     /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
     pub fn process_of(&self, thread: u32) -> Option<Process> {
         // A thread's directory is empty once it has ended, even if another has taken its number.
-        let known = self.0.lock().get(&thread).cloned();
+        let known = self.latest.lock().get(&thread).cloned();
         if let Some(known) =
             known.filter(|known| accessat(&known.0, "stat", Access::EXISTS, AtFlags::empty()).is_ok())
         {
             return Some(known.1);
         }
         let (directory, process) = (File::open(format!("/proc/{thread}")).ok()?, Process::of_thread(thread)?);
-        self.0.lock().insert(thread, Arc::new((directory, process)));
+        self.latest.lock().insert(thread, Arc::new((directory, process)));
+        if process.is_samba {
+            self.of_samba.lock().insert(thread, ());
+        }
         Some(process)
+    }
+
+    /// Whether `thread` was Samba's when it was last identified.
+    pub fn was_samba(&self, thread: u32) -> bool {
+        self.of_samba.lock().get(&thread).is_some()
     }
 }
 

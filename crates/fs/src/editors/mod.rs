@@ -4,6 +4,9 @@
 //! another site since, no handle says that it never saw that version. This table does. The editor
 //! may outlive the node's process, so the table is also kept in [a file](crate::editors::editors_file).
 //!
+//! Only what this node has itself seen a process read or save is proof. All else is [marked as a guess](Basis::may_be_outdated).
+//! So an entry that is wrong or forgotten turns a conflict copy into [a record](hawser_tree::Unread), and loses nothing.
+//!
 //! An editor behind Samba also outlives its connection, and with it the process that acts for it. A new connection
 //! therefore starts from what its user last saw through Samba. It may come to another node, or after a reboot, so that table is
 //! passed on to the neighbours, and kept in the data directory.
@@ -16,7 +19,7 @@ pub(crate) mod removals;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use hawser_model::{Name, NodeId, Seen, codec};
+use hawser_model::{Kind, Name, NodeId, Seen, codec};
 use hawser_tree::{At, Basis, Ino, Item, Remover, View};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -32,8 +35,6 @@ const NAMES_PER_PROCESS: usize = 1 << 19;
 const MAX_NAMES: usize = 1 << 21;
 /// For how many new files it is known who made them.
 const MAKERS: usize = 1 << 16;
-/// How many renames are remembered that may yet turn out to have made a backup. To forget one risks a needless copy.
-const MOVES: usize = 4096;
 /// Ended processes are swept out after this many new names. A sweep holds up opens, so keep it short.
 const SWEEP_EVERY: usize = 2048;
 /// The most news that waits to be passed on.
@@ -109,48 +110,43 @@ impl Editor {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Sighting {
     basis: Basis,
-    /// The process made the file under this name, so it may be the temporary file of a save.
-    made: bool,
-    /// The version that it has since renamed from there.
-    removed: Option<Seen>,
     tie: Tie,
 }
 
-impl Sighting {
-    fn new(basis: impl Into<Basis>, tie: Tie) -> Self {
-        Self { basis: basis.into(), made: false, removed: None, tie }
-    }
-}
-
 /// What a process has had to do with a name.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Tie {
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Tie {
     /// It has read or saved a file there.
     Used,
-    /// It has renamed its document to that, and the basis is what it had read under the old name.
+    /// It has only renamed a file to that, perhaps as a backup. The basis is what it had read under the old name.
     Renamed,
-    /// It has then saved under the old name again, so this is a backup. The basis is the version that it moved, and says
-    /// nothing of any other file under this name.
-    Backup,
+    /// It has opened a file there, and has read none of it.
+    Opened,
+    /// It has made or read a symbolic link there, which says nothing of the file that this leads to.
+    Link,
 }
 
-/// A file just before it was renamed.
+/// A file that has been renamed.
 #[derive(Clone, Copy)]
 pub(crate) struct Moved {
-    pub seen: Seen,
+    pub from: Address,
+    pub to: Address,
+    pub ino: Ino,
+    pub before: Seen,
+    pub after: Seen,
     /// Another site saved it, or what it was made from.
     pub is_foreign: bool,
-    /// The user who renames it saved it, at this site.
-    pub is_own: bool,
+}
+
+fn guess(seen: Seen) -> Basis {
+    Basis { seen, may_be_outdated: true }
 }
 
 pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
-    /// For each file, who has created it and who has filled it while it was empty. With `mktemp` those differ.
+    /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
     makers: Recent<Ino, [Option<Process>; 2]>,
-    /// The new name of a file that a process has [renamed](Tie::Renamed), by its old one, and the version that was moved.
-    moves: Recent<(Process, NameKey), (Address, Seen)>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
     news: Vec<u8>,
 }
@@ -161,50 +157,37 @@ impl Editors {
             processes: Table::new(Process::may_be_running),
             samba_users: Table::new(|_| true),
             makers: Recent::new(MAKERS),
-            moves: Recent::new(MOVES),
             news: Vec::new(),
         }
     }
 
-    /// What a save by `editor` to `name` is based on, now that `present` is there.
-    pub fn basis(&self, editor: Option<Editor>, name: Address, present: Option<Seen>) -> Option<Basis> {
-        let applies = |it: &Sighting| {
-            it.tie != Tie::Backup || present.is_some_and(|file| file.object == it.basis.seen.object)
-        };
-        self.sighting(editor, name).filter(applies).map(|sighting| sighting.basis)
+    /// What a save by `editor` to `name` is based on.
+    pub fn basis(&self, editor: Option<Editor>, name: Address) -> Option<Basis> {
+        self.sighting(editor?, name).map(|sighting| sighting.basis)
     }
 
-    /// `editor`, on `node`, as it is about to take `present` from `name`.
+    /// `editor`, on `node`, as it is about to take `present` from `name`. A guess never passes for having read that.
     pub fn remover(
         &self,
-        editor: Option<Editor>,
+        editor: Editor,
         node: NodeId,
         name: Address,
         present: Option<Seen>,
     ) -> Option<Remover> {
-        let process = Some(editor?.process).filter(|process| !process.is_samba());
-        Some(Remover {
-            read: self.basis(editor, name, present)?.seen,
-            node,
-            process: process.map(Process::life),
-        })
+        let read = self.basis(Some(editor), name).filter(|basis| Some(*basis) != present.map(guess))?.seen;
+        Some(Remover { read, node, process: (!editor.process.is_samba()).then(|| editor.process.life()) })
     }
 
     /// The running processes, other than Samba's, that have read or saved a file under `name`.
     pub fn readers(&self, name: Address) -> Vec<Process> {
-        let knows = |process: &Process| name.keys().any(|key| self.processes.get(*process, key).is_some());
-        let readers = self.processes.readers.keys().copied().filter(knows);
+        let readers =
+            self.processes.readers.keys().copied().filter(|it| self.processes.find(*it, name).is_some());
         readers.filter(|process| !process.is_samba() && process.may_be_running()).collect()
     }
 
-    /// Whether `editor` has created the file that has `name`.
-    pub fn has_made(&self, editor: Editor, name: Address) -> bool {
-        self.sighting(Some(editor), name).is_some_and(|it| it.made && it.removed.is_none())
-    }
-
-    /// Whether `process` has created `file` or written it from empty, whatever names that has had since. `None` if this node knows no maker.
-    pub fn is_maker(&self, process: Process, file: Ino) -> Option<bool> {
-        Some(self.makers.get(&file)?.contains(&Some(process)))
+    /// Whether `process` has created `file` or written it from empty, and has yet to put it in a document's place.
+    pub fn is_maker(&self, process: Process, file: Ino) -> bool {
+        self.makers.get(&file).is_some_and(|makers| makers.contains(&Some(process)))
     }
 
     /// Whether a process of this node is known to have put the bytes into `file`.
@@ -218,117 +201,94 @@ impl Editors {
         self.makers.insert(file, [creator, Some(editor.process)]);
     }
 
-    /// The process read or saved `seen`.
-    pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
-        let made = self.sighting(editor, name).is_some_and(|sighting| sighting.made);
-        self.note(editor, name, Sighting { made, ..Sighting::new(seen, Tie::Used) });
+    /// Notes what the process has had to do with `seen`.
+    pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen, tie: Tie) {
+        let basis = Basis { seen, may_be_outdated: tie == Tie::Opened };
+        editor.into_iter().for_each(|editor| self.note(editor, name, Sighting { basis, tie }));
+    }
+
+    /// The process has read `seen`. Behind Samba that may have been a preview, beside an editor that still has what was read before.
+    pub fn read(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
+        let Some(editor) = editor else { return };
+        let earlier =
+            self.sighting(editor, name).filter(|it| editor.process.is_samba() && it.tie != Tie::Opened);
+        let basis = Basis { seen, may_be_outdated: earlier.is_some_and(|it| it.basis != seen.into()) };
+        self.note(editor, name, Sighting { basis, tie: Tie::Used });
     }
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {
-        self.note(editor, name, Sighting { made: true, ..Sighting::new(file.seen, Tie::Used) });
-        self.filled(editor, name, !file.body.is_directory());
+        self.saw(
+            editor,
+            name,
+            file.seen,
+            if file.body.kind() == Kind::Symlink { Tie::Link } else { Tie::Used },
+        );
         editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, [Some(editor.process), None]));
     }
 
-    /// Moving one's own file into place is a save. Moving the original aside is not a save of the
-    /// backup, and leaves the original's name as it was, for the file that will take it.
-    ///
-    /// Nobody has seen a version by moving it: `source`, if that is another site's, or only comes back.
-    pub fn renamed(&mut self, editor: Option<Editor>, [from, to]: [Address; 2], source: Moved, seen: Seen) {
-        let (at_from, at_to) = (self.sighting(editor, from), self.sighting(editor, to));
-        let at_to = at_to.filter(|it| it.tie != Tie::Backup);
-        let comes_back = at_to.is_some_and(|it| it.removed == Some(source.seen));
-        let has_read = at_from.is_some_and(|it| it.tie != Tie::Backup && it.basis.seen == source.seen);
-        let is_known = has_read || !comes_back && !source.is_foreign;
-        self.removed(editor, from, source.seen);
-        self.filled(editor, to, source.is_own);
-        match (at_from, at_to) {
-            _ if is_known && (at_from.is_some_and(|it| it.made) || at_to.is_some()) => {
-                self.note(editor, to, Sighting::new(seen, Tie::Used))
-            }
-            (Some(Sighting { tie: Tie::Backup, .. }), None) => {
-                self.note(editor, to, Sighting::new(seen, Tie::Backup))
-            }
-            (Some(known), None) => self.follow(editor, [from, to], known.basis, source.seen, seen),
-            _ => {}
+    /// What `editor` knows of a file follows it through a rename, or two through an exchange. To move a version is not to read it.
+    pub fn renamed(&mut self, editor: Editor, files: &[Moved]) {
+        let known =
+            Vec::from_iter(files.iter().map(|it| [it.from, it.to].map(|name| self.sighting(editor, name))));
+        for (file, [at_from, at_to]) in files.iter().zip(known) {
+            let (is_maker, tie) =
+                (self.is_maker(editor.process, file.ino), at_to.map_or(Tie::Renamed, |it| it.tie));
+            let (basis, tie) = match (at_from, at_to) {
+                (_, Some(_)) if is_maker && tie != Tie::Renamed => {
+                    self.makers.remove(&file.ino);
+                    (
+                        file.after.into(),
+                        at_from.filter(|it| it.tie == Tie::Link).map_or(Tie::Used, |it| it.tie),
+                    )
+                }
+                (Some(it), _) if it.basis.seen == file.before => {
+                    (Basis { seen: file.after, ..it.basis }, tie)
+                }
+                (Some(it), _) if file.is_foreign || it.tie == Tie::Renamed => (it.basis, tie),
+                (_, Some(it)) if !file.is_foreign || it.basis.seen.object != file.before.object => {
+                    (guess(file.after), tie)
+                }
+                _ => continue,
+            };
+            self.note(editor, file.to, Sighting { basis, tie });
         }
     }
 
-    /// The same for an exchange, which has also taken the file at `to` to `from`. That one's versions before and after are `other`.
-    pub fn exchanged(
-        &mut self,
-        editor: Option<Editor>,
-        [from, to]: [Address; 2],
-        source: Moved,
-        seen: Seen,
-        other: [Seen; 2],
-    ) {
-        let known = [from, to].map(|name| self.sighting(editor, name).filter(|it| it.tie != Tie::Backup));
-        self.renamed(editor, [from, to], source, seen);
-        if let [None, Some(known)] = known {
-            self.follow(editor, [to, from], known.basis, other[0], other[1]);
-            self.filled(editor, to, source.is_own);
+    /// What `editor` goes by in moving `file` to `name`, where `present` is. Each backup replaces the last unread, whoever made that.
+    pub fn basis_of_move(
+        &self,
+        editor: Editor,
+        file: &Item,
+        name: Address,
+        present: Option<Seen>,
+    ) -> Option<Basis> {
+        let Sighting { basis, tie } = self.sighting(editor, name)?;
+        // That is no save, but the settling of a conflict.
+        if file.is_copy && (present.is_none() || file.seen == basis.seen) {
+            return None;
         }
-    }
-
-    /// What the process has read follows the file that it has renamed, which was the version `before`.
-    fn follow(
-        &mut self,
-        editor: Option<Editor>,
-        [from, to]: [Address; 2],
-        read: Basis,
-        before: Seen,
-        seen: Seen,
-    ) {
-        let basis = if read.seen == before { seen.into() } else { read };
-        self.note(editor, to, Sighting::new(basis, Tie::Renamed));
-        for key in editor.iter().flat_map(|it| from.keys().map(|key| (it.process, key))) {
-            self.moves.insert(key, (to, seen));
+        if file.body.kind() == Kind::File && self.is_maker(editor.process, file.ino) {
+            return Some(basis);
         }
+        let is_backup = tie == Tie::Renamed && present.is_none_or(|it| it.object != basis.seen.object);
+        (!is_backup).then_some(guess(basis.seen))
     }
 
-    /// The process has put something under `name`. If that is a save, the file that it has renamed from there is a backup, and the
-    /// site has made a copy of that if it was unseen. Another site's edit may still follow it, and be removed with it.
-    /// So it was if the process has taken it back. But after a renumbering there is no copy, and the file is still its document.
-    fn filled(&mut self, editor: Option<Editor>, name: Address, is_save: bool) {
-        for key in editor.iter().flat_map(|it| name.keys().map(|key| (it.process, key))) {
-            if let Some((backup, moved)) = self.moves.remove(&key)
-                && self
-                    .sighting(editor, backup)
-                    .is_some_and(|it| it.tie == Tie::Renamed && (is_save || it.removed.is_some()))
-            {
-                self.note(editor, backup, Sighting::new(moved, Tie::Backup));
-            }
-        }
+    fn sighting(&self, editor: Editor, name: Address) -> Option<Sighting> {
+        // An account may be in use on several machines.
+        let of_account = || self.samba_users.find(editor.samba_user()?, name);
+        let second_hand = |it: Sighting| Sighting { basis: guess(it.basis.seen), ..it };
+        self.processes.find(editor.process, name).or_else(|| of_account().map(second_hand))
     }
 
-    /// The process has had `moved` put under `name`, in place of the version that it knew there.
-    pub fn replaced(&mut self, editor: Editor, name: Address, moved: Seen) {
-        self.note(Some(editor), name, Sighting::new(moved, Tie::Used));
-    }
-
-    /// The process has renamed `removed` away from `name`.
-    fn removed(&mut self, editor: Option<Editor>, name: Address, removed: Seen) {
-        if let Some(sighting) = self.sighting(editor, name) {
-            self.note(editor, name, Sighting { removed: Some(removed), ..sighting });
-        }
-    }
-
-    fn sighting(&self, editor: Option<Editor>, name: Address) -> Option<Sighting> {
-        let editor = editor?;
-        let own = name.keys().find_map(|key| self.processes.get(editor.process, key));
-        own.or_else(|| name.keys().find_map(|key| self.samba_users.get(editor.samba_user()?, key)))
-    }
-
-    fn note(&mut self, editor: Option<Editor>, name: Address, sighting: Sighting) {
-        let Some(editor) = editor else { return };
+    fn note(&mut self, editor: Editor, name: Address, sighting: Sighting) {
         for key in name.keys() {
             self.processes.note(editor.process, key, sighting);
             if let Some(user) = editor.samba_user()
                 && self.samba_users.note(user, key, sighting)
                 && self.news.len() < MAX_NEWS_BYTES
             {
-                put_record(&mut self.news, user, key, sighting);
+                self.news.extend(encode(user, key, sighting));
             }
         }
     }
@@ -342,16 +302,7 @@ impl FileSystem {
 
     /// All that this node knows Samba's users to have seen, in batches like [`Self::take_sightings`].
     pub fn all_sightings(&self) -> Vec<Vec<u8>> {
-        let mut batches = Vec::<Vec<u8>>::new();
-        for (user, names) in &self.0.editors.lock().samba_users.readers {
-            for (name, sighting) in names.iter() {
-                if batches.last().is_none_or(|batch| batch.len() >= BATCH_BYTES) {
-                    batches.push(Vec::new());
-                }
-                put_record(batches.last_mut().expect("there is one by now"), *user, *name, *sighting);
-            }
-        }
-        batches
+        self.0.editors.lock().samba_users.batches()
     }
 
     /// Takes in any number of another node's [`Self::take_sightings`], joined.
@@ -390,27 +341,40 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn add(&mut self, mut records: &[u8], replaces: bool) {
-        while let Ok((reader, dir, hash, seen, removed, made, is_backup)) = codec::take_field(&mut records) {
-            // Later records may never have come.
-            let basis = Basis { seen, may_be_outdated: true };
-            let tie = if is_backup { Tie::Backup } else { Tie::Used };
-            if replaces || self.get(reader, NameKey(dir, hash)).is_none() {
-                self.note(reader, NameKey(dir, hash), Sighting { basis, made, removed, tie });
+        while let Ok((reader, name, seen, _, tie)) = codec::take_field::<Record<R>>(&mut records) {
+            if replaces || self.get(reader, name).is_none() {
+                // Later records may never have come.
+                self.note(reader, name, Sighting { basis: guess(seen), tie });
             }
         }
     }
 
-    fn rewrite_file(&mut self) {
-        let mut records = Vec::new();
+    fn batches(&self) -> Vec<Vec<u8>> {
+        let mut batches = Vec::<Vec<u8>>::new();
         for (reader, names) in &self.readers {
-            names.iter().for_each(|(name, sighting)| put_record(&mut records, *reader, *name, *sighting));
+            for record in names.iter().map(|(name, sighting)| encode(*reader, *name, *sighting)) {
+                match batches.last_mut().filter(|batch| batch.len() < BATCH_BYTES) {
+                    Some(batch) => batch.extend(record),
+                    None => batches.push(record),
+                }
+            }
         }
+        batches
+    }
+
+    fn rewrite_file(&mut self) {
         self.until_rewrite = SWEEP_EVERY + self.readers.values().map(Recent::len).sum::<usize>();
-        self.file.iter().for_each(|file| file.replace(std::mem::take(&mut records)));
+        self.file.iter().for_each(|file| file.replace(self.batches().concat()));
     }
 
     fn get(&self, reader: R, name: NameKey) -> Option<Sighting> {
         self.readers.get(&reader)?.get(&name).copied()
+    }
+
+    fn find(&self, reader: R, name: Address) -> Option<Sighting> {
+        name.keys().find_map(|key| {
+            self.get(reader, key).filter(|it| it.tie != Tie::Link || Some(key) != name.by_link)
+        })
     }
 
     /// Returns whether that is news.
@@ -425,9 +389,7 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
         }
         let is_news = earlier != Some(sighting);
         if let Some(file) = self.file.as_ref().filter(|_| is_news) {
-            let mut record = Vec::new();
-            put_record(&mut record, reader, name, sighting);
-            file.append(record);
+            file.append(encode(reader, name, sighting));
             self.until_rewrite -= 1;
             if self.until_rewrite == 0 {
                 self.rewrite_file();
@@ -447,12 +409,11 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 }
 
-fn put_record(
-    records: &mut Vec<u8>,
-    reader: impl Serialize,
-    NameKey(dir, hash): NameKey,
-    sighting: Sighting,
-) {
-    let Sighting { basis: Basis { seen, .. }, made, removed, tie } = sighting;
-    codec::put_field(records, &(reader, dir, hash, seen, removed, made, tie == Tie::Backup));
+/// A sighting as it is stored and sent. The fourth field is unused.
+type Record<R> = (R, NameKey, Seen, (Option<Seen>, bool), Tie);
+
+fn encode<R: Serialize>(reader: R, name: NameKey, Sighting { basis, tie }: Sighting) -> Vec<u8> {
+    let (record, mut bytes): (Record<R>, _) = ((reader, name, basis.seen, (None, false), tie), Vec::new());
+    codec::put_field(&mut bytes, &record);
+    bytes
 }

@@ -211,7 +211,7 @@ impl FileSystem {
             .map_err(Cause::errno)?;
         let name = self.address(caller, &at);
         let editor = Editor::new(process, caller.uid);
-        let basis = self.0.editors.lock().basis(editor, name, None);
+        let basis = self.0.editors.lock().basis(editor, name);
         // A link is not made from any file that its program has read.
         let basis =
             basis.map(|it| Basis { may_be_outdated: it.may_be_outdated || body.kind() != Kind::File, ..it });
@@ -313,51 +313,47 @@ impl FileSystem {
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
-        let editor = self.renaming_editor(caller, &from, [source_name, target_name]);
-        let target = self.version_at(&to);
-        let basis = self.0.editors.lock().basis(editor, target_name, target);
-        let is_regular = self.item_at(&from).is_some_and(|item| item.body.kind() == Kind::File);
-        let basis = match editor.zip(basis) {
-            Some((editor, basis)) if is_regular && self.has_made(editor, &from, source_name) => Some(basis),
-            Some((_, basis)) => Some(Basis { may_be_outdated: true, ..basis }),
-            None => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
+        let (source, target) = (self.item_at(&from), self.item_at(&to));
+        let present = target.as_ref().map(|it| it.seen);
+        let mover = Editor::new(self.0.threads.process_of(caller.thread), caller.uid).zip(source.as_ref());
+        let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
+        let basis = match editor.zip(source.as_ref()) {
+            Some((editor, file)) if self.0.editors.lock().basis(Some(editor), target_name).is_some() => {
+                self.0.editors.lock().basis_of_move(editor, file, target_name, present)
+            }
+            _ => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
         };
+        if basis.is_none() && source.as_ref().is_some_and(|it| it.body == Body::File(Content::EMPTY)) {
+            self.announce_removal(editor, &to, target_name).await;
+        }
         let remover = self.announce_removal(editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;
         }
         let just_closed = self.has_just_closed(caller, &from);
-        let source = self.0.site.view().tree().lookup(from.dir, &from.name);
-        let replacers = match (editor, &source) {
-            (Some(editor), Ok(source)) => self.replacers(editor, source, [source_name, target_name], target),
-            _ => Vec::new(),
-        };
-        let is_own = source.as_ref().is_ok_and(|it| self.0.site.view().tree().is_work_of(caller.uid, it.ino));
-        let swapped = (mode == RenameMode::Exchange).then(|| (self.version_at(&to), from.clone()));
+        let replacers = editor.map(|editor| self.replacers(editor, target_name, present)).unwrap_or_default();
+        let (source, vacated) = (self.item_at(&from), from.clone());
         let moved = self
             .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
             .await?
             .map_err(stale_if_changed)?;
-        if let Some(moved) = moved {
-            let source = source.as_ref().unwrap_or(&moved);
-            if self.is_samba(caller) {
-                self.0.documents.lock().renamed(source.ino, target_name);
-            }
-            let source = Moved {
-                seen: source.seen,
-                is_foreign: self.0.site.view().tree().may_hold_foreign_work(source),
-                is_own,
-            };
-            let names = [source_name, target_name];
-            let other = swapped.and_then(|(before, at)| before.zip(self.version_at(&at)));
-            let mut editors = self.0.editors.lock();
-            match other {
-                Some(other) => editors.exchanged(editor, names, source, moved.seen, other.into()),
-                None => editors.renamed(editor, names, source, moved.seen),
-            }
-            replacers.into_iter().for_each(|it| editors.replaced(it, target_name, moved.seen));
+        let Some((editor, moved)) = editor.zip(moved) else { return Ok(()) };
+        let describe = |from, to, file: &Item, after| {
+            let is_foreign = self.0.site.view().tree().may_hold_foreign_work(file);
+            Moved { from, to, ino: file.ino, before: file.seen, after, is_foreign }
+        };
+        let mut files =
+            vec![describe(source_name, target_name, source.as_ref().unwrap_or(&moved), moved.seen)];
+        if let Some(target) = target.filter(|_| mode == RenameMode::Exchange) {
+            files.extend(
+                self.version_at(&vacated).map(|after| describe(target_name, source_name, &target, after)),
+            );
         }
+        if let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) {
+            self.0.documents.lock().renamed(client, &files[0]);
+        }
+        replacers.into_iter().chain([editor]).for_each(|it| self.0.editors.lock().renamed(it, &files));
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::{Process, lineage};
-use crate::editors::{Address, Editor};
+use crate::editors::{Address, Editor, Tie};
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::claims::{Claim, Use};
@@ -232,29 +232,31 @@ impl FileSystem {
         }
 
         let view = rows.tree();
-        let mut way = Way::default();
+        let (mut way, mut is_stale) = (Way { is_blind: true, ..Way::default() }, false);
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
             let name = self.address_in(&view, caller, &at);
             let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
-            let (reads, basis) =
-                (access.read && !access.truncate, editors.basis(editor, name, Some(state.item.seen)));
+            let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
             // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
-            let is_new =
-                || basis.map_or_else(|| view.has_strayed(state.item.seen), |it| it.seen != state.item.seen);
+            is_stale = basis.is_some_and(|it| it.seen != state.item.seen);
+            let lacks_proof =
+                || basis != Some(state.item.seen.into()) && view.may_hold_foreign_work(&state.item);
             way.read_before = basis.map(|basis| basis.seen);
-            way.unread = reads && state.size() > 0 && is_new();
+            way.unread = reads && state.size() > 0 && (is_stale || lacks_proof());
             (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
-                editors.saw(editor, name, state.item.seen);
+                editors.read(editor, name, state.item.seen);
+            } else if reads && basis.is_none() {
+                editors.saw(editor, name, state.item.seen, Tie::Opened);
             } else {
                 way.basis = basis;
             }
         }
-        // A read from the kernel's cache would go unnoticed.
-        let unchanged = state.pages.is_current() && !way.unread;
+        // A read from the kernel's cache would go unnoticed, and a save would then leave a needless copy.
+        let unchanged = state.pages.is_current() && !(way.unread && is_stale);
         // `echo >/dev/stderr` is a step in writing the job's output, which is unfinished for as long as that is open.
         let originals = match access.truncate && access.by_descriptor {
             true => self.writers_inherited_by(caller, ino),
@@ -374,7 +376,7 @@ impl FileSystem {
             *handle.basis.lock() = None;
             handle.is_blind.store(false, Ordering::Relaxed);
             let seen = handle.file.state.lock().await.item.seen;
-            self.0.editors.lock().saw(handle.editor(), document.1, seen);
+            self.0.editors.lock().read(handle.editor(), document.1, seen);
         }
         loop {
             let mut state = handle.file.state.lock().await;

@@ -12,7 +12,7 @@ use hawser_tree::{
 };
 use tokio::sync::MutexGuard;
 
-use crate::editors::Address;
+use crate::editors::{Address, Tie};
 use crate::error::Cause;
 use crate::open::file::{OpenFile, State, Unsaved};
 use crate::open::handles::Handle;
@@ -289,8 +289,10 @@ impl FileSystem {
         };
         let writers = || unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
         let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
-        if let Some(editor) = blind.as_ref().and_then(|it| it.editor()).filter(|_| content.size == 0) {
-            self.announce_emptying(editor, ino).await;
+        let emptier = blind.as_ref().filter(|_| content.size == 0).and_then(|it| it.editor());
+        if let Some(at) = emptier.and_then(|_| self.0.site.view().tree().locate(ino)) {
+            let name = Address::new(&self.0.site.view().tree(), &at, |_| None);
+            self.announce_removal(emptier, &at, name).await;
         }
         let save = Save {
             ino,
@@ -303,7 +305,7 @@ impl FileSystem {
             keeps_present: spared == Spared::Copy,
             basis: unsaved.basis.or(Some(seen.into())),
             refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
-            is_blind: blind.is_some(),
+            is_blind: blind.is_some() || writers().count() < unsaved.writers.len(),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name && !state.has_replaced_copy,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
@@ -411,7 +413,7 @@ impl FileSystem {
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
             let name = Address::new(&view, &at, |_| None);
-            writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen));
+            writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen, Tie::Used));
         }
     }
 

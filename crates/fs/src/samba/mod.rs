@@ -6,16 +6,18 @@ pub(crate) mod long_names;
 pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use hawser_model::{Kind, Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
-use crate::editors::{Address, Editor};
+use crate::editors::{Address, Moved};
 use crate::error::Cause;
 use crate::names::respelling::spelling;
 use crate::open::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
+use crate::recent::Recent;
 use crate::samba::stand_ins::{with_stand_ins, without_stand_ins};
 use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 
@@ -23,32 +25,54 @@ use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 /// where it would otherwise read the whole directory for another spelling.
 pub(crate) const REAL_NAME_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 
-/// The files that each client has open, by the name that it knows them by. One entry for each descriptor.
-#[derive(Default)]
-pub(crate) struct Documents(HashMap<Process, HashMap<HandleId, (Address, Ino)>>);
+/// For how many files it is known when a client last examined them.
+const EXAMINED_FILES: usize = 1 << 14;
+
+/// The files that each client has open.
+pub(crate) struct Documents {
+    /// For each descriptor, two names that Samba may know it by, and its file.
+    open: HashMap<Process, HashMap<HandleId, ([Address; 2], Ino)>>,
+    /// When it last asked for each file's attributes.
+    examined: Recent<(Process, Ino), Instant>,
+}
 
 impl Documents {
+    pub fn new() -> Self {
+        Self { open: HashMap::new(), examined: Recent::new(EXAMINED_FILES) }
+    }
+
     pub fn opened(&mut self, (client, name): (Process, Address), handle: HandleId, ino: Ino) {
-        self.0.entry(client).or_default().insert(handle, (name, ino));
+        self.open.entry(client).or_default().insert(handle, ([name; 2], ino));
     }
 
     pub fn closed(&mut self, client: Process, handle: HandleId) {
-        let mut others = self.0.remove(&client).unwrap_or_default();
+        let mut others = self.open.remove(&client).unwrap_or_default();
         others.remove(&handle);
-        self.0.extend((!others.is_empty()).then_some((client, others)));
+        self.open.extend((!others.is_empty()).then_some((client, others)));
     }
 
-    /// A handle follows Samba's own renames, and no others, as Samba's record of it does.
-    pub fn renamed(&mut self, file: Ino, to: Address) {
-        let open = self.0.values_mut().flat_map(HashMap::values_mut);
-        open.filter(|(_, ino)| *ino == file).for_each(|(name, _)| *name = to);
+    /// A handle follows Samba's own renames, and no others, as Samba's record of it does. Samba renames by name, so
+    /// `client` may also have asked through its handle on an earlier version.
+    pub fn renamed(&mut self, client: Process, file: &Moved) {
+        for (owner, handles) in &mut self.open {
+            for (names, ino) in handles.values_mut() {
+                if *ino == file.ino {
+                    *names = [file.to; 2];
+                } else if *owner == client && is_among(file.from, names) {
+                    names[1] = file.to;
+                }
+            }
+        }
     }
 
     fn other_versions(&self, (client, name): (Process, Address), ino: Ino) -> Vec<Ino> {
-        let is_named = |other: &Address| other.keys().any(|key| name.keys().any(|it| it == key));
-        let open = self.0.get(&client).into_iter().flat_map(HashMap::values);
-        open.filter(|(other, file)| *file != ino && is_named(other)).map(|(_, file)| *file).collect()
+        let open = self.open.get(&client).into_iter().flat_map(HashMap::values);
+        open.filter(|(names, file)| *file != ino && is_among(name, names)).map(|(_, file)| *file).collect()
     }
+}
+
+fn is_among(name: Address, names: &[Address]) -> bool {
+    names.iter().flat_map(|other| other.keys()).any(|key| name.keys().any(|it| it == key))
 }
 
 impl FileSystem {
@@ -63,8 +87,13 @@ impl FileSystem {
             let name = self.reached_by(&self.0.site.view(), metadata.ino);
             name.is_some_and(|(at, _)| self.version_at(&at).is_some())
         };
-        let keeps_link = || metadata.kind != Kind::Directory && self.is_samba(caller) && is_replaced();
-        Metadata { linked: metadata.linked || keeps_link(), ..metadata }
+        // To identify every caller would slow each `stat`. Samba has asked for something else first.
+        let may_matter = !metadata.linked || self.0.threads.was_samba(caller.thread);
+        let process = (may_matter && metadata.kind != Kind::Directory)
+            .then(|| self.0.threads.process_of(caller.thread));
+        let Some(client) = process.flatten().filter(|it| it.is_samba()) else { return metadata };
+        self.0.documents.lock().examined.insert((client, metadata.ino), Instant::now());
+        Metadata { linked: metadata.linked || is_replaced(), ..metadata }
     }
 
     /// How `name` is spelt in `dir`. In a fleet that minds case, Samba has to search for itself.
@@ -91,7 +120,7 @@ impl FileSystem {
     }
 
     /// Whether an unlink is meant for an earlier version. Windows deletes a file only at its last close, and Samba
-    /// does that by name, though another site's version may have taken the name since.
+    /// does that by name, though another site's version may have taken the name since. Just before, it examines the handle that it is closing.
     pub(crate) async fn deletes_earlier_version(&self, caller: Caller, at: &At) -> bool {
         let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
             return false;
@@ -105,12 +134,8 @@ impl FileSystem {
         open.extend(by_path.iter().filter(|ino| **ino != present.ino));
         // It has become a copy, has been moved elsewhere, or has given way to another site's version.
         let is_displaced = |ino: &Ino| view.stat(*ino).is_ok() || !view.was_unlinked(*ino);
-        let basis =
-            self.0.editors.lock().basis(Editor::new(Some(client), caller.uid), name, Some(present.seen));
-        // Samba deletes only what it has open.
-        let may_mean_present = by_path.contains(&present.ino) || by_path.is_empty();
-        open.iter().any(is_displaced)
-            && !(may_mean_present && basis.is_some_and(|it| it.seen == present.seen))
+        let examined = |ino: &Ino| self.0.documents.lock().examined.get(&(client, *ino)).copied();
+        open.iter().any(|ino| is_displaced(ino) && examined(ino) >= examined(&present.ino))
     }
 
     /// The files that `client` has open by that name, according to the kernel. A handle that is only for attributes

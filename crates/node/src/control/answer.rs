@@ -48,6 +48,7 @@ pub(super) async fn answer(
             }
         }
         Request::Conflicts(under) => serving()?.conflicts(caller, &under).await.map(Response::Conflicts),
+        Request::Unread(under) => serving()?.unread(caller, &under).await.map(Response::Unread),
         Request::Wait { sites, goal } => {
             while serving().is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;

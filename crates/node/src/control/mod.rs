@@ -133,6 +133,8 @@ pub enum Request {
     TakeBucket,
     /// For administrators: lets this site's full disks give up the history so far, of one user or of all.
     ReleaseHistory(Option<u32>),
+    /// What was replaced or removed unread, at or under a path. Answered with [`Response::Unread`].
+    Unread(Vec<Name>),
 }
 
 /// What a node answers.
@@ -178,6 +180,8 @@ pub enum Response {
     Token(String),
     /// What a recovery would do, and what it may lose.
     Plan(RecoveryPlan),
+    /// What was replaced or removed unread.
+    Unread(crate::UnreadReport),
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {

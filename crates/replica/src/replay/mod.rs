@@ -304,6 +304,7 @@ impl Surroundings for Around<'_, '_> {
 
     fn forget_old_version(&mut self, seen: Seen) {
         self.tree.forget_old_version(seen);
+        self.tree.forget_unread(seen);
     }
 
     fn parent_of(&mut self, directory: ObjectId) -> Option<ObjectId> {

@@ -16,7 +16,7 @@ use crate::local::sketch::Before;
 use crate::shown::index::name_key;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Tree, View};
+use crate::{Ino, Tree, View};
 
 /// The most versions of one file that are listed. The oldest are left out.
 pub const MAX_VERSIONS: usize = 10_000;
@@ -217,6 +217,16 @@ impl View<'_> {
     /// The objects whose drafts have taken this name out of a directory object.
     pub fn vacated_by(&self, dir: ObjectId, name: &Name) -> Vec<ObjectId> {
         load(self.rows, Table::Vacancies, name_key(dir, &self.key(name))).unwrap_or_default()
+    }
+
+    /// What is shown of the branch that has `version`.
+    pub fn shown_after(&self, version: Seen) -> Option<Ino> {
+        let record = self.record(version.object);
+        let branch_of = |seen| Some(self.find(record.object.as_ref()?, seen)?.branch);
+        let (branch, mut faces) = (branch_of(version)?, record.faces(version.object).into_iter());
+        faces
+            .find(|it| branch_of(self.base_of_draft(it.seen).unwrap_or(it.seen)) == Some(branch))
+            .map(|it| it.ino)
     }
 
     /// Where an object is shown, is to be, or was deleted.

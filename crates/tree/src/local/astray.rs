@@ -8,17 +8,16 @@
 //! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
 //!
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
+//! That also brings back a conflict copy which has given way to [an empty file](Stray::Emptied).
 
-use hawser_model::{Action, ObjectId, Op, Place, Seen, Time};
-use hawser_rules::is_backup_of;
+use hawser_model::{Action, Body, Content, ObjectId, Op, Place, Seen, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Journal, Unseen};
 use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table};
-use crate::view::Thing;
-use crate::{At, Call, Ino, Manner, Tree, View};
+use crate::{Call, Ino, Tree, View};
 
 /// This begins the rows of `Table::Meta` that list the records for which [`Record::has_stray`] is true.
 const ROW: &[u8] = b"stray";
@@ -34,6 +33,8 @@ pub(crate) enum Stray {
     MadeWay(Place),
     /// The record's [unseen](Record::unseen) version had strayed from a place, and was destroyed unread. That place `was_in_use` then.
     Destroyed { from: Place, was_in_use: bool, at: Time },
+    /// The record's version was a conflict copy, and has given way to this file, which was empty. It returns unless that gets bytes.
+    Emptied(Ino),
 }
 
 impl Record {
@@ -51,12 +52,6 @@ impl View<'_> {
         let is_due = |id: &ObjectId| !self.due_copies(*id).is_empty() || self.has_expired(*id, now);
         let is_settled = |id: &ObjectId| !self.may_be_amid_deletes(*id, now);
         self.records_with_strays().into_iter().filter(is_due).filter(is_settled).collect()
-    }
-
-    /// Whether a version has followed a move by somebody who had not seen it.
-    pub fn has_strayed(&self, version: Seen) -> bool {
-        let record = self.record(version.object);
-        record.living().any(|branch| branch.head.id == version.version && branch.strayed_from().is_some())
     }
 
     fn records_with_strays(&self) -> Vec<ObjectId> {
@@ -81,16 +76,32 @@ impl View<'_> {
             {
                 vec![(*unseen, from.clone())]
             }
+            (Some(Stray::Emptied(ino)), Some(unseen)) => {
+                let place = unseen.face.place.clone();
+                let may_get_bytes = self.is_being_written(*ino) || self.awaits_refill(&place);
+                Vec::from_iter((!may_get_bytes && !self.has_bytes(*ino, &place)).then_some((*unseen, place)))
+            }
             _ => Vec::new(),
         }
     }
 
-    /// Whether a stray was destroyed along with the document that it belonged to.
+    /// Whether the file `ino` has any bytes, or if it has gone, the one at `place`.
+    fn has_bytes(&self, ino: Ino, place: &Place) -> bool {
+        let file = self.thing(ino).ok().or_else(|| self.file_at(place));
+        file.is_some_and(|file| file.leader().body != Body::File(Content::EMPTY))
+    }
+
+    /// Whether a destroyed version will never need a copy.
     fn has_expired(&self, id: ObjectId, now: Time) -> bool {
-        let Some(Stray::Destroyed { from, at, .. }) = self.record(id).stray.map(|it| *it) else {
-            return false;
-        };
-        self.directory_of(from.parent).is_none() || seconds_between(at, now) >= LONGEST_VACANCY_SECONDS
+        let Record { stray, unseen, .. } = self.record(id);
+        match stray.as_deref().zip(unseen) {
+            Some((Stray::Destroyed { from, at, .. }, _)) => {
+                self.directory_of(from.parent).is_none()
+                    || seconds_between(*at, now) >= LONGEST_VACANCY_SECONDS
+            }
+            Some((Stray::Emptied(ino), unseen)) => self.has_bytes(*ino, &unseen.face.place),
+            _ => false,
+        }
     }
 
     /// Whether a stray has just been deleted, and its document may be next.
@@ -102,37 +113,16 @@ impl View<'_> {
             && seconds_between(*at, now) < LONGEST_DELETING_SECONDS
     }
 
-    /// The strays that `call` may destroy unread, each with its place and whether that is in use. Ask before it is made.
-    pub(super) fn strays_at_risk(&self, call: &Call) -> Vec<(Unseen, Place, bool)> {
-        let named = |at: &At| self.thing_named(&self.directory(at.dir).ok()?, &at.name);
-        let mut files = match call {
-            Call::Unlink(at, by) => vec![(named(at), by.map(|by| by.read))],
-            Call::Rename { from, to, basis, remover, .. } => {
-                vec![(named(from), remover.map(|by| by.read)), (named(to), basis.map(|basis| basis.seen))]
-            }
-            Call::Save(save) if save.is_blind && save.manner != Manner::Append => {
-                vec![(self.thing(save.ino).ok(), None)]
-            }
-            _ => Vec::new(),
-        };
-        // A file that has just been renamed goes on as another object, with no trail, if a new one takes its name.
-        if let Call::Create { at, basis, .. } | Call::Rename { to: at, basis, .. } = call
-            && let Ok(dir) = self.directory(at.dir)
-        {
-            let faces = self.left_name(&dir, &at.name).into_iter().flat_map(|id| self.record(id).faces(id));
-            files.extend(faces.map(|face| (self.thing(face.ino).ok(), basis.map(|basis| basis.seen))));
-        }
-        let at_risk = |(file, read): (Option<Thing>, Option<Seen>)| {
+    /// The strays among `files`, each with its place and whether that is in use.
+    pub(super) fn strays_among(&self, files: Vec<Face>) -> Vec<(Unseen, Place, bool)> {
+        let stray = |face: Face| {
+            let from = self.strayed_from(&face)?;
             // A conflict copy is in plain sight, and whoever deletes it means to.
-            let file = file.filter(|file| !file.is_directory() && !file.is_copy())?;
-            let (face, from) = file.faces.iter().find_map(|face| Some((face, self.strayed_from(face)?)))?;
-            let is_read = file.faces.iter().any(|face| Some(face.seen) == read);
-            let dir = self.directory_of(from.parent)?;
-            let is_in_use =
-                self.thing_named(&dir, &from.name).is_some() || !self.left_name(&dir, &from.name).is_empty();
-            (!is_read).then(|| (self.unseen(Face { attrs: file.attrs(), ..face.clone() }), from, is_in_use))
+            let file = self.thing(face.ino).ok().filter(|file| !file.is_copy())?;
+            let is_in_use = self.is_taken(&from) || self.awaits_refill(&from);
+            Some((self.unseen(Face { attrs: file.attrs(), ..face }), from, is_in_use))
         };
-        files.into_iter().filter_map(at_risk).collect()
+        files.into_iter().filter_map(stray).collect()
     }
 
     /// What the caller has read under the name that it is about to give to a file of its own making. Ask before the call is made.
@@ -140,7 +130,7 @@ impl View<'_> {
         let basis = match call {
             Call::Create { basis, .. } => (*basis)?,
             Call::Rename { from, basis: Some(basis), .. } => {
-                let file = self.thing_named(&self.directory(from.dir).ok()?, &from.name)?;
+                let file = self.file_named(from)?;
                 let makers = self.record(file.leader().seen.object).makers;
                 makers.iter().any(|maker| (maker.ino, maker.uid) == (file.ino(), uid)).then_some(*basis)?
             }
@@ -167,20 +157,12 @@ impl View<'_> {
 }
 
 impl Tree<'_> {
-    /// Call it after a call, with what [`View::strays_at_risk`] said before.
+    /// Holds on to the [strays](View::strays_among) that a call has destroyed.
     pub(super) fn hold_strays(&mut self, strays: Vec<(Unseen, Place, bool)>) {
         for (unseen, from, was_in_use) in strays {
-            let (view, was) = (self.view(), &unseen.face);
-            // A backup goes on as another object, of which the log knows no trail.
-            let goes_on = |is: &Face| is.place == was.place || !is_backup_of(&was.place.name, &is.place.name);
-            let faces = view.record(was.seen.object).faces(was.seen.object);
-            let is_kept = faces.iter().any(|is| is.seen == was.seen && goes_on(is));
             // Somebody may also have put it back themselves.
-            let is_back = view.file_at(&from).is_some_and(|file| file.leader().body == was.body);
-            if !is_kept && !is_back {
-                let stray = Some(Box::new(Stray::Destroyed { from, was_in_use, at: self.now }));
-                let id = ObjectId(self.header.next_version());
-                self.store(id, Record { stray, unseen: Some(Box::new(unseen)), ..Record::default() });
+            if self.view().file_at(&from).is_none_or(|file| file.leader().body != unseen.face.body) {
+                self.keep_unseen(unseen, Some(Stray::Destroyed { from, was_in_use, at: self.now }));
             }
         }
     }
@@ -204,12 +186,8 @@ impl Tree<'_> {
             self.store(id, Record::default());
         }
         for (unseen, place) in copies {
-            let (view, Face { seen, author, .. }) = (self.view(), unseen.face.clone());
-            let Some(dir) = view.directory_of(place.parent) else { continue };
-            let mut there = view.copies(&dir, &place.name).into_iter().chain(view.file_at(&place));
-            if there.all(|file| file.leader().body != unseen.face.body) {
-                self.add_copy(author.uid, unseen, &dir, &place, journal);
-            }
+            let Face { seen, author, .. } = unseen.face;
+            self.add_copy(author.uid, unseen, &place, journal);
             if !is_destroyed {
                 journal.append(self, author.uid, vec![Op { seen, action: Action::CopiedBack }]);
             }

@@ -116,7 +116,8 @@ pub enum Call {
 pub struct Basis {
     /// The version that it last read or saved there.
     pub seen: Seen,
-    /// The new bytes need not come from `seen`: another process wrote them, or the node has restarted since, and may have forgotten a later reading.
+    /// It is a guess, and no proof that the new bytes come from `seen`. Another process may have written them or done the reading,
+    /// or the node has restarted since.
     pub may_be_outdated: bool,
 }
 
@@ -129,7 +130,7 @@ impl From<Seen> for Basis {
 /// A process that takes a file from a name where it has read or saved one. That may be the first step of a save.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Remover {
-    /// The version that it last read or saved there.
+    /// The version that it last read or saved there. If that is the one which it takes, this is proof of the reading.
     pub read: Seen,
     /// Its node.
     pub node: NodeId,

@@ -30,6 +30,7 @@ pub(crate) mod sketch;
 mod stale;
 mod stall;
 mod twins;
+mod unread;
 mod unseen;
 
 use hawser_model::Op;
@@ -41,6 +42,7 @@ pub(crate) use draft::Draft;
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
+pub use unread::Unread;
 pub(crate) use unseen::Unseen;
 pub use unseen::{Removal, Witness};
 
@@ -92,14 +94,16 @@ impl Tree<'_> {
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.hold_unseen(uid, call);
-        let (strays, replaces) = (self.view().strays_at_risk(call), self.view().replaced_by(uid, call));
+        let replaces = self.view().replaced_by(uid, call);
         let moved_directory = self.note_moved_directories(uid, call);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         if later_saves == LaterSaves::Dropped {
             edit.mark_unlinked();
         }
-        let displaced = std::mem::take(&mut edit.displaced);
+        let unread = edit.record_unread(call);
+        let (strays, displaced) =
+            (edit.tree.view().strays_among(unread), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
         self.hold_strays(strays);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));

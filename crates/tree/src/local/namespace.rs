@@ -194,7 +194,7 @@ impl Edit<'_, '_> {
         Ok(source.ino())
     }
 
-    /// If either succeeds the other, that is a save: each keeps its name, and gets the other's content.
+    /// If either is new, that is a save: each keeps its name, and gets the other's content.
     /// The `basis` is for the second.
     fn exchange(
         &mut self,
@@ -203,8 +203,12 @@ impl Edit<'_, '_> {
         just_closed: bool,
     ) -> Result<(), CallError> {
         let are_files = !a.1.is_directory() && !b.1.is_directory();
-        let is_save = are_files
-            && (self.succeeds(a, (b.0, &b.1.name), just_closed) || self.succeeds(b, (a.0, &a.1.name), false));
+        // A copy and its original only move. As two saves they could land apart, and a site would show one of them twice.
+        let names = self.tree.header.names;
+        let is_copy_of =
+            |copy: &Thing, it: &Thing| copy.original_name().is_some_and(|name| names.same(name, &it.name));
+        let are_sides = a.0 == b.0 && (is_copy_of(a.1, b.1) || is_copy_of(b.1, a.1));
+        let is_save = are_files && !are_sides && (self.is_new(a.1, just_closed) || self.is_new(b.1, false));
         let mut ends = Vec::new();
         for ((dir, thing), (to_dir, other)) in [(a, b), (b, a)] {
             self.tree.view().check_move(thing, dir, to_dir)?;

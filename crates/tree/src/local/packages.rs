@@ -9,7 +9,7 @@ use hawser_model::{Name, ObjectId, Place, Seen};
 use hawser_rules::{Stamp, is_backup_of};
 
 use super::{Journal, Removal};
-use crate::view::{Directory, Thing};
+use crate::view::Thing;
 use crate::{Ascent, Call, RenameMode, Tree, View};
 
 /// How many of the places that a directory has been moved from are remembered.
@@ -20,7 +20,7 @@ const MAX_PARTS: usize = 1024;
 
 impl View<'_> {
     /// The file that `uid` has put where one at `place` used to be found, by replacing a directory.
-    fn counterpart(&self, uid: u32, mut place: Place) -> Option<(Directory, Thing)> {
+    fn counterpart(&self, uid: u32, mut place: Place) -> Option<Thing> {
         let (mut below, mut ascent) = (Vec::new(), Ascent::default());
         while place.parent != ObjectId::ROOT {
             let id = ascent.pass(place.parent);
@@ -38,7 +38,7 @@ impl View<'_> {
     }
 
     /// The file that `uid` has saved under a name from which they had moved the file of `version` aside.
-    fn successor_at_former_place(&self, uid: u32, version: Seen) -> Option<(Directory, Thing)> {
+    fn successor_at_former_place(&self, uid: u32, version: Seen) -> Option<Thing> {
         let branch = self.branch_of(version)?;
         let is_callers = |by: Stamp| (by.site, by.uid) == (self.site(), uid);
         if branch.mover().is_some_and(|by| !is_callers(by)) {
@@ -48,32 +48,21 @@ impl View<'_> {
         let name = &branch.place.name;
         let was_put_in_place = |from: &Name| is_backup_of(name, from) && !is_backup_of(from, name);
         let left = branch.former_places.iter().rev().map(|former| &former.place);
-        left.filter(|place| !was_put_in_place(&place.name)).find_map(|place| {
-            let dir = self.directory_of(place.parent)?;
-            let file = self.thing_named(&dir, &place.name).filter(|it| !it.is_directory())?;
-            is_callers(file.leader().author).then_some((dir, file))
-        })
+        let mut files = left.filter(|place| !was_put_in_place(&place.name)).filter_map(|it| self.file_at(it));
+        files.find(|file| is_callers(file.leader().author))
     }
 
     /// `below` leads up from the file.
-    fn file_in_successor(
-        &self,
-        uid: u32,
-        old: ObjectId,
-        left: &Place,
-        below: &[Name],
-    ) -> Option<(Directory, Thing)> {
-        let mut dir = self.directory_of(left.parent)?;
-        let mut thing = self.thing_named(&dir, &left.name)?;
+    fn file_in_successor(&self, uid: u32, old: ObjectId, left: &Place, below: &[Name]) -> Option<Thing> {
+        let mut thing = self.thing_named(&self.directory_of(left.parent)?, &left.name)?;
         let by = thing.leader().arrival.by;
         if (by.site, by.uid) != (self.site(), uid) || thing.faces.iter().any(|face| face.seen.object == old) {
             return None;
         }
         for name in below.iter().rev() {
-            dir = thing.is_directory().then(|| thing.as_directory())?;
-            thing = self.thing_named(&dir, name)?;
+            thing = self.thing_named(&thing.is_directory().then(|| thing.as_directory())?, name)?;
         }
-        (!thing.is_directory()).then_some((dir, thing))
+        (!thing.is_directory()).then_some(thing)
     }
 }
 
@@ -114,14 +103,10 @@ impl Tree<'_> {
             let Some(unseen) = view.record(removal.record).unseen else { continue };
             let successor =
                 || view.successor_at_former_place(uid, unseen.face.seen).filter(|_| !moved_directory);
-            let Some((dir, file)) = view.counterpart(uid, unseen.face.place.clone()).or_else(successor)
-            else {
-                continue;
-            };
-            if !view.lives_on(&unseen.face, &dir, &file) {
-                self.add_copy(uid, *unseen, &dir, &file.leader().place, journal);
+            if let Some(file) = view.counterpart(uid, unseen.face.place.clone()).or_else(successor) {
+                self.add_copy(uid, *unseen, &file.leader().place, journal);
+                self.let_go_of_unseen(&[removal]);
             }
-            self.let_go_of_unseen(&[removal]);
         }
     }
 }

@@ -50,7 +50,7 @@ impl Edit<'_, '_> {
         holder.chain(left).any(|face| face.attrs.uid != owner)
     }
 
-    fn is_new(&mut self, file: &Thing, just_closed: bool) -> bool {
+    pub fn is_new(&mut self, file: &Thing, just_closed: bool) -> bool {
         self.slots_of(file).iter().all(|slot| {
             let is_open = just_closed || self.slot(*slot).hold.is_some();
             let (own, now) = ((self.face(*slot).ino, self.by.uid), self.tree.header.clock_ms);

@@ -1,8 +1,9 @@
 //! Saves by an editor that has not seen the file's current version.
 
-use hawser_model::{Body, Name, Passage, Place, Seen};
+use hawser_model::{Body, Content, Name, Passage, Place, Seen};
 use hawser_rules::{OldVersion, Stamp, Version};
 
+use super::Stray;
 use super::claim::is_draft;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::shown::face::Face;
@@ -241,6 +242,10 @@ impl Edit<'_, '_> {
         }
         // Two editors that keep saving trade places, instead of making a copy each time.
         if let Some(own) = basis.and_then(|basis| self.own_copy(dir, &name, basis)) {
+            let copy = Face { place: self.face(unseen[0]).place.clone(), ..self.face(own[0]).clone() };
+            if inode.body == Body::File(Content::EMPTY) && copy.body != inode.body {
+                self.tree.keep_unseen(self.tree.view().unseen(copy), Some(Stray::Emptied(inode.ino)));
+            }
             return self.take_name(dir, unseen, &own, &inode);
         }
         let of_same_file =

@@ -7,17 +7,17 @@
 //!
 //! A program may have another process do the removing, so the same goes for [other readers](Witness) at this site.
 //!
-//! That depends on no backup and no history, and not on where the version went.
+//! That depends on no backup and no history, and not on where the version went. If it guesses wrong, [a record](super::unread) remains.
 
 use hawser_model::{Attrs, Barriers, Body, Content, ObjectId, Place, Seen, Time};
 use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
-use super::Journal;
 use super::edit::{Edit, Inode};
+use super::{Journal, Stray};
 use crate::shown::face::Face;
 use crate::shown::guard::kept_private;
-use crate::shown::record::{Adopted, Record};
+use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
 use crate::{At, Call, Ino, NO_NODE, Remover, RenameMode, Tree, View};
@@ -70,14 +70,8 @@ impl View<'_> {
         self.rows.scan(Table::Meta, ROW, ROW).next().is_some()
     }
 
-    /// Whether `uid` has saved the file `ino` at this site. If so, moving it to a name is a save there, and no renumbering.
-    pub fn is_work_of(&self, uid: u32, ino: Ino) -> bool {
-        self.thing(ino).is_ok_and(|file| self.is_own(uid, &file))
-    }
-
-    fn is_own(&self, uid: u32, file: &Thing) -> bool {
-        let author = file.leader().author;
-        !file.is_directory() && (author.site, author.uid) == (self.site(), uid)
+    pub(super) fn file_named(&self, at: &At) -> Option<Thing> {
+        self.thing_named(&self.directory(at.dir).ok()?, &at.name).filter(|it| !it.is_directory())
     }
 
     /// Those by programs that had `read` this version.
@@ -108,16 +102,16 @@ impl View<'_> {
         kept_private(face.attrs.clone(), &fallen, face.author.uid)
     }
 
-    /// Whether a version is back as `file` or a copy of that, or another site has saved on top of it there.
-    pub(super) fn lives_on(&self, version: &Face, dir: &Directory, file: &Thing) -> bool {
+    /// Whether a version is back at `place` or as a copy of that, or another site has saved on top of it there.
+    fn lives_on(&self, version: &Face, dir: &Directory, place: &Place) -> bool {
         let has_successor = self.branch_of(version.seen).is_some_and(|it| {
             it.head.id != version.seen.version
                 && it.head.by.site != self.site()
                 && it.removal().is_none()
                 && it.place == version.place
         });
-        has_successor
-            || self.copies(dir, &file.name).iter().chain([file]).any(|it| it.leader().body == version.body)
+        let mut there = self.copies(dir, &place.name).into_iter().chain(self.file_at(place));
+        has_successor || there.any(|it| it.leader().body == version.body)
     }
 }
 
@@ -137,8 +131,7 @@ impl Tree<'_> {
     /// Holds on to the file that is about to leave a name, if a reader has not seen that version.
     pub fn hold_if_unseen(&mut self, at: &At, Witness { uid, by, is_bystander }: Witness) {
         let view = self.view();
-        let file = view.directory(at.dir).ok().and_then(|dir| view.thing_named(&dir, &at.name));
-        let Some(file) = file.filter(|file| !file.is_directory()) else { return };
+        let Some(file) = view.file_named(at) else { return };
         let (read, mut removals) = (view.reissued(by.read), view.removals_after(by.read));
         let face = Face { ino: file.ino(), attrs: file.attrs(), ..file.leader().clone() };
         if face.seen == read {
@@ -149,11 +142,20 @@ impl Tree<'_> {
         let mut edit = Edit::new(self, uid);
         let slots = Vec::from_iter(file.faces.iter().map(|face| (edit.slot_of(face), face.clone())));
         if edit.is_unseen(&slots, None, read) {
-            let record = ObjectId(self.header.next_version());
-            self.store(record, Record { unseen: Some(Box::new(unseen)), ..Record::default() });
+            let record = self.keep_unseen(unseen, None);
             removals.push(Removal { record, uid, by, is_bystander, at: self.now });
             self.txn.put(Table::Meta, key_of(by.read), &removals);
         }
+    }
+
+    /// Keeps a version and its bytes in a record of their own.
+    pub(super) fn keep_unseen(&mut self, unseen: Unseen, stray: Option<Stray>) -> ObjectId {
+        let id = ObjectId(self.header.next_version());
+        self.store(
+            id,
+            Record { unseen: Some(unseen.into()), stray: stray.map(Box::new), ..Record::default() },
+        );
+        id
     }
 
     /// Call it after `call` has made, saved or moved the file `ino`. If it came soon enough to make the copy itself,
@@ -170,15 +172,18 @@ impl Tree<'_> {
         for (read, at) in filled_by(call) {
             for removal in self.view().removals_after(read).into_iter().filter(|it| it.uid == uid) {
                 let view = self.view();
-                let Some(at) = at.cloned().or_else(|| view.locate_original(ino)) else { break };
-                let Ok(dir) = view.directory(at.dir) else { break };
-                let Some(file) = view.thing_named(&dir, &at.name).filter(|it| !it.is_directory()) else {
-                    break;
-                };
+                let at = at.cloned().or_else(|| view.locate_original(ino));
+                let Some(file) = at.and_then(|at| view.file_named(&at)) else { break };
                 let Some(unseen) = view.record(removal.record).unseen else { continue };
                 let face = &unseen.face;
+                // A version that is renamed back from a backup's name may be this site's own file by then, and is still unseen.
+                let is_back = file.leader().body == face.body && file.leader().seen != face.seen;
+                if is_back && matches!(call, Call::Rename { .. }) {
+                    continue;
+                }
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.
-                let is_save = view.is_own(uid, &file) || !is_backup && view.thing(face.ino).is_err();
+                let is_own = (file.leader().author.site, file.leader().author.uid) == (view.site(), uid);
+                let is_save = is_own || !is_backup && view.thing(face.ino).is_err();
                 // Whoever removed it has saved a successor, and so was not working for the bystander. An empty file is nobody's work.
                 let is_replaced = || {
                     let head = view.branch_of(face.seen).map(|it| it.head);
@@ -189,42 +194,24 @@ impl Tree<'_> {
                     })
                 };
                 let is_save = is_save && !(removal.is_bystander && is_replaced());
-                let needs_copy =
-                    is_save && !displaced.contains(&face.body) && !view.lives_on(face, &dir, &file);
-                if matches!(call, Call::Rename { .. }) {
-                    self.adopt_if_back(face, file.leader());
-                }
                 if is_save {
                     self.note_made_way(face.seen, ino);
                 }
-                if needs_copy {
-                    self.add_copy(uid, *unseen, &dir, &file.leader().place, journal);
+                if is_save && !displaced.contains(&face.body) {
+                    self.add_copy(uid, *unseen, &file.leader().place, journal);
                 }
                 self.let_go_of_unseen(&[removal]);
             }
         }
     }
 
-    /// A version that is renamed back from a backup's name may be this site's own file by then, and is still unseen.
-    fn adopt_if_back(&mut self, was: &Face, is: &Face) {
-        if is.body == was.body && is.seen != was.seen {
-            let (id, serial) = (is.seen.object, self.header.serial);
-            self.store(
-                id,
-                Record { adopted: Some(Adopted { seen: was.seen, serial }), ..self.view().record(id) },
-            );
-        }
-    }
-
-    pub(super) fn add_copy(
-        &mut self,
-        uid: u32,
-        unseen: Unseen,
-        dir: &Directory,
-        of: &Place,
-        journal: &mut dyn Journal,
-    ) {
+    /// Makes a conflict copy of the place `of`, unless that would add nothing.
+    pub(super) fn add_copy(&mut self, uid: u32, unseen: Unseen, of: &Place, journal: &mut dyn Journal) {
         let view = self.view();
+        let Some(dir) = &view.directory_of(of.parent).filter(|dir| !view.lives_on(&unseen.face, dir, of))
+        else {
+            return;
+        };
         let mut face = Face { attrs: view.attrs_of_copy(&unseen, of.parent), ..unseen.face };
         // A copy is named after whoever moved the file to its place only if that is the place of the conflict.
         if std::mem::replace(&mut face.place, of.clone()) != face.place {

@@ -126,6 +126,9 @@ impl Tree<'_> {
             || new.frozen.is_some()
             || new.unseen.is_some()
             || new.tentative;
+        for branch in old.object.iter().filter(|_| !is_needed).flat_map(|object| &object.branches) {
+            self.forget_unread(hawser_model::Seen { object: id, version: branch.head.id });
+        }
         let forked = Forked { before: old.has_forked(), after: new.has_forked() };
         self.txn.set_object_row(Table::Objects, id, is_needed.then_some(&new), forked);
         if parent_of(&was) != parent_of(&is) {

@@ -14,6 +14,7 @@ pub mod replica;
 pub mod saves;
 mod stale;
 pub mod superseded;
+mod unread;
 
 use std::fmt;
 
@@ -56,6 +57,8 @@ pub enum Promise {
     NoLostSave,
     /// In the end no save is visible that was overwritten by someone who could see it.
     NoSupersededSave,
+    /// Whoever replaces or removes another site's version without having read it leaves a copy or a record.
+    Unread,
     /// A history without concurrency has no conflict.
     NoNeedlessConflict,
     /// No outcome lets anybody read what was saved where they could not.

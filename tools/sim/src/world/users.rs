@@ -210,7 +210,7 @@ impl World {
         let loaded = self.process(site, user).loaded.get(&path).copied();
         let shown = self.sites[site].shown.node(opened.ino);
         let save = Save {
-            is_blind: false,
+            is_blind: loaded.is_none(),
             basis: Some(loaded.unwrap_or(opened.seen.into())),
             held_by,
             reclaim: !opened.is_copy,

@@ -292,6 +292,7 @@ impl World {
         called.check()?;
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
+        called.check_unread(&View::new(&site.disk.rows))?;
         site.disk.holds.record(call, now, item);
         let must_wait = site.stalled.contains_key(&node_of(user)) && !site.disk.created.may_end_save(&called);
         let is_new = site.disk.created.check(
