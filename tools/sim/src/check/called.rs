@@ -35,6 +35,10 @@ pub struct Past {
     pub unseen: Vec<(User, Seen, Node)>,
     /// What could have been read as each version. A draft's content changes under one version.
     pub(super) read: HashSet<(Seen, Body)>,
+    /// Each version that has been shown: how many were before it, and its name then.
+    pub(super) arrivals: HashMap<Seen, (usize, Option<At>)>,
+    /// The versions that a rename took, each with the one that it went on as.
+    renamed: Vec<(Seen, Seen)>,
     /// The ids that drafted versions had under an earlier leader, each with the one that it has now.
     former: Vec<(Seen, Seen)>,
 }
@@ -46,6 +50,10 @@ impl Past {
         for (former, now) in &self.former {
             let nodes = tree.nodes().filter(|node| node.item.seen == *now);
             self.read.extend(nodes.map(|node| (*former, node.item.body.clone())));
+        }
+        let earlier = self.arrivals.len();
+        for node in tree.nodes() {
+            self.arrivals.entry(node.item.seen).or_insert_with(|| (earlier, node.at.clone()));
         }
         let alone = tree.nodes().filter(|node| node.members.len() == 1);
         self.numbers.extend(alone.map(|node| (node.item.seen, node.item.ino)));
@@ -86,6 +94,11 @@ impl Past {
         }
     }
 
+    /// Notes that a rename has made the version `from` go on as `to`.
+    pub fn record_rename(&mut self, from: Seen, to: Seen) {
+        self.renamed.extend((from != to).then_some((from, to)));
+    }
+
     /// Notes a call that succeeded on `before`. There is no `after` if other sites' changes are mixed into it.
     pub fn record(&mut self, call: &Call, before: &Tree, after: Option<&Tree>, own_copy: Option<Ino>) {
         self.abandoned.extend(own_copy);
@@ -107,6 +120,8 @@ impl Past {
         // Files that had merged go together.
         self.unlinked_versions
             .extend(target.filter(|node| node.members.len() > 1).into_iter().flat_map(|node| &node.members));
+        let was_unlinked = |it: &&(Seen, Seen)| target.is_some_and(|node| node.members.contains(&it.1));
+        self.unlinked_versions.extend(self.renamed.iter().filter(was_unlinked).map(|it| it.0));
         let members = target.into_iter().flat_map(|node| &node.members);
         let numbers = members.filter_map(|member| self.numbers.get(member));
         self.unlinked.extend(numbers.filter(|ino| before.node(**ino).is_none()));

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Action, Body, Entry, NodeId, Time};
+use hawser_model::{Action, Body, Entry, NodeId, SiteId, Time};
 use hawser_tree::{Call, Ino, Item};
 
 use super::{Checked, Promise::NoHalfWritten, ensure};
-use crate::shown::describe;
+use crate::shown::{Node, describe};
 
 /// One state of a file. No two calls happen at the same time, so even empty files differ.
 type State = (Body, Time);
@@ -48,6 +48,13 @@ impl Holds {
         if held {
             self.former.extend((old != new).then_some((old, node)));
             self.open.entry(new).or_insert((BTreeSet::new(), state)).0.insert(node);
+        }
+    }
+
+    /// If a held file has merged with another site's, which is finished, a move of the two may publish that one with the time that they show.
+    pub fn moved(&mut self, file: &Node, site: SiteId) {
+        if file.members.len() > 1 && file.members.iter().any(|it| it.version.origin.site != site) {
+            self.secret.remove(&(file.item.body.clone(), file.item.mtime));
         }
     }
 

@@ -150,7 +150,12 @@ impl Called<'_> {
     pub fn has_missed_foreign_save(&self, view: &View) -> bool {
         let Some(basis) = self.target().0 else { return false };
         let mut foreign = self.past.read.iter().filter(|(seen, _)| seen.version.origin.site != self.site);
-        foreign.any(|(seen, _)| *seen != basis && descends(view, *seen, basis))
+        // Another site's new file may also have had the name since.
+        let (arrival, name) = (|seen| self.past.arrivals.get(seen), self.target().1.map(|it| &it.at));
+        let took_name = |seen| {
+            arrival(seen).zip(arrival(&basis)).is_some_and(|(it, read)| it.0 > read.0 && Some(&it.1) == name)
+        };
+        foreign.any(|(seen, _)| *seen != basis && (descends(view, *seen, basis) || took_name(seen)))
     }
 }
 

@@ -310,6 +310,12 @@ impl World {
             || called.removed_unseen().iter().any(|(_, old, _)| old.item.author != called.site);
         let own_copy = called.own_copy().map(|node| node.item.ino);
         site.disk.past.unseen = called.still_unseen();
+        if let (Call::Rename { from, .. }, Some(item)) = (call, item)
+            && let Some(source) = before.holder(from)
+        {
+            site.disk.past.record_rename(source.item.seen, item.seen);
+            site.disk.holds.moved(source, site.id);
+        }
         site.disk.past.record_kept(call, before, after);
         site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
         self.tally.count_if(stale, "call: stale editor");
