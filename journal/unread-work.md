@@ -36,3 +36,5 @@ The mechanism's eleven files went from 2,298 lines to 2,199, and the rule adds 9
 That is far from the estimate above: deputies, strays and packages stay, because scripts that hold demand their copies.
 
 A preview's read still looks like a reload. So a Windows machine that has read two versions of a file leaves a record when it saves, even if it did reload.
+
+`hawser-bench catch-up --size quick --seed 39 --mbit 20` ends with 5 copies, all expected and none needless, both at 7106f08 and with the rule (one run each; the standard size was not run).
