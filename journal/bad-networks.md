@@ -37,8 +37,12 @@ One run each, of a debug build at 4be6a3e, on a machine with a load of 80 to 290
 | The same with 25% | 500 KiB in 60 s and 26 s. 7106f08 took 28 s and 20 s, its QUIC handshake having failed at once |
 | A damaged `names` file | The node ran, but its log advised a restore or a new data directory. It is now passed over in silence |
 
+`hawser-bench catch-up --size quick --seed 7`, once each under load: 30.6 s and 6.50 MB to the vessel with that debug build, and 29.2 s and 6.43 MB with the release 7106f08.
+
 ## What is left
 
+- `narrowing-path-stops-link` failed once, at a load of 330: the office refused connections from just after the MTU fell to 1,280, so its node had probably ended. No log was kept,
+  and 128 more runs of that part held. The cause is not known. These scripts now print both logs' ends when a file does not cross.
 - Random loss of over a fifth looks like a ration. Such a link spends some 45 s on two stalls before it turns to TCP, and some 12 s at each later try of QUIC.
 - An address that takes connections and says nothing delays a name's other addresses by 8 s, since handshakes go one at a time.
 - A network that passes UDP but not TCP gives no link, because each attempt begins with a TCP connection.

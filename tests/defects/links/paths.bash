@@ -17,6 +17,9 @@ carries() {
     local name=$1-$3-$RANDOM start=$SECONDS
     head -c "$3" /dev/urandom >"$T/$name"
     must cp "$T/$name" "$(mnt "$1-1")/"
-    within "$4" cmp "$T/$name" "$(mnt "$2-1")/$name" || shows "$3 from $1 has not crossed in $4 s: $(on "$1-1" status | tail -n 1)"
+    within "$4" cmp "$T/$name" "$(mnt "$2-1")/$name" || {
+        tail -qn 5 "$(log "$1-1")" "$(log "$2-1")"
+        shows "$3 from $1 has not crossed in $4 s: $(on "$1-1" status | tail -n 1)"
+    }
     echo "$3 from $1 crossed in $((SECONDS - start)) s"
 }
