@@ -15,6 +15,7 @@ use hawser_sim::shown::describe;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use crate::story::*;
 
@@ -197,9 +198,9 @@ fn a_commit_between_the_steps_of_a_save_shows_no_version_twice() {
 }
 
 fn play_all(seeds: Range<u64>) {
-    for seed in seeds {
+    let first_to_fail = seeds.into_par_iter().find_map_first(|seed| Some((seed, play(&draw(seed)).err()?)));
+    if let Some((seed, mut failure)) = first_to_fail {
         let mut turns = draw(seed);
-        let Err(mut failure) = play(&turns) else { continue };
         for at in (0..turns.len()).rev().cycle().take(3 * turns.len()) {
             let shorter = [&turns[..at.min(turns.len())], &turns[(at + 1).min(turns.len())..]].concat();
             if let Err(again) = play(&shorter) {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use hawser_sim::LATER_SEEDS;
 use hawser_sim::history::History;
+use rayon::prelude::*;
 
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_rule() {
@@ -29,15 +30,16 @@ fn so_do_seeds_in_which_nodes_stall_and_living_sites_are_retired() {
 
 #[test]
 fn a_seed_always_gives_the_same_history() {
-    for seed in 0..20 {
+    (0..20).into_par_iter().for_each(|seed| {
         assert_eq!(hawser_sim::run_seed(seed).unwrap(), hawser_sim::run_seed(seed).unwrap());
-    }
+    });
 }
 
 #[test]
 fn histories_that_once_failed_now_pass() {
     let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/histories")).unwrap();
     let failures: Vec<String> = files
+        .par_bridge()
         .map(|file| file.unwrap().path())
         .filter_map(|path| {
             let history: History = fs::read_to_string(&path).unwrap().parse().unwrap();
