@@ -187,7 +187,8 @@ fn find(text: &str) -> Option<Token> {
         kept.push_str(word);
         ends.push(kept.len());
     }
-    kept.to_ascii_lowercase().match_indices(PREFIX).take(MAX_PREFIXES).find_map(|(at, _)| {
+    // Word processors capitalise the start of a sentence.
+    kept.replace("Hawser-", PREFIX).match_indices(PREFIX).take(MAX_PREFIXES).find_map(|(at, _)| {
         let bodies = ends.iter().filter_map(|end| kept.get(at + PREFIX.len()..*end));
         bodies.take_while(|body| body.len() <= MAX_TOKEN_CHARS).find_map(decode)
     })
