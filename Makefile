@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup lint schema check test audit campaign bench package demo demo-stop
+.PHONY: setup lint schema check test test-build test-tools audit campaign bench package demo demo-stop
 
 setup:
 	scripts/setup
@@ -18,13 +18,19 @@ schema:
 	cargo run --quiet --bin hawser-formats -- --accept
 
 check: lint
-	JOBS=$${JOBS:-$$(nproc)} scripts/run-tests --quick
+	scripts/run-tests --quick
 
-test: setup lint
+test: setup
+	$(MAKE) --jobs --output-sync --no-print-directory test-build test-tools
+	scripts/run-tests
+
+test-build: lint
+	scripts/run-tests --build
+	cargo test --workspace --doc
+
+test-tools:
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
-	cargo test --workspace --doc
-	scripts/run-tests
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup
