@@ -99,7 +99,8 @@ def row(site):
 
 def absent():
     browser.get(address)
-    until(lambda: row("skarv")[1:2] == ["cut off"] and row("skarv")[4].startswith("up to "), "the unsent entries")
+    # The link's cell has its state on the first line, and then any reason.
+    until(lambda: "".join(row("skarv")[1:2]).split("\n")[0] == "cut off" and row("skarv")[4].startswith("up to "), "the unsent entries")
     assert until(lambda: row("skarv"), "the site")[3] == "unknown"
     assert "Nothing to do" not in text()
     picture("absent")
