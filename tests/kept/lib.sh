@@ -20,12 +20,13 @@ unpack() {
     done
 }
 
-# open NODE...: serves those nodes, and waits for their mounts.
+# open NODE...: serves those nodes, and waits until their mounts are there and they answer.
 open() {
     local node
     for node in "$@"; do launch "$node"; done
     for node in "$@"; do
         within 90 mountpoint -q "$(mnt "$node")" || shows "$node does not open its data: $(tail -n 3 "$(log "$node")")"
+        within 90 on "$node" retention || shows "$node does not finish starting: $(tail -n 3 "$(log "$node")")"
     done
 }
 
