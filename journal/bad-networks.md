@@ -37,7 +37,7 @@ One run each, of a debug build at 4be6a3e, on a machine with a load of 80 to 290
 | The same with 25% | 500 KiB in 60 s and 26 s. 7106f08 took 28 s and 20 s, its QUIC handshake having failed at once |
 | A damaged `names` file | The node ran, but its log advised a restore or a new data directory. It is now passed over in silence |
 
-`hawser-bench catch-up --size quick --seed 7`, once each under load: 30.6 s and 6.50 MB to the vessel with that debug build, and 29.2 s and 6.43 MB with the release 7106f08.
+`hawser-bench catch-up --size quick --seed 7`, under load: 30.6 s and 6.50 MB to the vessel, then 28.8 s and 6.42 MB, with a debug build, and 29.2 s and 6.43 MB with the release 7106f08.
 
 ## What is left
 
