@@ -201,6 +201,7 @@ fn adopt_some(
     here.into_iter().for_each(|version| _ = tree.land(version));
 
     for id in adopted {
+        tree.prune_unread(id);
         let branches = tree.view().object(id).into_iter().flat_map(|object| object.branches);
         let heads: Vec<_> = branches.map(|branch| branch.head).collect();
         writer.perhaps_lost.extend(heads.iter().any(|head| head.dropped).then_some(id));
@@ -242,26 +243,17 @@ fn unstage(tree: &mut Tree, id: ObjectId) -> Option<Object> {
         let tentative: Vec<_> = tentative.map(|row| row.version.id).collect();
         tentative.into_iter().for_each(|version| tree.forget_old_version(Seen { object: id, version }));
     }
-    let heads = Vec::from_iter(old.iter().flat_map(|old| &old.branches).map(|branch| branch.head.id));
     let (staged, mut new) =
         (Vec::from_iter(state::staged(tree.rows(), Key::of(id).as_ref(), Spot::of(id))), old);
     for (spot, piece) in staged {
         match (spot.version, piece) {
             (_, Some(Piece::Object(object))) => new = Some(object),
             (_, Some(Piece::Version(old))) => tree.keep_old_version(id, &old),
-            (Some(version), None) => {
-                tree.forget_old_version(Seen { object: id, version });
-                tree.forget_unread(Seen { object: id, version });
-            }
+            (Some(version), None) => tree.forget_old_version(Seen { object: id, version }),
             (None, None) => new = None,
             (_, Some(Piece::Stamp(_))) => {}
         }
         tree.txn().delete(Table::Staged, spot.key());
-    }
-    for head in heads.into_iter().map(|version| Seen { object: id, version }) {
-        if new.as_ref().and_then(|new| tree.view().find(new, head)).is_none() {
-            tree.forget_unread(head);
-        }
     }
     new
 }

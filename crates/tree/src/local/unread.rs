@@ -7,7 +7,7 @@
 //! The rule compares what is shown before and after a call, and so holds whatever the call did in between. The guesses about
 //! editors ([`stale`](super::stale), [`unseen`](super::unseen), [`astray`](super::astray)) only add copies. None removes a record.
 
-use hawser_model::{Body, Content, Seen};
+use hawser_model::{Body, Content, ObjectId, Seen};
 use hawser_rules::{Stamp, is_backup_of};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,16 @@ impl Tree<'_> {
     /// Ends the record of a version that leaves the history.
     pub fn forget_unread(&mut self, version: Seen) {
         if self.is_recorded(version) {
+            self.txn.delete(Table::Meta, key_of(version));
+        }
+    }
+
+    /// Ends the records of the versions that an object's history no longer has, after that was replaced as a whole.
+    pub fn prune_unread(&mut self, object: ObjectId) {
+        let prefix = Key::new().bytes(ROW).version(object.0);
+        let rows = self.rows().scan(Table::Meta, prefix.as_ref(), prefix.as_ref());
+        let versions = rows.map(|(_, row)| decode_row::<Unread>(Table::Meta, &row).version);
+        for version in Vec::from_iter(versions.filter(|it| self.view().branch_of(*it).is_none())) {
             self.txn.delete(Table::Meta, key_of(version));
         }
     }
