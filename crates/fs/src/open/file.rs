@@ -79,6 +79,8 @@ pub(crate) struct State {
     pub stay: Option<hawser_content::Stay>,
     /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
     pub holders: Vec<HandleId>,
+    /// Whose writes were last saved here. The history names that user, so whatever continues the save must be theirs too.
+    pub saver: Option<u32>,
     /// Handles whose writes were thrown away, and the error that their writes and saves now get.
     pub abandoned: HashMap<HandleId, Errno>,
     /// How often unsaved writes have been thrown away.
@@ -176,6 +178,7 @@ impl OpenFile {
             unsaved: None,
             stay: None,
             holders: Vec::new(),
+            saver: None,
             abandoned: HashMap::new(),
             discards: 0,
             discarded_for: Errno::IO,

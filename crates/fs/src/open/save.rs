@@ -358,7 +358,8 @@ impl FileSystem {
         };
         // What is shown of a database comes from its log, which others may have recovered and removed since.
         let is_stopped = || site.lost_locks().iter().any(|lost| Some(lost.file) == state.database);
-        let call = self.call_unless(is_stopped, state.item.attrs.uid, Call::Save(save), Cargo::default());
+        let uid = state.saver.unwrap_or(state.item.attrs.uid);
+        let call = self.call_unless(is_stopped, uid, Call::Save(save), Cargo::default());
         // If it fails, another node has saved or removed the file since, and has said what became of it.
         if call.await?.is_ok() {
             state.progress.told = writing;
@@ -388,8 +389,9 @@ impl FileSystem {
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
         let was_empty = state.base().size == 0;
-        let Unsaved { writers, by_real_name, .. } =
+        let Unsaved { writers, by_real_name, uid, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
+        state.saver = Some(uid);
         for editor in writers.values().flatten().filter(|_| was_empty && state.base().size > 0) {
             self.0.editors.lock().gave_first_bytes(*editor, state.item.ino);
         }

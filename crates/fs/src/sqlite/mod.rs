@@ -161,12 +161,14 @@ impl FileSystem {
         let (old, log) = (database.state.lock().await.base(), wal.state.lock().await.base());
         let _pins = [old, log].map(|content| site.content().pin(content));
         wal.state.lock().await.progress.kept_since = None;
+        let committer = wal.state.lock().await.saver;
         drop(wal_turn);
 
-        let state = database.state.lock().await;
+        let mut state = database.state.lock().await;
         if state.holders.is_empty() && log.size == 0 {
             return Ok(());
         }
+        state.saver = committer.or(state.saver);
         drop(state);
         let checkpointed =
             self.build_on(&[old, log], move |store| wal::checkpointed(store, old, log)).await?;
