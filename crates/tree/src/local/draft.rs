@@ -14,7 +14,7 @@ use crate::shown::index::name_key;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
-use crate::{Call, DraftId, Ino, Object, Tree, View};
+use crate::{Call, DraftId, Ino, Object, Save, Tree, View};
 
 /// How long a vacated name waits to be refilled, and a file that has been closed stays new.
 pub(super) const REFILL_MS: u64 = 2_000;
@@ -130,6 +130,12 @@ impl View<'_> {
         };
         let waiting = self.all_drafts().into_iter().filter(|(_, it)| it.timer.is_some() && !it.is_in_doubt);
         waiting.filter(|(_, draft)| is_meant(draft)).map(|(id, _)| id).collect()
+    }
+
+    /// Sealing ahead of a call must let nothing through that the caller has not seen.
+    fn may_seal_early(&self, draft: &Draft) -> bool {
+        let is_masking = |id: &ObjectId| self.record(*id).is_masking(*id) || self.has_waiting_companion(*id);
+        !draft.is_in_doubt && !draft.objects.iter().any(is_masking)
     }
 
     /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.
@@ -313,11 +319,8 @@ impl Tree<'_> {
             slot.hold.is_none()
                 && faces.is_some_and(|(before, now)| now.seen == file.seen && before.seen != now.seen)
         };
-        // Sealing must let nothing through that the caller has not seen.
-        let is_masking = |id: &ObjectId| view.record(*id).is_masking(*id) || view.has_waiting_companion(*id);
         let only_lingers = |id: &DraftId| {
-            let draft = view.draft(*id).filter(|it| !it.is_in_doubt && !it.objects.iter().any(is_masking));
-            let timer = draft.and_then(|draft| draft.timer);
+            let timer = view.draft(*id).filter(|it| view.may_seal_early(it)).and_then(|draft| draft.timer);
             timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
         };
         let is_anothers = || record.draft().and_then(|id| view.draft(id)).is_some_and(|it| it.uid != uid);
@@ -326,6 +329,27 @@ impl Tree<'_> {
         if (becomes_backup || is_anothers())
             && let Some(id) = record.draft().filter(only_lingers)
         {
+            self.seal_after_waiting(id, journal);
+        }
+    }
+
+    /// Keeps a removal out of another user's entry, by sealing what the call would join. Who removed a file decides how long
+    /// a full disk keeps it. For example, Carol moves a log of root's over Alice's drawing, and root then saves that log.
+    pub(super) fn keep_removal_apart(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        let view = self.view();
+        let file = match call {
+            Call::Rename { from: at, .. } | Call::Unlink(at, _) => view.lookup(at.dir, &at.name),
+            _ if view.totals().timed_drafts == 0 => return,
+            Call::Save(Save { ino, .. }) | Call::Release { ino, .. } => view.stat(*ino),
+            _ => return,
+        };
+        let Some(id) = file.ok().and_then(|file| view.record(file.seen.object).draft()) else { return };
+        let Some(draft) = view.draft(id).filter(|it| it.uid != uid && !it.is_stuck) else { return };
+        let sketches = draft.objects.iter().filter_map(|object| view.record(*object).sketch);
+        let has_removal =
+            sketches.flat_map(|it| it.slots).any(|slot| slot.shown_before().is_some() && slot.now.is_none());
+        let removes = matches!(call, Call::Rename { to, .. } if view.lookup(to.dir, &to.name).is_ok());
+        if (has_removal || removes) && view.may_seal_early(&draft) {
             self.seal_after_waiting(id, journal);
         }
     }

@@ -91,6 +91,7 @@ impl Tree<'_> {
         }
         self.close_missing_records(uid, call, journal);
         self.seal_lingering_save(uid, call, journal);
+        self.keep_removal_apart(uid, call, journal);
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.hold_unseen(uid, call);
