@@ -5,10 +5,12 @@
 //! replaces or deletes them while the disk is tight, or when a save of hers needs the room.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_content::{Space, Store};
 use hawser_replica::Frontier;
 use hawser_tree::Past;
+use tokio::time::Instant;
 
 use super::guarantee::{Guarantee, Protection};
 use super::usage::Usage;
@@ -16,6 +18,9 @@ use crate::View;
 
 /// A horizon is chosen from no more versions than this.
 const MAX_SAMPLES: usize = 1 << 16;
+
+/// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
+pub(super) const CLEARING_UP_LASTS: Duration = Duration::from_secs(600);
 
 /// The line between the history that this node keeps and what it gives up. The default keeps all.
 #[derive(Clone, Default)]
@@ -30,7 +35,7 @@ pub(super) struct Horizon {
 #[derive(Clone)]
 struct Shortage {
     began: Frontier,
-    is_over: bool,
+    over_since: Option<Instant>,
     /// Who has ended new versions of their own during it. They are likely to go on for a while after it.
     clearing_up: BTreeSet<u32>,
 }
@@ -51,18 +56,20 @@ impl Horizon {
         self.shortage.as_ref().is_some_and(|shortage| {
             matches!(self.guarantee.protection(past), Protection::Own(_))
                 && !shortage.began.covers(past.ended.site, past.ended_at)
-                && (!shortage.is_over || shortage.clearing_up.contains(&past.saved.uid))
+                && (shortage.over_since.is_none() || shortage.clearing_up.contains(&past.saved.uid))
         })
     }
 
     /// Notes whether the disk is tight.
     pub fn follow(&mut self, is_tight: bool, now: impl FnOnce() -> Frontier) {
         match &mut self.shortage {
-            Some(shortage) if !shortage.is_over => shortage.is_over = !is_tight,
+            Some(Shortage { over_since: over @ None, .. }) => *over = (!is_tight).then(Instant::now),
             shortage if is_tight => {
-                *shortage = Some(Shortage { began: now(), is_over: false, clearing_up: BTreeSet::new() });
+                *shortage = Some(Shortage { began: now(), over_since: None, clearing_up: BTreeSet::new() });
             }
-            _ => {}
+            shortage => {
+                shortage.take_if(|it| it.over_since.is_some_and(|at| at.elapsed() >= CLEARING_UP_LASTS));
+            }
         }
     }
 
@@ -185,12 +192,26 @@ mod tests {
 
     #[test]
     fn after_a_shortage_only_those_who_were_clearing_up_go_on_giving_up() {
-        let keeps = |uid, began, is_over| {
+        let keeps = |uid, began, is_over: bool| {
+            let over_since = is_over.then(Instant::now);
             let began = Frontier::from_iter([(SITE, Lamport(began))]);
-            let shortage = Some(Shortage { began, is_over, clearing_up: [7003].into() });
+            let shortage = Some(Shortage { began, over_since, clearing_up: [7003].into() });
             Horizon { shortage, ..Horizon::default() }.keeps(&past((uid, 2), (uid, 1)))
         };
         assert!(keeps(7001, 5, false) && !keeps(7001, 4, false));
         assert!(keeps(7001, 4, true) && !keeps(7003, 4, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_saved_during_a_shortage_has_her_history_again_some_minutes_after_it() {
+        let (mut horizon, version) = (Horizon::default(), past((7001, 2), (7001, 1)));
+        horizon.follow(true, Frontier::default);
+        horizon.shortage.as_mut().unwrap().clearing_up.insert(7001);
+        horizon.follow(false, Frontier::default);
+        for is_kept in [false, true] {
+            tokio::time::advance(CLEARING_UP_LASTS / 2).await;
+            horizon.follow(false, Frontier::default);
+            assert_eq!(horizon.keeps(&version), is_kept);
+        }
     }
 }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::blocking;
 use super::guarantee::{Diary, Protection};
-use super::history::{Horizon, margin, shortfall};
+use super::history::{CLEARING_UP_LASTS, Horizon, margin, shortfall};
 use super::search::{Rounds, Savers};
 use super::serve::Give;
 use super::usage::Usage;
@@ -33,9 +33,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Closing a file can free space without changing the tree, so a pressed disk is looked at this often
 /// even when nothing happens.
 const IDLE_ROUND_EVERY: Duration = Duration::from_secs(10);
-
-/// Whoever frees a full disk goes on deleting for a while, and expects to see all the space come back.
-const PRESSED_FOR: Duration = Duration::from_secs(600);
 
 pub(super) const NEIGHBOUR_DEADLINE: Duration = Duration::from_secs(1);
 const DISCARDS_PER_COMMAND: usize = 256;
@@ -165,7 +162,7 @@ impl Site {
             let is_filling = space.is_some_and(|space| space.free_bytes < space.total_bytes / 4);
             let has_grown = space.is_some_and(|space| written_bytes > space.total_bytes / 50);
             let is_tight = space.as_ref().and_then(shortfall).is_some();
-            if pressed_at.take_if(|at| at.elapsed() >= PRESSED_FOR).is_some()
+            if pressed_at.take_if(|at| at.elapsed() >= CLEARING_UP_LASTS).is_some()
                 || !is_filling && pressed_at.is_none()
             {
                 (horizon, has_history) = (Horizon::default(), true);
