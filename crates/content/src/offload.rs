@@ -72,6 +72,7 @@ impl Store {
     /// Makes this store the [owner](BucketAccess::Owner) of its objects, in place of whichever was.
     pub fn take_over_bucket(&self) -> Result<()> {
         let Some(remote) = &self.0.packs.remote else { return Ok(()) };
+        remote.doubt_listing();
         remote.probe()?;
         Ok(remote.fence.take_over()?)
     }

@@ -82,6 +82,8 @@ pub(crate) struct Remote {
     state: Mutex<BucketState>,
     /// Whether the bucket has [`forgotten`] packs that were not taken in at the start. `None` until it has been listed.
     has_forgotten: Mutex<Option<bool>>,
+    /// The pack that was last found missing. Each of its blobs is asked for, and one listing does for all.
+    last_missed: Mutex<Option<PackId>>,
 }
 
 /// The pack and length that a file's name stands for, if it is a stub.
@@ -105,12 +107,21 @@ impl Remote {
             lengths: lengths.into(),
             state: BucketState::Up.into(),
             has_forgotten: Mutex::default(),
+            last_missed: Mutex::default(),
         })
     }
 
     /// Notes that the start has taken in all [`forgotten`] packs.
     pub fn note_all_known(&self) {
         *self.has_forgotten.lock() = Some(false);
+    }
+
+    /// Has a copy list the bucket again before it relies on knowing all packs. The owner may have been running
+    /// beside it, and have moved old files into new packs.
+    pub fn doubt_listing(&self) {
+        if self.fence.last_access() == Some(BucketAccess::ReadOnly) {
+            self.has_forgotten.lock().take_if(|has_forgotten| !*has_forgotten);
+        }
     }
 
     pub fn state(&self) -> BucketState {
@@ -136,6 +147,12 @@ impl Remote {
     /// Asks once. `None` if the bucket has lost it.
     pub fn try_get(&self, pack: PackId, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let got = self.options.bucket.get(&self.key(pack), range);
+        if matches!(got, Ok(None)) {
+            let mut last_missed = self.last_missed.lock();
+            if last_missed.replace(pack) != Some(pack) {
+                self.doubt_listing();
+            }
+        }
         self.note(got.and_then(|got| if got.is_some() { Ok(got) } else { self.find_marker().map(|()| None) }))
     }
 

@@ -265,6 +265,37 @@ fn a_copy_elsewhere_only_reads_until_it_takes_over_and_then_the_original_does() 
 }
 
 #[test]
+fn a_running_copy_that_the_owner_has_outrun_reports_no_loss_and_takes_nothing_over_until_it_restarts() {
+    for reads_first in [true, false] {
+        let (dir, spare, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+        let store = open_on(dir.path(), &bucket);
+        let old = store.save(&noise(1, MIB / 8)).unwrap().content;
+        save_to_bucket(&store, 2);
+        drop(store);
+        copy_files(dir.path(), spare.path());
+        let [original, copy] = [&dir, &spare].map(|dir| open_on(dir.path(), &bucket));
+        copy.offload().unwrap();
+        let roots = |keep: &mut dyn FnMut(Content)| {
+            keep(old);
+            Ok(())
+        };
+        let mut waste = original.sweep(Effort::Thorough, roots).unwrap();
+        while original.compact(&mut waste).unwrap().is_some() {}
+
+        if reads_first {
+            let read = copy.without_waiting().get(old.into()).map(drop);
+            assert!(matches!(read, Err(Error::BucketDown)), "{read:?}");
+        }
+        let refusal = copy.take_over_bucket().unwrap_err().to_string();
+        assert!(refusal.contains("restart the node"), "{refusal}");
+        drop(copy);
+        let copy = open_on(spare.path(), &bucket);
+        copy.take_over_bucket().unwrap();
+        assert_reads(&copy, old, &noise(1, MIB / 8));
+    }
+}
+
+#[test]
 fn an_old_image_of_the_same_machine_adds_packs_and_deletes_none_however_often_it_starts() {
     let (dir, image, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
     save_to_bucket(&open_on(dir.path(), &bucket), 1);
