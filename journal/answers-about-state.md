@@ -58,3 +58,14 @@ called itself complete. A directory that the caller could not list was "committe
 node's last page for a minute.
 
 The tests are in `tools/e2e/tests/fleet/answers.rs` and `console.rs`.
+
+## An independent test
+
+Two answers about who did something were wrong, and both cost history on a full disk: see [the guarantee](history-guarantee.md#an-independent-test).
+So a removal is no longer left in another user's entry.
+
+These held, on three sites, with a vessel of three nodes cut off. A folder was `tentative` after a delete, a move into it, a `chmod`, an extended attribute, an emptying,
+a removed subfolder, and unsaved writes on another node. The primary, a third site and a follower aboard all called the other side's saves unknown. After the primary's
+restart its count to send was unknown and not zero, and a new leader aboard kept the right count. A node without a majority dated its report.
+
+A folder that a file has only been moved out of is `committed`, which is true of all that it holds. The console was read, and not run.

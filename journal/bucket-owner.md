@@ -23,3 +23,12 @@ compaction can take a pack from under a running copy, which then needs a restart
 **Two smaller faults** made a restored node misread its bucket. A listing ended at an empty page; it now follows continuation tokens, and
 uses an XML parser, since a token may hold escapes. And the first request, which is that listing, was signed by the node's own clock and
 never sent again; a refusal whose date shows the clock to be out is now signed anew.
+
+## An independent test
+
+| Tried, with a mock bucket | Outcome |
+|---|---|
+| A copy elsewhere saves and deletes, with a retention of 5 s, beside the live node | Held. It wrote nothing to the bucket. |
+| The live node compacts meanwhile | **Wrong answer.** The copy gave `EIO` and called the file damaged, so a sound backup seemed bad, and nothing kept it from taking the bucket in that state. A copy that only reads now lists again when a pack is missing, and before it takes over. If there are new packs it asks for a restart. |
+| The copy is restarted, with a pack of its own under a number that the live node has used | Held. Its old and new files all read. |
+| A copy with the same machine id and path, as in a container, saves and deletes | Held. It deleted nothing, but took the live node's next number. That pack stayed on the live node's disk, with a warning in the log and no alarm, until a restart. |

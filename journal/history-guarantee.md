@@ -35,3 +35,24 @@ have been left without room for the files. It now copies the files first.
 which old versions it ever had, and to count all that it lacks would refuse every removal on a vessel. So it counts those that no other site
 answers for. At first versions that full disks had given up counted too. Then every removal for a month after a full disk would have needed
 `--lose-files`, and taught people to add it. So the site log now notes when history last gave way.
+
+## An independent test
+
+The rule held wherever the history named the right users. It goes by who ended a version, and two ways of getting that wrong now cost bytes.
+
+| Tried | Outcome |
+|---|---|
+| Carol empties Alice's file with `: >`, writes over one and keeps it open, or commits to her SQLite database | **Lost.** The mount continued each save as the file's owner, so the version before was Alice's own to give up. It now continues as the saver. |
+| Carol moves a file of root's over Alice's, and root saves, closes or deletes that within two seconds | **Lost.** The removal shared root's entry, and root's deletes have no protection. Such a draft is now sealed first. |
+| A disk is tight for a moment, and then stays over three quarters full (by reading, and a unit test) | **Lost.** Whoever had saved over a file in that moment went on losing their new versions until a restart. That now ends after ten minutes. |
+| Carol deletes, and at once root removes, renames or changes the folder, or makes the name again; or root or Alice has the file open | Held |
+| She overwrites by mapping, hole punching, `truncate`, rename, exchange or a backup name, also through another node | Held |
+| She works on a vessel of three nodes, against Alice's edits and moves ashore, settles the conflict her way, and fills both sites; the vessel restarts | Held, on all three nodes that were asked. All named her. |
+| Root then deletes her output, and Bob writes 100 MB | Held: he got the room, and only her versions went. A killed node was then removed without `--lose-files`. |
+| She tries `retention 0s` and `node remove` | Refused |
+
+Not tried: real days and weeks, wrong clocks on a full disk, and Samba. Left as it is, from reading:
+
+- Anybody's writing gives up root's own new versions, which is less than P32 says. An older test demands it.
+- Once any disk of a site has given up history, removing a node that is down asks only about the fully protected versions from before that.
+- A draft that hides another site's change is not sealed early, so a removal in one can still pass for another user's.
