@@ -55,4 +55,5 @@ Not tried: real days and weeks, wrong clocks on a full disk, and Samba. Left as 
 
 - Anybody's writing gives up root's own new versions, which is less than P32 says. An older test demands it.
 - Once any disk of a site has given up history, removing a node that is down asks only about the fully protected versions from before that.
-- A draft that hides another site's change is not sealed early, so a removal in one can still pass for another user's.
+- A draft that hides another site's change, or has a file that was just given a backup's name, is not sealed early. A removal in one can still pass for
+  another user's. Sealing the second kind was tried, and the simulator showed that the backup became another file.

@@ -346,11 +346,13 @@ impl Tree<'_> {
         let Some(id) = file.ok().and_then(|file| view.record(file.seen.object).draft()) else { return };
         let Some(draft) = view.draft(id).filter(|it| it.uid != uid && !it.is_stuck) else { return };
         let sketches = draft.objects.iter().filter_map(|object| view.record(*object).sketch);
-        let has_removal =
-            sketches.flat_map(|it| it.slots).any(|slot| slot.shown_before().is_some() && slot.now.is_none());
+        let slots = Vec::from_iter(sketches.flat_map(|it| it.slots));
+        let has_removal = slots.iter().any(|slot| slot.shown_before().is_some() && slot.now.is_none());
+        // Sealing would make such a backup another file, under the caller's hands.
+        let is_mid_save = slots.iter().any(Slot::is_renamed_to_backup);
         let removes = matches!(call, Call::Rename { to, .. } if view.lookup(to.dir, &to.name).is_ok());
-        if (has_removal || removes) && view.may_seal_early(&draft) {
-            self.seal_after_waiting(id, journal);
+        if (has_removal || removes) && !is_mid_save && view.may_seal_early(&draft) {
+            self.seal(id, journal);
         }
     }
 

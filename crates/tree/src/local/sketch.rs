@@ -184,6 +184,15 @@ impl Slot {
         }
     }
 
+    /// Whether it has only been given its backup's name, which may be the first step of a save.
+    pub fn is_renamed_to_backup(&self) -> bool {
+        self.shown_before().zip(self.now.as_ref()).is_some_and(|(before, now)| {
+            before.seen == now.seen
+                && !self.vacancies.is_empty()
+                && hawser_rules::is_backup_of(&before.place.name, &now.place.name)
+        })
+    }
+
     /// The face as other sites may see it. It differs from `now` only in content that is held, and the rights to that.
     pub fn public(&self) -> Option<Face> {
         let now = self.now.clone()?;

@@ -4,7 +4,6 @@
 //! node cannot refill the name that it has just vacated. So such a draft also waits for the node's own stopwatch.
 
 use hawser_model::NodeId;
-use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
 use super::draft::Cause;
@@ -69,14 +68,7 @@ impl Tree<'_> {
     pub(super) fn make_backups(&mut self, id: DraftId) -> DraftId {
         let Some(mut edit) = Edit::of_draft(self, id) else { return id };
         let mut renamed = edit.slots();
-        renamed.retain(|slot| {
-            let slot = edit.slot(*slot);
-            slot.shown_before().zip(slot.now.as_ref()).is_some_and(|(before, now)| {
-                before.seen == now.seen
-                    && !slot.vacancies.is_empty()
-                    && is_backup_of(&before.place.name, &now.place.name)
-            })
-        });
+        renamed.retain(|slot| edit.slot(*slot).is_renamed_to_backup());
         if renamed.is_empty() {
             return id;
         }
