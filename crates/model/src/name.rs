@@ -115,9 +115,14 @@ fn fold_as_windows(text: &str) -> String {
     folded
 }
 
-/// Windows pairs two letters only if each is the other's one counterpart, and fits in 16 bits.
+/// Windows pairs two letters only if each is the other's one counterpart, and was so when its table was made.
 fn small_letter(letter: char) -> char {
-    let is_its_pair = |small: &char| letter.len_utf16() == 1 && small.to_uppercase().eq([letter]);
+    let is_unknown = matches!(
+        u32::from(letter),
+        0x37f | 0x524..=0x52f | 0x10c7..=0x1cbf | 0x2c2f | 0x2c70 | 0x2c7e | 0x2c7f | 0x2ceb..=0x2cf2
+            | 0xa660 | 0xa698..=0xa69b | 0xa78d..=0xa7ff | 0x10000..
+    );
+    let is_its_pair = |small: &char| !is_unknown && small.to_uppercase().eq([letter]);
     letter.to_lowercase().next().filter(is_its_pair).unwrap_or(letter)
 }
 
@@ -156,6 +161,9 @@ mod tests {
             ("\u{212a}", "k"),
             ("\u{fa19}", "\u{795e}"),
             ("\u{10400}", "\u{10428}"),
+            ("\u{1c92}\u{1c94}\u{1c9b}\u{1c98}", "გემი"),
+            ("\u{13a0}", "\u{ab70}"),
+            ("\u{a7b4}", "\u{a7b5}"),
         ] {
             assert!(!same(a, b), "{a} {b}");
         }
@@ -167,6 +175,6 @@ mod tests {
         let all = String::from_iter('\0'..=char::MAX);
         let hashes = [NameRules::Folded, NameRules::Windows]
             .map(|rules| blake3::hash(&rules.key(all.as_bytes())).to_hex()[..16].to_owned());
-        assert_eq!(hashes, ["91c0f530f32f9ed6", "a9c32d25d2b30147"]);
+        assert_eq!(hashes, ["91c0f530f32f9ed6", "2590d859183e5f71"]);
     }
 }
