@@ -35,6 +35,12 @@ At first that lost the site's moves and deletes. They can be read off the two st
 we have deleted, even if its tombstone is forgotten (`tree/src/local/rearrange.rs`). Attributes carry no timestamp, and the common state is gone, so nothing tells which side changed them.
 Taking the narrower of the two would undo the fleet's own later changes, which is the commoner case. They are still lost.
 
+A second reader tried that with moves that depend on each other: a swap, a parent put into its child, a name that is used again, and a folder emptied and removed.
+Those held. Three things did not. A move within a private project counted as one into it, so where it closed a loop with the fleet's move, both folders went to quarantine.
+A file that we had moved and the fleet had deleted was gone, though any other move outlives a delete; it is now saved again. And a move out of a private
+folder was repeated without the `chmod` that had made it safe; the file is now closed, as one that is saved again is. Not repeating that move would have lost it in silence.
+This was tried in the simulator only.
+
 ## Figures
 
 `hawser-bench --seed 1 transfer --files 300000 --changed 30`, with empty files. These are single runs on a shared machine with a load of over 30, so trust the bytes more than the times.

@@ -115,6 +115,7 @@ impl Adoption {
             for table in [Table::Staged, Table::Bases] {
                 adopt_some(tree, writer, (table, &[]), u64::MAX, Queued::Drop);
             }
+            let work = work.lacking_in(&tree.view(), |origin| summit.origin(origin).tip.lamport);
             let remade = tree.save_again(work, writer);
             arrangement.repeat(tree, &remade, writer);
         }

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Action, Lamport, Name, ObjectId, Op, Origin, Passage, Place, Seen, VersionId};
+use hawser_model::{
+    Action, AttrChange, Barriers, Lamport, Name, ObjectId, Op, Origin, Passage, Place, Seen, VersionId,
+};
 use hawser_rules::Branch;
 
 use crate::{Journal, Tree, View};
@@ -16,8 +18,9 @@ pub struct Arrangement {
     objects: BTreeSet<ObjectId>,
     /// The branches that were not deleted, each by its first version.
     living: BTreeSet<VersionId>,
-    /// Those of them that the fleet has not seen arrive at their places, each directory before what is in it.
-    moved: Vec<(ObjectId, Branch)>,
+    /// Those of them that the fleet has not seen arrive at their places, each directory before what is in it,
+    /// with what protected them there.
+    moved: Vec<(ObjectId, Branch, Barriers)>,
     /// The last entry that the site had of each origin.
     known: BTreeMap<Origin, Lamport>,
 }
@@ -39,10 +42,22 @@ impl View<'_> {
         let living = moved.iter().map(|(id, branch)| first_version(*id, branch)).collect();
         moved.retain(|(_, branch)| branch.arrival.lamport > latest(branch.arrival.origin));
         moved.sort_by_cached_key(|(_, branch)| self.lineage(branch.place.parent).len());
-        Arrangement { objects, living, moved, known }
+        let with_barriers = |(id, branch): (_, Branch)| {
+            let barriers = self.protection(&branch, branch.place.parent);
+            (id, branch, barriers)
+        };
+        Arrangement { objects, living, moved: moved.into_iter().map(with_barriers).collect(), known }
     }
 
-    fn living_branches<'a>(
+    /// What keeps people from `branch` if it is in `directory`.
+    fn protection(&self, branch: &Branch, directory: ObjectId) -> Barriers {
+        match branch.head.body.is_directory() {
+            true => self.barriers(directory).into_iter().chain(branch.attrs.barrier()).collect(),
+            false => self.barriers_of_file(&branch.attrs, directory),
+        }
+    }
+
+    pub(super) fn living_branches<'a>(
         &self,
         objects: impl IntoIterator<Item = &'a ObjectId>,
     ) -> Vec<(ObjectId, Branch)> {
@@ -55,12 +70,12 @@ impl View<'_> {
 impl Arrangement {
     /// Logs the moves and deletes. `remade` has the new id of each directory that the fleet lacked.
     pub fn repeat(self, tree: &mut Tree, remade: &BTreeMap<ObjectId, ObjectId>, journal: &mut dyn Journal) {
-        for (object, ours) in &self.moved {
+        for (object, ours, barriers) in &self.moved {
             let to = Place {
                 parent: *remade.get(&ours.place.parent).unwrap_or(&ours.place.parent),
                 ..ours.place.clone()
             };
-            if let Some(ops) = self.move_to(&tree.view(), *object, ours, to) {
+            if let Some(ops) = self.move_to(&tree.view(), *object, ours, barriers, to) {
                 journal.append(tree, ours.arrival.by.uid, ops);
             }
         }
@@ -79,11 +94,23 @@ impl Arrangement {
         }
     }
 
-    fn move_to(&self, view: &View, object: ObjectId, ours: &Branch, to: Place) -> Option<Vec<Op>> {
+    fn move_to(
+        &self,
+        view: &View,
+        object: ObjectId,
+        ours: &Branch,
+        barriers: &Barriers,
+        to: Place,
+    ) -> Option<Vec<Op>> {
         let mut branches = view.living_branches([&object]).into_iter().map(|(_, branch)| branch);
         let theirs =
             branches.find(|it| first_version(object, it) == first_version(object, ours) && it.place != to)?;
         view.object(to.parent)?;
+        // The change that made it safe to move there may be among the entries that are gone.
+        let (here, there) =
+            (view.protection(&theirs, theirs.place.parent), view.protection(&theirs, to.parent));
+        let closing = (!barriers.is_subset(&there) && !here.is_subset(&there))
+            .then(|| Action::SetAttrs(vec![AttrChange::LimitMode(0o700)]));
         let from = match self.knew(theirs.arrival.origin, theirs.arrival.lamport) {
             true => theirs.place,
             // Where both moved it from is not kept. Any place at which it is not has the same effect.
@@ -91,13 +118,13 @@ impl Arrangement {
                 Place { name: Name::new(object.to_string()).expect("an id is a valid name"), ..theirs.place }
             }
         };
-        // Nor is it known which private directories the mover could enter, so the move takes no work out of any.
-        let entered = if from.parent == to.parent { Default::default() } else { view.barriers(to.parent) };
-        let passage = Passage { entered, ..Passage::default() };
+        // Nor is it known which other private directories the mover could enter, so the move takes no work out of any.
+        let entered = if from.parent == to.parent { Barriers::new() } else { view.barriers(to.parent) };
+        let passage = Passage { left: &view.barriers(from.parent) & &entered, entered };
         let seen = Seen { object, version: theirs.head.id };
         let moved = Action::Move { from, to, pin: ours.pinned_from.is_some(), passage };
         let guard = view.guard_for_move(seen, &moved);
-        Some([moved].into_iter().chain(guard).map(|action| Op { seen, action }).collect())
+        Some(closing.into_iter().chain([moved]).chain(guard).map(|action| Op { seen, action }).collect())
     }
 
     /// Whether the fleet has done nothing to it that this site had not seen.

@@ -13,12 +13,26 @@ use crate::{Journal, Tree, View};
 /// What is to be saved again, each directory before what is in it, with the barriers that it was behind.
 pub struct Rescued(pub(crate) Vec<(Barriers, Face)>);
 
+impl Rescued {
+    /// Leaves out what was only moved, if the `fleet` still has it: [that move](super::Arrangement) can be repeated.
+    pub fn lacking_in(mut self, fleet: &View, latest: impl Fn(Origin) -> Lamport) -> Self {
+        self.0.retain(|(_, face)| {
+            is_new(face, &latest) || fleet.living_branches([&face.seen.object]).is_empty()
+        });
+        self
+    }
+}
+
+fn is_new(face: &Face, latest: impl Fn(Origin) -> Lamport) -> bool {
+    face.saved_at > latest(face.seen.version.origin)
+}
+
 impl View<'_> {
-    /// The shown versions of `objects` that were saved after the fleet's `latest` entry of their origin.
+    /// The shown versions of `objects` that were saved or moved after the fleet's `latest` entry of that origin.
     pub fn rescue(&self, objects: Vec<ObjectId>, latest: impl Fn(Origin) -> Lamport) -> Rescued {
         let faces = BTreeSet::from_iter(objects).into_iter().flat_map(|id| self.record(id).faces(id));
-        let mut faces: Vec<Face> =
-            faces.filter(|face| face.saved_at > latest(face.seen.version.origin)).collect();
+        let is_moved = |face: &Face| face.arrival.lamport > latest(face.arrival.origin);
+        let mut faces = Vec::from_iter(faces.filter(|face| is_new(face, &latest) || is_moved(face)));
         faces.sort_by_cached_key(|face| self.path(face.ino).map(|path| path.len()));
         Rescued(faces.into_iter().map(|face| (self.barriers(face.place.parent), face)).collect())
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_model::{Attrs, Body, FleetChange, Name, SealedAuthority, Time, codec};
+use hawser_model::{AttrChange, Attrs, Body, Content, FleetChange, Name, SealedAuthority, Time, codec};
 use hawser_replica::transfer::{self, Answer, Inquiry, Question, Step, Summit, TransferError};
 use hawser_replica::{Command, EFFORT, Exchange, Log, Message, Refusal, Reply, take_over};
 use hawser_sim::history::PRIMARY;
@@ -445,4 +445,122 @@ fn such_a_site_also_moves_and_deletes_again_what_the_fleet_has_left_alone() {
     );
     assert!(!["renamed", "filed", "ours", "deleted"].into_iter().any(has), "{tree}");
     assert!(view.conflicts().iter().any(|record| record.wanted == Some(vec![top("ours").name])));
+}
+
+const TOP: &str = "yard 0";
+
+/// In [`TOP`], does `mkdir PATH`, `make PATH`, `mv FROM TO`, `rm PATH`, `rmdir PATH` and `close PATH`, with semicolons between.
+fn play(site: &mut Replica, script: &str) {
+    for line in script.split_terminator("; ") {
+        let (view, words) = (View::new(&site.rows), Vec::from_iter(line.split(' ')));
+        let find = |at: At| view.lookup(at.dir, &at.name).unwrap().ino;
+        let at = |word: usize| {
+            let names = [TOP]
+                .into_iter()
+                .chain(words[word].split('/'))
+                .map(|name| At { dir: Ino::ROOT, name: Name::new(name).unwrap() });
+            names.reduce(|above, next| At { dir: find(above), ..next }).unwrap()
+        };
+        let create = |body, mode| {
+            let attrs = Attrs::new(mode, 7001, 7000);
+            Call::Create { at: at(1), body, attrs, held_by: None, basis: None }
+        };
+        let call = match words[0] {
+            "mkdir" => create(Body::Directory, 0o755),
+            "make" => create(Body::File(Content::EMPTY), 0o644),
+            "mv" => {
+                let (from, to, mode) = (at(1), at(2), RenameMode::Replace);
+                Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false }
+            }
+            "rm" => Call::Unlink(at(1), None),
+            "rmdir" => Call::RemoveDir(at(1)),
+            "close" => {
+                Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::LimitMode(0o700)], atime: None }
+            }
+            other => panic!("{other}"),
+        };
+        drop(view);
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    }
+}
+
+/// After `common`, a site does `ours`, and a fleet that is restored to that moment does `theirs`. Both drop their commits, and then meet.
+/// Returns the fleet's paths, with a `!` after each that is closed to all but its owner.
+fn after_two_lives(common: &str, ours: &str, theirs: &str) -> String {
+    let settle = |[primary, a, b, c]: &mut [Replica; 4]| truncate(primary, &mut [a, b, c]);
+    let mut fleet = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
+    make_directories(&mut fleet[0], "yard", 1);
+    play(&mut fleet[0], common);
+    settle(&mut fleet);
+    let mut restored = fleet.clone();
+    play(&mut fleet[1], ours);
+    settle(&mut fleet);
+
+    for (site, nonce) in restored.iter_mut().zip(100..) {
+        site.execute(&Command::Restart { nonce, cold: true }).unwrap();
+    }
+    restored[0].execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    play(&mut restored[0], theirs);
+    make_directories(&mut restored[0], "kept", 50);
+    settle(&mut restored);
+
+    let site = &mut fleet[1];
+    site.execute(&Command::Restart { nonce: 200, cold: true }).unwrap();
+    assert_eq!(transfer(site, &restored[2], usize::MAX).1, Ok(Reply::Done));
+    site.trade(&mut restored[0]);
+    let [here, there] = [&*site, &restored[0]].map(|site| {
+        let view = View::new(&site.rows);
+        let spell = |path: &str| {
+            let item = |dir, name| view.lookup(dir, &Name::new(name).unwrap()).unwrap();
+            let ino = path.split('/').fold(Ino::ROOT, |dir, name| item(dir, name).ino);
+            let is_closed = view.stat(ino).unwrap().attrs.mode & 0o077 == 0;
+            format!("{}{}", path.replacen(&format!("{TOP}/"), "", 1), if is_closed { "!" } else { "" })
+        };
+        let tree = Tree::read(&view).unwrap();
+        let paths = tree.nodes().map(|it| &it.path).filter(|it| it.starts_with(&format!("{TOP}/")));
+        let mut paths = Vec::from_iter(paths.map(|it| spell(it)));
+        paths.sort();
+        paths.join(" ")
+    });
+    assert_eq!(here, there);
+    there
+}
+
+fn expect_after_two_lives(stories: &[[&str; 4]]) {
+    let outcomes = stories.iter().map(|[common, ours, theirs, _]| after_two_lives(common, ours, theirs));
+    assert_eq!(Vec::from_iter(outcomes), Vec::from_iter(stories.iter().map(|[.., tree]| *tree)));
+}
+
+#[test]
+fn repeated_moves_and_deletes_may_depend_on_each_other() {
+    expect_after_two_lives(&[
+        ["mkdir a; make a/1; mkdir b; make b/2", "mv a t; mv b a; mv t b", "", "a a/2 b b/1"],
+        ["mkdir a; mkdir a/b", "mv a/b b; mkdir b/new; mv a b/new/a", "", "b b/new b/new/a"],
+        ["mkdir a; make a/1", "mv a old; mkdir a; make a/2", "", "a a/2 old old/1"],
+        ["make a", "mv a first; make a", "", "a first"],
+        ["mkdir a; make a/1", "rm a/1; rmdir a; mkdir a; make a/2", "", "a a/2"],
+        ["mkdir a; make a/1; make a/2", "mv a/1 1; rm a/2; rmdir a", "", "1"],
+        ["mkdir a; make a/1", "rm a/1; rmdir a", "make a/2", "a a/2"],
+        ["make a; make b", "mv a b", "", "b"],
+        ["mkdir a; mkdir b", "mv a b/a", "mv b a/b", "a a/b"],
+    ]);
+}
+
+#[test]
+fn what_such_a_site_has_moved_outlives_the_fleets_delete() {
+    expect_after_two_lives(&[
+        ["make a; make b; mkdir filed", "mv a filed/a", "rm a; rm b", "filed filed/a"],
+        ["mkdir a; make a/1", "mv a b; make b/2", "rm a/1; rmdir a", "b b/2"],
+    ]);
+}
+
+#[test]
+fn a_repeated_move_opens_nothing_that_a_lost_change_of_mode_had_closed() {
+    let common = "mkdir home; close home; make home/pay; mkdir staff";
+    expect_after_two_lives(&[
+        [common, "close staff; mv home/pay staff/pay", "", "home! staff staff/pay!"],
+        [common, "close home/pay; mv home/pay pay", "", "home! pay! staff"],
+        [common, "mv home/pay staff/pay", "", "home! staff staff/pay"],
+    ]);
 }
