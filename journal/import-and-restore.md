@@ -45,9 +45,25 @@ names from that site's earlier entries leave the date alone. No operation change
 - Ignoring names within a few seconds of the dating. That is wrong for `touch -d 2009 dir; touch dir/new`.
 - Repeating the date with each file that is sealed after it. A new file lingers for 250 ms, so that would add an operation to nearly every file of a bulk copy. Instead, dating a directory seals the new files in it first.
 
-The row is local, so a site that adopts a whole state does not get it. Mending that takes a new operation. A delete that is still a draft when its directory is dated also moves the date at other sites.
+The row is local, so a site that adopts a whole state does not get it. Mending that takes a new operation.
 
 ## Private files during an import
 
 An archive may say last that a directory is private. Closing the files afterwards left them readable meanwhile, and for good if the run was broken off. Making them closed and opening them later would
 make a second run find them with other rights. So they wait in memory, and a new directory waits as a closed placeholder, which keeps memory small for the usual `tar c a b`.
+
+## A second reader's trial
+
+A tree of 126 things was compared with its source at two sites, to the nanosecond where the format has that: names that are not UTF-8, have a newline or 255 bytes, or look like locks, logs and conflict copies;
+60 levels; ids over 2^31; times before 1970 and after 2038; linked symlinks; default lists and capabilities. It held from a directory, from GNU tar (pax, gnu, incremental, depth first, and read from a mount),
+bsdtar, busybox, pax and Python, on a second import, after four cuts, and through `rm -r` and a restore. So did `git archive`, `tar u`, cut and damaged streams of each compression, and
+202,000 entries, depth first, with the node killed on the way.
+
+Two dates were wrong, with status 0:
+
+- **After `rsync --delete`**, or `tar` with a symlink that it puts off, other sites showed today. A delete is a draft for two seconds, so it was logged after the date. Sealing it early could cut a save in two.
+  So a draft that changes names in a folder which its site has dated meanwhile is followed by that date again. New files are sealed first, as before, so a bulk copy pays nothing.
+- **After an interrupted restore** of 10,000 things, 41 folders had today's date: a run dated only those that it had made. It now dates each that stands for a deleted one and holds nothing else.
+
+Left as it is: a second import says nothing of an attribute that the source has lost since the first, and a bzip2 stream with a damaged first block may be called "not a tar archive".
+The compression libraries are under MIT, Apache 2.0, Zlib, 0BSD and bzip2's licence.

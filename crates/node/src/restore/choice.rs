@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::iter::successors;
 
 use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
-use hawser_tree::{Branch, Companion, Imported, Item, Page, Remains, View, attributed_name};
+use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attributed_name};
 
 use super::DENIED;
 use crate::access::Caller;
@@ -169,14 +170,8 @@ pub(super) fn contents(
     };
     contents.left_out.extend(contents.files.extract_if(.., is_stale).map(|(name, _)| (name, STALE_LOG)));
 
-    let mut page = view.list(dir.ino, None, NAMES_AT_ONCE).ok();
-    while let Some(Page { names, next }) = page {
-        let dirs = names.into_iter().filter(|listed| listed.kind == Kind::Directory);
-        contents
-            .shown_dirs
-            .extend(dirs.filter_map(|listed| Some((listed.name, view.stat(listed.ino).ok()?))));
-        page = next.and_then(|next| view.list(dir.ino, Some(&next), NAMES_AT_ONCE).ok());
-    }
+    let dirs = list(view, dir).filter(|listed| listed.kind == Kind::Directory);
+    contents.shown_dirs.extend(dirs.filter_map(|listed| Some((listed.name, view.stat(listed.ino).ok()?))));
     contents
 }
 
@@ -201,6 +196,21 @@ pub(super) fn date_of(view: &View, directory: &Remains) -> Time {
     let dated = view.dated_at(id).unwrap_or(head.lamport);
     let later = view.remains(id, None).map(|it| it.branch.arrival).filter(|it| it.lamport > dated);
     later.map(|it| Time::from_parts(it.by.seconds, 0)).max().unwrap_or(head.mtime)
+}
+
+/// Whether `dir` is a new directory with nothing in it but what `old` had, as a restore makes it, or leaves it if interrupted.
+pub(super) fn is_remake(view: &View, dir: &Item, old: &Remains) -> bool {
+    let was_in_old = |listed: Listed| {
+        let mut gone = view.remains(old.seen.object, Some(&listed.name));
+        view.stat(listed.ino).is_ok_and(|item| gone.any(|it| it.branch.head.body == item.body))
+    };
+    dir.seen.object != old.seen.object && list(view, dir).all(was_in_old)
+}
+
+fn list(view: &View, dir: &Item) -> impl Iterator<Item = Listed> {
+    let first = view.list(dir.ino, None, NAMES_AT_ONCE).ok();
+    let pages = successors(first, |page| view.list(dir.ino, Some(page.next.as_ref()?), NAMES_AT_ONCE).ok());
+    pages.flat_map(|page| page.names)
 }
 
 /// The last of `deleted`, which has the latest first, to have been shown under the name itself and not as a copy.

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use self::choice::{
-    Contents, Line, contents, date_of, directories, goods, holder, is_directory, names_beside,
+    Contents, Line, contents, date_of, directories, goods, holder, is_directory, is_remake, names_beside,
 };
 use crate::RestoreReport;
 use crate::access::Caller;
@@ -60,8 +60,8 @@ struct Restorer<'a> {
     caller: &'a Caller,
     progress: &'a watch::Sender<Waiting>,
     report: RestoreReport,
-    /// The directories that it has made, with the times that they are to have once they are filled.
-    dates: Vec<(Ino, Time)>,
+    /// The directories that it or an interrupted one has made, with the times that they are to have once they are filled.
+    dates: BTreeMap<Ino, Time>,
 }
 
 /// A shown directory that is to be filled.
@@ -102,7 +102,7 @@ impl Node {
             self.wan.await_logged(|_| true).await;
         }
         let report = RestoreReport { path: spell(path), ..RestoreReport::default() };
-        let mut restorer = Restorer { node: self, caller, progress, report, dates: Vec::new() };
+        let mut restorer = Restorer { node: self, caller, progress, report, dates: BTreeMap::new() };
         let outcome = restorer.run(path, what).await.and(restorer.set_dates().await);
         outcome.map(|()| restorer.report).map_err(|error| format!("{}: {error}", spell(path)))
     }
@@ -284,11 +284,14 @@ impl Restorer<'_> {
                 if name != *old.name() {
                     self.note_other_name(&path);
                 }
-                let made =
-                    |view: &View| Some((view.lookup(parent.dir.ino, &name).ok()?.ino, date_of(view, old)));
-                self.dates.extend(self.read(made));
             }
             if let Some(dir) = self.read(|view| view.lookup(parent.dir.ino, &name).ok()).filter(fits) {
+                let may_date = self.caller.is_administrator() || self.caller.uid == dir.attrs.uid;
+                if may_date && !self.dates.contains_key(&dir.ino) {
+                    let date =
+                        |view: &View| is_remake(view, &dir, old).then(|| (dir.ino, date_of(view, old)));
+                    self.dates.extend(self.read(date));
+                }
                 return Ok(Target { dir, path, predecessors: vec![old.seen.object] });
             }
         }
@@ -370,10 +373,10 @@ impl Restorer<'_> {
 
     async fn set_dates(&self) -> Result<(), String> {
         let call =
-            |&(ino, time): &_| Call::SetAttrs { ino, changes: vec![AttrChange::Mtime(time)], atime: None };
-        for dates in self.dates.chunks(FILES_AT_ONCE) {
+            |&(&ino, &time): &_| Call::SetAttrs { ino, changes: vec![AttrChange::Mtime(time)], atime: None };
+        for dates in Vec::from_iter(&self.dates).chunks(FILES_AT_ONCE) {
             let calls =
-                self.read(|view| dates.iter().filter(|it| view.stat(it.0).is_ok()).map(call).collect());
+                self.read(|view| dates.iter().filter(|it| view.stat(*it.0).is_ok()).map(call).collect());
             self.node.carry_out(self.caller, Plan { calls, ..Plan::default() }).await?;
         }
         Ok(())

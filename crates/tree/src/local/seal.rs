@@ -85,7 +85,13 @@ impl Tree<'_> {
         if !ops.is_empty() {
             journal.append(self, uid, ops);
         }
+        let places = sealed
+            .iter()
+            .flat_map(|(_, slots)| slots)
+            .map(|(slot, face)| [slot.shown_before(), face.as_ref()].map(|it| it.map(|it| &it.place)));
+        let listed = places.filter(|[was, is]| was != is).flatten().flatten().map(|it| it.parent).collect();
         sealed.into_iter().for_each(|(object, slots)| self.thaw(id, object, slots));
+        self.repeat_dates(&listed, uid, journal);
     }
 
     /// Adds the operations for one slot, and returns it with the face that they give it.

@@ -5,12 +5,14 @@
 //!
 //! So `cp -a` dates a folder 2009 after filling it, and a vessel still shows 2009 when the last file lands there a day later.
 
-use hawser_model::{Action, Added, AttrChange, Entry, Lamport, ObjectId, SiteId, Time};
+use std::collections::BTreeSet;
+
+use hawser_model::{Action, Added, AttrChange, Entry, Lamport, ObjectId, Op, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
-use crate::{Event, Tree, View};
+use crate::{Event, Journal, Tree, View};
 
 /// One row of `Table::Listed`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -60,6 +62,27 @@ impl Tree<'_> {
                 self.set_date(id, dated_by);
                 self.view().inodes_of(id).into_iter().for_each(|ino| self.touched.add(Event::Inode(ino)));
             }
+        }
+    }
+
+    /// For `directories` in which the last entry has changed names. If this site has dated one while that was a draft, as
+    /// `rsync --delete` does, the log has the two the wrong way round. So the date is logged again.
+    pub(crate) fn repeat_dates(
+        &mut self,
+        directories: &BTreeSet<ObjectId>,
+        uid: u32,
+        journal: &mut dyn Journal,
+    ) {
+        let view = self.view();
+        let repetition = |&id: &ObjectId| {
+            view.listing(id).filter(|it| it.is_dated)?.dated_by.filter(|(_, site)| *site == view.site())?;
+            let record = Some(view.record(id)).filter(|it| it.draft().is_none())?;
+            let face = record.faces(id).into_iter().find(|it| it.removed_by.is_none())?;
+            Some(Op { seen: face.seen, action: Action::SetAttrs(vec![AttrChange::Mtime(face.mtime)]) })
+        };
+        let ops = Vec::from_iter(directories.iter().filter_map(repetition));
+        if !ops.is_empty() {
+            journal.append(self, uid, ops);
         }
     }
 
