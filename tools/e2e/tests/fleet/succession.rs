@@ -36,7 +36,8 @@ fn holds(lab: &Lab, at: &str, name: &str, seed: u64) -> bool {
 }
 
 fn is_committed(lab: &Lab, at: &str, name: &str) -> bool {
-    succeeded(run(lab, at, &format!("status {name} --json"))).contains("committed")
+    let status = succeeded(run(lab, at, &format!("status {name} --json")));
+    serde_json::from_str::<serde_json::Value>(&status).unwrap()["state"] == "committed"
 }
 
 fn taken_back(lab: &Lab, site: &str) -> u64 {
