@@ -104,6 +104,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Shaping links in user space](lab-shaping.md)
 - [What the lab's links lacked](lab-links.md)
 - [A fresh machine](fresh-machine.md)
+- [Where the tests' time went](test-time.md)
 - [What new testers found](testers.md)
 - [Changes to what tests demand, since db3f671](test-changes.md)
 - [What the documents admitted at 0e48e28](admitted.md)
