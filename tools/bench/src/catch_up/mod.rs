@@ -1,5 +1,7 @@
 //! The catch-up benchmark. `journal/main-job.md` says what it measures and why.
 
+pub mod fleet;
+mod notes;
 mod people;
 mod seeding;
 
@@ -114,7 +116,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     }
     let operations = |side| if side == SHORE { counts.shore_operations } else { counts.vessel_operations };
     let sides: Vec<_> =
-        sites.iter().enumerate().map(|(side, site)| (lab.mount(site), operations(side))).collect();
+        sites.iter().enumerate().map(|(side, site)| (vec![lab.mount(site)], operations(side))).collect();
     let ready = |side: usize| {
         seeding.iter().filter(|_| side != SHORE).try_for_each(|seeding| seeding.start(&sites[side]))
     };

@@ -78,6 +78,6 @@ fn repeat(
     Ok(latencies)
 }
 
-fn content(path: &Path) -> Vec<u8> {
+pub fn content(path: &Path) -> Vec<u8> {
     format!("{}\n", path.display()).bytes().cycle().take(SAVE_BYTES).collect()
 }

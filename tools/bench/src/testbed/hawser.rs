@@ -4,6 +4,7 @@ use anyhow::Result;
 use hawser_lab::Lab;
 
 use super::{Driver, PATIENCE, at_each_site};
+use crate::measure::each_at_once;
 
 pub struct Hawser;
 
@@ -14,6 +15,16 @@ impl Driver for Hawser {
             Some(from) => Ok(lab.wait(site, &["--site", from], PATIENCE)?),
             None => Ok(lab.wait(site, &[], PATIENCE)?),
         })
+    }
+
+    fn deliver_among(&self, lab: &Lab, sites: &[String]) -> Result<()> {
+        if sites == lab.sites() {
+            return self.deliver(lab, None);
+        }
+        let others =
+            |site| sites.iter().filter(move |other| *other != site).flat_map(|other| ["--site", other]);
+        let waiting = sites.iter().filter(|_| sites.len() > 1);
+        each_at_once(waiting, |site| Ok(lab.wait(site, &Vec::from_iter(others(site)), PATIENCE)?)).map(drop)
     }
 
     fn follow(&self, _: &Lab, _: &str) -> Result<()> {

@@ -52,6 +52,12 @@ trait Driver: Sync {
     /// Returns once every site has what was saved before the call.
     fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()>;
 
+    /// The same among `sites` alone.
+    fn deliver_among(&self, lab: &Lab, sites: &[String]) -> Result<()> {
+        ensure!(sites == lab.sites(), "this system cannot leave a site out");
+        self.deliver(lab, None)
+    }
+
     /// From now on, delivers changes without being asked.
     fn follow(&self, lab: &Lab, from: &str) -> Result<()>;
 
@@ -111,11 +117,17 @@ impl Testbed {
 
     /// Delivers what has been written, and gives each site its own link.
     pub fn leave_port(&self) -> Result<()> {
+        self.leave_port_without(&[])
+    }
+
+    /// The same, while the sites in `away` are cut off.
+    pub fn leave_port_without(&self, away: &[String]) -> Result<()> {
+        let present = Vec::from_iter(self.lab.sites().into_iter().filter(|site| !away.contains(site)));
         self.prepare()?;
-        self.deliver_all()?;
+        self.deliver_among(&present)?;
         self.sites.iter().try_for_each(|site| self.lab.reshape(&site.name, site.link))?;
         self.driver.reconnect(&self.lab)?;
-        self.deliver_all()
+        self.deliver_among(&present)
     }
 
     /// Where a site shows the tree.
@@ -131,6 +143,11 @@ impl Testbed {
     /// Returns once every site has what was saved at any before [`Self::prepare`].
     pub fn deliver_all(&self) -> Result<()> {
         self.driver.deliver(&self.lab, None)
+    }
+
+    /// The same among `sites` alone.
+    pub fn deliver_among(&self, sites: &[String]) -> Result<()> {
+        self.driver.deliver_among(&self.lab, sites)
     }
 
     /// From now on, what is saved at `from` is delivered without asking.

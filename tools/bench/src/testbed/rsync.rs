@@ -37,18 +37,16 @@ impl Rsync {
 
 impl Driver for Rsync {
     fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()> {
-        let sites = lab.sites();
-        let pull = |to: &str, from: &str, options: &[&str]| {
-            run_to_end(pull_with(lab.command(to, "rsync"), lab, to, from, options)).map(drop)
-        };
-        if let Some(from) = from {
-            return at_each_site(lab, |to| if to == from { Ok(()) } else { pull(to, from, &ONE_WAY) });
-        }
+        let Some(from) = from else { return self.deliver_among(lab, &lab.sites()) };
+        at_each_site(lab, |to| if to == from { Ok(()) } else { pull(lab, to, from, &ONE_WAY) })
+    }
+
+    fn deliver_among(&self, lab: &Lab, sites: &[String]) -> Result<()> {
         // The first site is the hub. A second round passes on what it got in the first.
         let (hub, spokes) = sites.split_first().expect("a lab has a site");
         for _ in 0..spokes.len().min(2) {
             let pairs = spokes.iter().flat_map(|spoke| [(hub, spoke), (spoke, hub)]);
-            each_at_once(pairs, |(to, from)| pull(to, from, &BOTH_WAYS))?;
+            each_at_once(pairs, |(to, from)| pull(lab, to, from, &BOTH_WAYS))?;
         }
         Ok(())
     }
@@ -60,6 +58,10 @@ impl Driver for Rsync {
             start_daemon(lab, to, pull_with(again_and_again, lab, to, from, &ONE_WAY[..1]))
         })
     }
+}
+
+fn pull(lab: &Lab, to: &str, from: &str, options: &[&str]) -> Result<()> {
+    run_to_end(pull_with(lab.command(to, "rsync"), lab, to, from, options)).map(drop)
 }
 
 fn pull_with(mut command: Command, lab: &Lab, to: &str, from: &str, options: &[&str]) -> Command {

@@ -86,12 +86,12 @@ impl Syncthing {
         )
     }
 
-    /// Whether all sites know of the same files, have them, and have heard that from each other.
-    fn is_complete(&self, lab: &Lab) -> Result<bool> {
+    /// Whether `sites` know of the same files, have them, and have heard that from each other.
+    fn is_complete(&self, lab: &Lab, sites: &[String]) -> Result<bool> {
         let mut sizes = Vec::new();
-        for site in self.devices.keys() {
+        for site in sites {
             let connections = ask(lab, site, "GET system/connections", "")?;
-            for (peer, id) in &self.devices {
+            for (peer, id) in self.devices.iter().filter(|(peer, _)| sites.contains(peer)) {
                 // It refuses while the folder starts.
                 let request = format!("GET db/completion?folder=tree&device={id}");
                 let Ok(state) = ask(lab, site, &request, "") else { return Ok(false) };
@@ -109,7 +109,11 @@ impl Syncthing {
 impl Driver for Syncthing {
     fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()> {
         from.map_or(Ok(()), |from| scan(lab, from))?;
-        poll(PATIENCE, || self.is_complete(lab))?.map(drop).context("Syncthing did not finish")
+        self.deliver_among(lab, &lab.sites())
+    }
+
+    fn deliver_among(&self, lab: &Lab, sites: &[String]) -> Result<()> {
+        poll(PATIENCE, || self.is_complete(lab, sites))?.map(drop).context("Syncthing did not finish")
     }
 
     fn follow(&self, lab: &Lab, from: &str) -> Result<()> {

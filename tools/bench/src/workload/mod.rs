@@ -75,18 +75,19 @@ impl Workload {
         self.projects.par_chunks(self.projects.len().div_ceil(16)).with_max_len(1).try_for_each(import)
     }
 
-    /// Has each side make its number of operations under its root. Shore comes first.
+    /// Has each side make its number of operations under its roots, which take the projects in turn. Shore comes first.
     /// A side begins once `ready` has returned for it.
     pub fn work(
         &mut self,
-        sides: &[(PathBuf, usize)],
+        sides: &[(Vec<PathBuf>, usize)],
         ready: impl Fn(Side) -> Result<()> + Sync,
     ) -> Result<()> {
         let (seed, writer): (u64, _) = (self.rng.random(), &self.writer);
-        let side = |(side, (root, operations)): (Side, &(PathBuf, usize))| -> Result<Vec<Shift>> {
+        let side = |(side, (roots, operations)): (Side, &(Vec<PathBuf>, usize))| -> Result<Vec<Shift>> {
             let (count, shares) = (self.projects.len(), shares(*operations, self.projects.len(), 0.6));
             let shift = |(n, project): (usize, &Project)| {
                 let seed = seed.wrapping_add((side * count + n) as u64);
+                let root = &roots[n % roots.len()];
                 let shift = Shift::work(project, side, shares[n], root, writer, seed);
                 shift
                     .map(|shift| (n, shift))
@@ -159,7 +160,7 @@ mod tests {
         let root = dir.path();
         let mut workload = Workload::new(1, 64, 600, 1);
         workload.populate(root).unwrap();
-        workload.work(&[(root.to_owned(), 600), (root.to_owned(), 0)], |_| Ok(())).unwrap();
+        workload.work(&[(vec![root.to_owned()], 600), (vec![root.to_owned()], 0)], |_| Ok(())).unwrap();
         assert_eq!(workload.check(root).unwrap(), 0);
         assert!(workload.floor_bytes(SHORE).unwrap() > workload.floor_bytes(1).unwrap());
 
