@@ -1,0 +1,31 @@
+//! The ways to pack a text. Each takes any text and any arguments, and at worst makes nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::guarded;
+use crate::zlib::{Deflater, Settings};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Codec {
+    Zlib(Settings),
+    /// Deflate, with the places where it differs from a prediction.
+    Preflate(Vec<u8>),
+}
+
+impl Codec {
+    pub fn pack(&self, text: &[u8]) -> Option<Vec<u8>> {
+        guarded(|| match self {
+            Self::Zlib(settings) => {
+                let mut packed = Vec::new();
+                Deflater::new(*settings)?.deflate(text, true, &mut packed);
+                Some(packed)
+            }
+            Self::Preflate(corrections) => preflate_rs::recreate_whole_deflate_stream(text, corrections).ok(),
+        })
+    }
+
+    /// Itself, if it makes `packed` from `text`.
+    pub fn checked(self, text: &[u8], packed: &[u8]) -> Option<Self> {
+        (self.pack(text)? == packed).then_some(self)
+    }
+}

@@ -1,0 +1,90 @@
+//! Undoes the compression inside a file, and rebuilds the very same bytes.
+//!
+//! In the *expanded form* of a file, a small edit is a small difference. Every function here depends only on
+//! its input and on [`FORM`], so two sites get the same [`base`] from the same old version. To send an edit:
+//!
+//! ```text
+//! sender:    streams = list(old);  kept = expand(new, streams) -> form;  base(old, kept) -> base
+//!            sends kept, and form as a delta against base
+//! receiver:  base(old, kept) -> base;  applies the delta;  rebuild(form) -> new
+//! ```
+//!
+//! A stream that both versions have is *kept*: it stays packed in the form and in the base, and costs no work.
+//! All four functions stream, within the [`limits`]. A stream that breaks one, or cannot be reproduced, stays as it is.
+
+mod codec;
+mod deflate;
+mod find;
+mod form;
+mod kept;
+pub mod limits;
+mod long;
+mod walk;
+mod window;
+mod zlib;
+
+use std::io::{self, Read, Write};
+
+pub use kept::{Kept, Streams};
+use walk::{Goal, Walk};
+
+/// The version of the form and of the base. Sites whose versions differ must exchange plain bytes.
+pub const FORM: u8 = 1;
+
+/// How much of a file's start [`may_gain`] wants to see.
+pub const HEAD_BYTES: usize = 4096;
+
+/// What [`expand`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Expanded {
+    /// The size of the file.
+    pub file_bytes: u64,
+    /// The size of the form.
+    pub form_bytes: u64,
+    /// How much of the file was unpacked. If that is little, the form gains little.
+    pub opened_bytes: u64,
+    /// How much of the form only says how to pack it again.
+    pub recipe_bytes: u64,
+    /// What [`base`] must be told, at both sites.
+    pub kept: Kept,
+}
+
+/// Whether a file that starts with `head` is of a kind that expands. If not, it is not worth reading.
+pub fn may_gain(head: &[u8]) -> bool {
+    find::is_known(&head[..head.len().min(HEAD_BYTES)])
+}
+
+/// Lists the streams of an old version. This only unpacks, and so is quick.
+pub fn list(mut old: impl Read) -> io::Result<Streams> {
+    let mut streams = Streams::default();
+    Walk::new(Goal::List(&mut streams), &mut io::sink()).file(&mut old)?;
+    Ok(streams)
+}
+
+/// Writes the expanded form of `file`. Each stream in it has been packed again and compared.
+///
+/// `old` is from [`list`], or the default if the receiver has no older version.
+pub fn expand(mut file: impl Read, old: &Streams, mut form: impl Write) -> io::Result<Expanded> {
+    let mut shared = kept::Shared::new(old);
+    let expanded = Walk::new(Goal::Form(&mut shared), &mut form).file(&mut file)?;
+    Ok(Expanded { kept: shared.into_kept(), ..expanded })
+}
+
+/// Writes what the form of a newer version resembles, and returns its size. This only unpacks, and so is quick.
+///
+/// With the default `kept`, it suits a form that was made without regard to `old`.
+pub fn base(mut old: impl Read, kept: &Kept, mut base: impl Write) -> io::Result<u64> {
+    Ok(Walk::new(Goal::Base(kept.flags()), &mut base).file(&mut old)?.form_bytes)
+}
+
+/// Writes the file that `form` came from. The caller checks its hash.
+///
+/// A form that is malformed, or that makes more than `file_bytes`, is refused as `InvalidData`.
+pub fn rebuild(mut form: impl Read, file_bytes: u64, mut file: impl Write) -> io::Result<()> {
+    form::rebuild(&mut form, file_bytes, &mut file)
+}
+
+/// Runs a parser, whose panic is only a refusal.
+fn guarded<T>(parse: impl FnOnce() -> Option<T>) -> Option<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(parse)).ok().flatten()
+}
