@@ -41,4 +41,5 @@ Sleeps. We traced seven of the scripts that had slowed most. Their long steps we
 | `kept/bundle-with-log-of-format-55`, once in 50 | It gave a command as soon as the mount was there, before the node served |
 | `console::the_console_does_not_call_…` | A link's cell now has a reason under its state |
 | `succession::a_handover_under_load_…` | It looked for the word `committed` in JSON that had gained `all_committed` |
+| The simulator's seeds 1539 and 2250 | In a sticky directory a file that replaces another user's is now a new file, and the check of `SameFile` had not been told |
 | `scripts/break-rules` | Five breaks no longer matched the code |

@@ -16,6 +16,8 @@ const NEW_MS: u64 = 2_000;
 /// How long a name waits for a node that has stalled.
 const STALL_MS: u64 = 5_000;
 
+const STICKY: u16 = 0o1000;
+
 /// The name that the last call at a site took from a file which other sites know by that name.
 #[derive(Clone, Default)]
 pub struct Vacated(Option<Vacancy>);
@@ -26,6 +28,7 @@ struct Vacancy {
     at: At,
     ino: Ino,
     object: ObjectId,
+    owner: u32,
     /// If it is the first step of a save on a node that has stalled, how long ago that was.
     stalled_ms: Option<u64>,
 }
@@ -210,15 +213,24 @@ impl Vacated {
             called.before.holder(at).map(|node| &node.item).filter(|item| !item.body.is_directory())
         };
         let vacated = self.0.take().filter(|left| left.by == user && Some(&left.at) == filled);
-        let original = filled.and_then(file).map(|item| (item.ino, item.seen.object));
-        let original = original.or(vacated.map(|left| (left.ino, left.object)));
+        let original = filled.and_then(file).map(|item| (item.ino, item.seen.object, item.attrs.uid));
+        let original = original.or(vacated.map(|left| (left.ino, left.object, left.owner)));
         let saved = called.result.ok().flatten().and_then(|ino| called.after.node(ino));
-        if let (Some((ino, object)), Some(saved)) =
+        if let (Some((ino, object, owner)), Some(saved)) =
             (original, saved.filter(|node| !node.item.body.is_directory()))
         {
             let members = view.members_of(saved.item.ino).unwrap_or_default();
             let same = ino == saved.item.ino || members.iter().any(|(seen, _)| seen.object == object);
-            ensure!(same || called.unmasked, SameFile, "{:?} makes {} a new file", called.call, saved.path);
+            // In a sticky directory, a file that replaces another user's is a new file.
+            let is_sticky = |at: &At| view.stat(at.dir).is_ok_and(|dir| dir.attrs.mode & STICKY != 0);
+            let changes_hands = filled.is_some_and(is_sticky) && owner != saved.item.attrs.uid;
+            ensure!(
+                same || changes_hands || called.unmasked,
+                SameFile,
+                "{:?} makes {} a new file",
+                called.call,
+                saved.path
+            );
         }
         let logged_there = |(at, item): &(&At, &Item)| {
             view.object(item.seen.object).is_some_and(|object| {
@@ -240,11 +252,12 @@ impl Vacated {
             |item: &Item| matches!(called.call, Call::Unlink(..)) && view.is_companion_in_use(&item.place);
         let known = known.filter(|(_, item)| waits(item.seen.object) && !is_exempt(item));
         let stalled_ms = must_wait.then_some(0);
-        self.0 = known.map(|(at, &Item { ino, seen, .. })| Vacancy {
+        self.0 = known.map(|(at, item)| Vacancy {
             by: user,
             at: at.clone(),
-            ino,
-            object: seen.object,
+            ino: item.ino,
+            object: item.seen.object,
+            owner: item.attrs.uid,
             stalled_ms,
         });
         Ok(())
