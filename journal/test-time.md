@@ -6,7 +6,7 @@ All figures here are from 32 cores that other work kept at a load of 130 to 650,
 
 | Phase | Work | Cores that it used | Found |
 |---|---|---|---|
-| Stories | 532 scripts, 11,600 s in all | 48 core-minutes: a quarter of a core for each script | They played ten at a time, which comes to 19 minutes. 28 at a time took 8:17 |
+| Stories | 532 scripts, 11,600 s in all | 48 core-minutes: a quarter of a core for each script | They played ten at a time, which comes to 19 minutes. 28 at a time took 8:17, and later 32 at a time 6:37, with at most 102 nodes on the machine |
 | Fleets | 375 tests, 9,300 s in all | 47 core-minutes | 10:44 on 16 threads. The longest test took 305 s, so 32 threads end in a thin tail |
 | Simulator | | All that it gets | Six tests looped on one thread each. Without the 3,400 seeds, the program had not ended after 280 s |
 | Units | | Few | About 5 minutes, one program after another |
