@@ -81,6 +81,10 @@ impl Tree<'_> {
             Overlay::Off => {}
         }
         self.txn.put(Table::Versions, key, old);
+        // The primary may have lost the stand-in for a missing version, and then looks for it again.
+        if !old.version.stored && self.view().is_primary() && !self.view().once_missing(object).is_empty() {
+            self.touched.add(crate::Event::Wants(object));
+        }
     }
 
     /// See [`hawser_rules::Surroundings::forget_old_version`].

@@ -226,7 +226,7 @@ impl World {
             ensure!(
                 events.contains(&Event::Wants(want.seen.object)) || regime != Some(self.view(index).regime()),
                 Promise::Events,
-                "no event for {want:?}"
+                "no event for {want:?} after {command:?}"
             );
         }
         if !matches!(command, Command::Call { .. } | Command::NodeGone(_)) {
