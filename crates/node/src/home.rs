@@ -155,9 +155,17 @@ impl Home {
         read(self.dir.join(PLACE)).ok().flatten().is_some_and(|noted| Some(noted) != self.place())
     }
 
+    /// Whether a backup has been put back over any of the content since [`Self::note_place`].
+    pub(crate) fn is_restored_in_place(&self) -> bool {
+        let noted = fs::metadata(self.dir.join(PLACE)).and_then(|place| place.modified());
+        noted.is_ok_and(|noted| has_file_put_back(&self.dir.join(hawser_site::CONTENT_DIR), noted))
+    }
+
     pub(crate) fn note_place(&self) -> Result<(), Error> {
-        let news = self.place().filter(|place| read(self.dir.join(PLACE)).ok().flatten() != Some(*place));
-        news.map_or(Ok(()), |place| self.write(PLACE, &place))
+        let is_news = |place: &_| {
+            read(self.dir.join(PLACE)).ok().flatten() != Some(*place) || self.is_restored_in_place()
+        };
+        self.place().filter(is_news).map_or(Ok(()), |place| self.write(PLACE, &place))
     }
 
     /// What no copy keeps: the inode number and the time of birth of the directory with the packs.
@@ -233,6 +241,15 @@ fn read<T: DeserializeOwned>(path: PathBuf) -> Result<Option<T>, Error> {
 
 pub(crate) fn is_prepared(dir: &Path) -> bool {
     dir.join(IDENTITY).exists()
+}
+
+/// Backup tools keep a file's time of change, so one that they have put back is born after it was last written.
+fn has_file_put_back(dir: &Path, since: SystemTime) -> bool {
+    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| match entry.metadata() {
+        Ok(it) if it.is_dir() => has_file_put_back(&entry.path(), since),
+        Ok(it) => it.created().is_ok_and(|born| born > since && it.modified().is_ok_and(|at| born > at)),
+        Err(_) => false,
+    })
 }
 
 /// What is in `dir`, apart from what a fresh file system comes with.

@@ -213,7 +213,7 @@ impl Node {
 
     /// Has the site look for files without bytes, if this node has been restored file by file.
     async fn check_if_copied(&self, home: &Home) {
-        if home.is_copy() {
+        if tokio::task::block_in_place(|| home.is_copy() || home.is_restored_in_place()) {
             // Packs in the bucket would seem to be missing. It is left to the next start.
             if self.site.content().bucket_state() == Some(hawser_content::BucketState::Down) {
                 return;

@@ -22,6 +22,7 @@ must on skarv-1 reset; launch skarv-1
 must within 60 is_recorded
 all_show first || shows "the sites do not show the newest version that can be had"
 
+trap 'umount -l "$T/old" 2>/dev/null; finish' EXIT
 old=$(echo "$(data skarv-1)"/set-aside-*)
 beside "$HAWSER" lab exec skarv-1 "$HAWSER" serve --data "$old" --mount "$T/old" --listen 10.42.3.1:7401 >"$T/old.log" 2>&1
 must within 60 grep -q 'delivered what' "$T/old.log"
