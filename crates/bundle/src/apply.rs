@@ -106,7 +106,7 @@ impl Applier<'_> {
         if label.fleet != self.site.fresh().await.tree().genesis().fleet {
             return Err(Error::Foreign(path.to_owned()));
         }
-        let (mut before, mut unknown, mut exporter) = (reader.bytes, 0, None);
+        let (mut before, mut unknown, mut exporter, mut is_refused) = (reader.bytes, 0, None, false);
         while let Some(record) = block_in_place(|| reader.next())? {
             let bytes = reader.bytes - std::mem::replace(&mut before, reader.bytes);
             match record {
@@ -114,15 +114,21 @@ impl Applier<'_> {
                 Record::Batch(batch, signature) => {
                     let signed = |it: &&Certificates| it.verify(&codec::encode(&batch), &signature);
                     let exporter = exporter.as_ref().filter(signed);
-                    self.check(
-                        exporter.ok_or_else(|| reader.damaged("was altered: a signature is wrong"))?,
-                        path,
-                    )?;
-                    if self.batches_bytes + bytes > BATCHES_BYTES {
-                        self.ingest(path).await?;
+                    let exporter =
+                        exporter.ok_or_else(|| reader.damaged("was altered: a signature is wrong"))?;
+                    is_refused |= self.refuses(exporter, path)?;
+                    if !is_refused {
+                        if self.batches_bytes + bytes > BATCHES_BYTES {
+                            self.ingest(path).await?;
+                        }
+                        self.batches.push(batch);
+                        self.batches_bytes += bytes;
                     }
-                    self.batches.push(batch);
-                    self.batches_bytes += bytes;
+                }
+                // The disk of a lost vessel may have the last copy of a version that is missing.
+                Record::File(seen) if is_refused && !self.site.view().tree().is_missing(seen) => {
+                    self.end_file_if_whole()?;
+                    self.give_up_file();
                 }
                 Record::File(seen) => {
                     self.ingest(path).await?;
@@ -137,21 +143,23 @@ impl Applier<'_> {
             self.progress.send_modify(|progress| progress.bytes += bytes);
             yield_now().await;
         }
+        if is_refused {
+            return Err(reader.damaged(
+                "was written by a site that has been retired, or with keys that have been revoked. \
+                 Only the bytes of missing versions are taken from it",
+            ));
+        }
         let what = format!(
             "has {unknown} file(s) that this site has not heard of: it needs an earlier part, or the log"
         );
         if unknown == 0 { Ok(()) } else { Err(Error::Damaged(path.to_owned(), what)) }
     }
 
-    /// Refuses an exporter whose link would be refused.
-    fn check(&self, exporter: &Certificates, path: &Path) -> Result<(), Error> {
+    /// Whether the link of `exporter` would be refused.
+    fn refuses(&self, exporter: &Certificates, path: &Path) -> Result<bool, Error> {
         let peer = self.credentials.check(exporter).ok_or_else(|| Error::Foreign(path.to_owned()))?;
         let rows = self.site.view();
-        if rows.tree().is_retired(peer.site) || peer.generation < rows.tree().key_generation(peer.site) {
-            let what = "was written by a site that has been retired, or with keys that have been revoked";
-            return Err(Error::Damaged(path.to_owned(), what.into()));
-        }
-        Ok(())
+        Ok(rows.tree().is_retired(peer.site) || peer.generation < rows.tree().key_generation(peer.site))
     }
 
     fn report_what_is_lacking(&self) {
