@@ -48,7 +48,7 @@ pub(crate) enum Primary {
 pub(crate) enum Site {
     /// At the primary: take a site out of the fleet for good, whether it is running or not
     ///
-    /// The old versions and deleted files that it has are fetched first. If that fails, it stays a member.
+    /// The old versions and deleted files that it has are fetched first. If some would leave with it, it stays a member.
     Retire {
         /// The site
         name: SiteName,

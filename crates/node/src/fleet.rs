@@ -6,7 +6,7 @@ use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
 use hawser_replica::{Command, Log};
 use hawser_tree::View;
 use hawser_trust::Credentials;
-use hawser_wan::Waiting;
+use hawser_wan::{HistoryError, Waiting};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -63,7 +63,7 @@ impl Node {
         Ok(remark)
     }
 
-    /// Fails unless this site gets all the history that `site` has, or it `may_lose` that, which is then remarked on.
+    /// Fetches the history that `site` has. Fails if some would leave with it, unless it `may_lose` that.
     async fn take_history_of(
         &self,
         site: SiteId,
@@ -73,12 +73,15 @@ impl Node {
         let name = name_of(&self.site.view().tree(), site);
         match self.wan.fetch_history_of(site, progress).await {
             Ok(()) => Ok(String::new()),
+            Err(HistoryError::Away) if !may_lose && !self.wan.has_sole_history(site).await => Ok(format!(
+                "{name} did not answer. The old versions and deleted files that it saved are here or at other sites."
+            )),
             Err(error) if may_lose => Ok(format!(
                 "{name} may have old versions or deleted files that this site lacks, and {error}. Any that only it has \
                  can now be had only there, with `hawser history --cat`."
             )),
             Err(error) => Err(format!(
-                "{name} has not been retired: it may have old versions or deleted files that this site lacks, and {error}\n\
+                "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
                  hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
             )),
         }

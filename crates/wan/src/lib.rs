@@ -77,6 +77,8 @@ struct Inner {
     gateway: Mutex<Weak<Gateway>>,
     delivery: Mutex<delivery::Attempt>,
     twins: Arc<twins::Twins>,
+    /// The earlier primaries whose history this node has fetched, and during which tenure.
+    inherited: Mutex<Vec<(SiteId, hawser_model::Tenure)>>,
 }
 
 /// How a site stands with the others.
@@ -135,6 +137,7 @@ impl Wan {
             gateway: Mutex::default(),
             delivery,
             twins: Arc::default(),
+            inherited: Mutex::default(),
         }))
     }
 

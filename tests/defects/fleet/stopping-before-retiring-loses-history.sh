@@ -14,12 +14,7 @@ must lab heal; settle
 must on bergen-1 primary hand-over oslo --yes --timeout 60
 must on oslo-1 wait --timeout 30; must on oslo-1 wait --site bergen --timeout 30
 control || must lab stop bergen
-on oslo-1 site retire bergen --yes >"$T/said" 2>&1 || {
-    grep -q -- --lose-history "$T/said" || shows "it was refused for another reason: $(cat "$T/said")"
-    must lab start bergen; settle
-    must on oslo-1 site retire bergen --yes
-    must lab stop bergen
-}
+must on oslo-1 site retire bergen --yes
 sleep 3
 on oslo-1 restore "$O/hull.dwg" && cmp "$T/hull.dwg" "$O/hull.dwg" && holds
 shows "a drawing that was committed, and deleted a minute ago, cannot be restored"

@@ -1,10 +1,11 @@
-//! Fetching the old versions and deleted files that a site has, before it is retired.
+//! Fetching the old versions and deleted files that a site has, before it is retired or after it has been the primary.
 //!
 //! Sites fetch only what is shown, so the bytes of anything else may be at one site alone.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hawser_content::Purpose;
 use hawser_model::{Content, ObjectId, SiteId};
 use tokio::sync::watch;
@@ -45,7 +46,7 @@ impl Wan {
     ) -> Result<(), HistoryError> {
         let (mut after, mut silence, mut fetched) = (None, HistoryError::Away, 0);
         progress.send_replace(Waiting::History(fetched));
-        while let Some((last, lacked)) = block_in_place(|| self.history_lacked(after)) {
+        while let Some((last, lacked)) = block_in_place(|| self.history_lacked(after, |_| true)) {
             for contents in lacked.chunks(CONTENTS_PER_QUESTION) {
                 let mut left = contents.to_vec();
                 for attempt in 1.. {
@@ -72,13 +73,44 @@ impl Wan {
         Ok(())
     }
 
-    /// The last of the next page of objects, and what this node lacks of their past.
-    fn history_lacked(&self, after: Option<ObjectId>) -> Option<(ObjectId, Vec<Content>)> {
+    /// Whether an old version or deleted file would leave with `site`, which is away: this site lacks it, no other
+    /// within reach holds it, and no other member has saved it. A primary also keeps what the sites that it retired had saved.
+    pub async fn has_sole_history(&self, site: SiteId) -> bool {
+        let contact = self.contact().await.unwrap_or_default();
+        let mut others = [contact.connected, contact.on_demand].concat();
+        others.retain(|other| *other != site);
+        let mut authors = vec![site];
+        if self.0.site.view().tree().has_authority(site) {
+            authors.extend(self.0.site.view().tree().retired());
+        }
+        let mut after = None;
+        while let Some((last, lacked)) =
+            block_in_place(|| self.history_lacked(after, |by| authors.contains(&by)))
+        {
+            for contents in lacked.chunks(CONTENTS_PER_QUESTION) {
+                let answers =
+                    join_all(others.iter().map(|other| self.held_at(*other, contents.to_vec()))).await;
+                if HashSet::<_>::from_iter(answers.into_iter().flatten().flatten()).len() < contents.len() {
+                    return true;
+                }
+            }
+            after = Some(last);
+            tokio::task::yield_now().await;
+        }
+        false
+    }
+
+    /// The last of the next page of objects, and what this node lacks of their past, from the authors that count.
+    fn history_lacked(
+        &self,
+        after: Option<ObjectId>,
+        counts: impl Fn(SiteId) -> bool,
+    ) -> Option<(ObjectId, Vec<Content>)> {
         let (rows, store) = (self.0.site.view(), self.0.site.content());
         let (mut last, mut lacked) = (None, HashSet::new());
         for (object, _, past) in rows.tree().retained_and_past(after).take(OBJECTS_PER_PAGE) {
             last = Some(object);
-            let contents = past.into_iter().map(|past| past.content);
+            let contents = past.into_iter().filter(|past| counts(past.saved.site)).map(|past| past.content);
             lacked.extend(contents.filter(|&it| it != Content::EMPTY && !store.holds(it).unwrap_or(false)));
         }
         Some((last?, Vec::from_iter(lacked)))

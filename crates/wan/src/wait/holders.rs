@@ -1,7 +1,8 @@
 //! The part of a wait that goes by who holds some bytes, and not by who saved them.
 //!
 //! After a wait, a site may be switched off for good. So it must not be left with the only copy of anything: a file that
-//! it was passing on, a version that the fleet takes for missing, or a save at one of two copies of the primary.
+//! it was passing on, a version that the fleet takes for missing, a save at one of two copies of the primary, or the
+//! history that it kept as the primary.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::mark::Topic;
 use super::{Goal, Waiting};
-use crate::Wan;
+use crate::{HistoryError, Wan};
 
 const VERSIONS_PER_QUESTION: usize = 4096;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -64,6 +65,37 @@ impl Wan {
             Vec::from_iter(wants.filter(|it| it.stored && sites.contains(&primary)).map(|want| want.seen))
         });
         self.await_versions(stand_ins, Vec::new(), |view, seen| view.is_missing(seen), progress).await;
+    }
+
+    /// At the primary, fetches the history of each of the `named` that has held the office. That reads through the whole
+    /// tree, so a node does it once in a tenure. What cannot be stored here is left, and `site retire` refuses to lose it.
+    pub(super) async fn inherit_history(
+        &self,
+        named: &BTreeSet<&SiteName>,
+        progress: &watch::Sender<Waiting>,
+    ) {
+        let (forerunners, tenure) = block_in_place(|| {
+            let rows = self.0.site.view();
+            let view = rows.tree();
+            let is_due = |it: &Member| {
+                view.is_primary()
+                    && it.id != view.site()
+                    && view.has_authority(it.id)
+                    && named.contains(&it.name)
+            };
+            (Vec::from_iter(view.members().into_iter().filter(is_due)), view.regime().tenure)
+        });
+        for Member { id, .. } in forerunners {
+            while !self.0.inherited.lock().contains(&(id, tenure))
+                && !self.0.site.view().tree().is_retired(id)
+            {
+                match self.fetch_history_of(id, progress).await {
+                    Ok(()) => self.0.inherited.lock().push((id, tenure)),
+                    Err(HistoryError::Away | HistoryError::Interrupted) => {}
+                    Err(HistoryError::Recall(_)) => break,
+                }
+            }
+        }
     }
 
     /// The versions that the primary lacks, other than those of `authors`.

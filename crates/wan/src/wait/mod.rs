@@ -50,7 +50,7 @@ pub enum Waiting {
     Outgoing(usize),
     /// Programs at this site, which keep other sites' changes to this many files from being shown.
     Programs(usize),
-    /// The history of a site that is to be retired, of which this many versions have come.
+    /// The history of a site that is to be retired or has been the primary, of which this many versions have come.
     History(usize),
     /// One of the others, with the locks that may be holding it up, in words.
     Because(Box<Self>, String),
@@ -155,6 +155,9 @@ impl Wan {
         }
         self.await_bytes(&sites, names.is_empty(), goal, progress).await;
         self.await_holdings(&sites, &names, goal, progress).await;
+        if goal == Goal::Committed {
+            self.inherit_history(&names, progress).await;
+        }
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
