@@ -23,8 +23,10 @@ needed every member, so one vessel at sea kept the file incoming, and held up ev
 - **Reclaiming.** A site acknowledges past a missing version. So the primary forgets nothing that the version was made from, until it has turned up and been replaced.
 - **Waiting.** A wait asks its sites which missing versions they hold, and waits for those alone. At one of two copies of the primary it also waits for a second holder.
 - **Damage.** Calling bytes missing is harmless now, so it also happens when a start, a read or `verify` finds that a site has lost what it shows.
-- **Retiring** remembered a refusal in one node's memory. It now remembers nothing, and refuses unless it has the site's history or is given `--lose-history`.
-  The other way was to have `wait --site` fetch the history. Every such wait would then read through the tree, and bring old versions over the vessels' links.
+- **Retiring** remembered a refusal in one node's memory. It now remembers nothing. At first it refused an absent site whenever the primary lacked any old version, which is
+  nearly always, and so broke the recipes of 7106f08. It now refuses only for versions that this site saved, and that no site within reach holds.
+- **A former primary's history** comes with the first `wait --site` for it at the new one. In every such wait it would read through the tree, and bring old versions over
+  the vessels' links. In the handover it would keep new saves tentative for as long as it takes.
 
 ## Costs
 
@@ -33,5 +35,25 @@ needed every member, so one vessel at sea kept the file incoming, and held up ev
   A version that stays has a record, a stand-in and a past to keep, which a deleted one had not.
 - `displaced_by` is still a guess at which deletes made way for the version. It only brings files back. A delete that named its successor would replace it, and was not built.
 - Twins and deliveries are still handled apart from other links.
-- The primary cannot know who holds the old versions that it lacks. So `--lose-history` is needed for an absent site even if that has none of them.
+- The primary cannot know what an absent site holds, and goes by who saved a version. It does not refuse for one that the site only fetched, and whose author has lost it since.
+- A node forgets at a restart that it has a former primary's history, and the next wait for that site reads through the tree again.
 - The versions before a missing one are kept beyond the retention.
+
+## What a tester tried
+
+On real fleets of three sites, with four versions made missing by a reset in mid-transfer, unless the row says otherwise.
+
+| Story | Outcome |
+|---|---|
+| Save over one stand-in, delete another, move one folder and remove another, reclaim with a retention of 0, and then serve the old disk | All came back, with the records that `fleet.md` gives |
+| Hand over, retire the old primary, and serve the old disk | All came back |
+| The bytes come back, and the primary is then restored from before that, and from before the loss | All came back |
+| The bytes reach only the primary. Another site takes over, edits and deletes, and the old primary returns. | Both sides were kept |
+| A lone node starts on an empty `content` volume with unsent saves, and later on the right one | Missing, and then back at the first `wait` |
+| A bundle comes after its vessel has been retired | **[Refused whole](bugs/retired-sites-bundle-brings-no-missing-save.md)**, though the record promised otherwise |
+| Read at once after a restore in place and a `wait` | **[`EIO`](bugs/wait-after-restore-in-place-returns-early.md)** |
+| Retire a lost vessel whose history other sites hold | **[Refused](bugs/retiring-is-refused-with-nothing-to-lose.md)** |
+| New seeds of the simulator | Seed 50213: a rebuilt primary got no event to look for a stand-in that it had lost, since only an old version's row changed. Mended. |
+
+Nothing of the vote was left to delete, but the arms that apply old operations. Two candidates stay. Without the search after a lone node's start, an unsent save on a lost volume would hold up
+the fleet until somebody read it. The 40 s that a new gateway leaves to twins only delay a record. Keeping twins in the site's rows would replace them, with more code.

@@ -171,3 +171,17 @@ Every test, script, check and audit file that was changed, moved or removed was 
 
 **The promises.** No wording in `docs/promises.md` was narrowed in those commits. P32 is wider, and the marks that went are of scripts that must now hold.
 But P34 has become narrower in effect, and did not say so: a protected version keeps its room for a week, so a user's delete may free nothing. It now says that this was given up for P32.
+
+## With missing versions, from 8926305 to 211c911
+
+| Change | Verdict |
+|---|---|
+| `stopping-before-retiring-loses-history.sh` accepts a refusal (bb8058c) | **Less strict, and undone.** It demanded that the command work. The script of 7106f08 holds unedited, and the refusal has a script of its own. |
+| Two scripts retire with `--lose-history` (57c1b11) | Stricter. A refusal used to pass them, and now fails the run. |
+| The simulator takes a save for stale if it sets aside what was there (e87fbab) | **One outcome is added, and accepted.** The version that a caller had read may give way to that caller's own save, as P1 allows, and only in a call that keeps the unread file as a copy. So that known issue was closed by mending the check, and not the product. |
+| A stand-in, and a second record (c8db70b) | As strict. Both listings are still compared whole. The stand-in is newer than what was demanded, and the second record is under the name that the missing version will have. |
+| `verify` finds a lost file behind a cut (295c088) | Accepted, with a loss. It now also demands the report of damage that cannot be repaired. The repair is still demanded, but may be the background's, and "all repaired" is not read here. |
+| `break-rules` breaks the search in place of the vote (be15e9a) | Accepted. The vote is gone, and `misses_the_same` demands what the new break removes. It was not planted for this reading. |
+| The simulator's checks (8926305) | Stricter on the whole: what is missing must equal the reference, be asked for, and be shown once it turns up. An overwritten version may now show as a stand-in. That excuse asks the rows under test, but what they call missing is compared with the reference. |
+| `tests/recipes` retires with `--lose-history` (8926305) | **Less strict, and undone.** It hid that the recipes of 7106f08 had stopped working. |
+| The checker's finale does likewise (8926305) | Accepted. It retires a site that is cut off while users save over files there, so a refusal is right. |
