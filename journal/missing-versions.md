@@ -50,6 +50,9 @@ On real fleets of three sites, with four versions made missing by a reset in mid
 | The bytes come back, and the primary is then restored from before that, and from before the loss | All came back |
 | The bytes reach only the primary. Another site takes over, edits and deletes, and the old primary returns. | Both sides were kept |
 | A lone node starts on an empty `content` volume with unsent saves, and later on the right one | Missing, and then back at the first `wait` |
+| Dismiss the records, reclaim, reset one site, restore the primary from before its log, and serve the old disk | All came back |
+| Only a site behind a cut has the bytes. The author is retired, the stand-ins are deleted, and that site sends a bundle. | All came back |
+| Sectors go bad in a save that only the primary has | **[Other sites' waits do not return](bugs/damaged-save-at-primary-blocks-waits.md)**, as at 7106f08. Open. |
 | A bundle comes after its vessel has been retired | **[Refused whole](bugs/retired-sites-bundle-brings-no-missing-save.md)**, though the record promised otherwise |
 | Read at once after a restore in place and a `wait` | **[`EIO`](bugs/wait-after-restore-in-place-returns-early.md)** |
 | Retire a lost vessel whose history other sites hold | **[Refused](bugs/retiring-is-refused-with-nothing-to-lose.md)** |
